@@ -8,7 +8,7 @@ An independent tester, a model, flipped one bit in the block of an old rotation,
 
 Each waited for a proof that was "being fetched" for good. `Keep` now says when its search has found no sound copy anywhere, and each goes on without it.
 The announcement starts after that rotation, and grows again if the proof comes back. An archived block is taken on its pinned digests. A copied block is taken
-on the word of f + 1 peers, so a liar can give a new node a bad attestation for it, which no verifier accepts.
+on the word of f + 1 peers, and [so is each of its signatures](bug-liar-spoils-attestations-after-a-lost-rotation.md).
 
 A peer that never took the lost rotation needs `peer trust` and `reseal`. Nodes whose attestations of those blocks differ do not archive them, and keep them.
 

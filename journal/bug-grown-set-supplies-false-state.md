@@ -21,4 +21,4 @@ Retired keys can still mislead a node that missed their rotation, while too few 
 what it would see if there had been no rotation and the silent nodes were spares that are off. There it must go on, or three sound validators of four stay halted. Without the second case above,
 `TestThreeValidatorsOfFourGoOnWithoutTheirSpares` is that halt. Nothing that the node holds is newer than the keys, so no rule serves both. `TestRetiredKeysSupplyNoFalseState` shows it, as an expected failure.
 
-An empty node also still takes the digests of archived spans from three of ten nodes, if its file knows of four validators.
+The digests of archived spans [follow the same rule](bug-three-of-ten-vouch-for-a-false-span.md).

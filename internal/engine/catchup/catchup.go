@@ -2,7 +2,8 @@
 // Nothing is executed again. A node that is a little behind takes the writes of the blocks that it lacks.
 // One that is far behind or empty copies the state, and then the older history while it already votes.
 //
-// Up to f of a ledger's pinned nodes may lie, and retired validator keys may be in anyone's hands.
+// Up to f of a ledger's validators may lie, and as many spares. Retired validator keys may be in anyone's hands.
+// Below, f+1 stands for Witnesses.
 //
 // Invariants:
 //   - A block's writes and events are taken only if they match its state statement. A block of rules version 1
@@ -25,7 +26,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -51,7 +51,7 @@ type Config struct {
 	Peers []Peer
 	// Validators is the size of the largest validator set that this node knows of. If zero, every node is one.
 	Validators int
-	// Seats, if set, says which peers are known to be validators.
+	// Seats, if set, says what the node knows of the validators.
 	Seats     func() Seats
 	Verifiers *route.Verifiers
 	// GenesisRoot attests the first block.
@@ -62,8 +62,6 @@ type Config struct {
 	Kept   func(height uint64) (*ledgerv1.Block, error)
 	Logger *slog.Logger
 
-	// enough, if set, takes the place of over a third of the nodes.
-	enough int
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int
 }
@@ -91,17 +89,3 @@ func New(config Config) (*Node, error) {
 
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
 func (n *Node) Close() { n.pins.close() }
-
-// witnesses is how many peers must agree for one of them to be honest: over a third of the nodes, since any spare
-// may have been seated without this node's knowledge.
-func (n *Node) witnesses() int { return cmp.Or(n.config.enough, len(n.config.Peers)/3+1) }
-
-// Witnesses is over a third of the nodes, or fewer if the rest are taken for spares that never ran: as many as make
-// a quorum of the validators, and at least three.
-func Witnesses(peers, validators int) int {
-	overAThird := peers/3 + 1
-	if validators == 0 {
-		return overAThird
-	}
-	return min(overAThird, max(3, quorum.Threshold(validators)))
-}

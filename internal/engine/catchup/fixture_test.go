@@ -291,3 +291,18 @@ func must(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// withSparesOff returns a ledger of which only the first few nodes run. Node 0 knows of four validators, and of the
+// seats, in which so many of the next nodes have proved keys of a set.
+func withSparesOff(t *testing.T, c *chain, size, running, set, proved int) ([]*member, *Seats) {
+	nodes, seats := newLedger(t, c, size), &Seats{Root: c.root(set)}
+	for _, spare := range nodes[running:] {
+		spare.stop()
+	}
+	for _, validator := range nodes[1 : 1+proved] {
+		seats.Peers = append(seats.Peers, validator.peer.Name)
+	}
+	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return *seats }
+	nodes[0].restart()
+	return nodes, seats
+}

@@ -3,11 +3,7 @@ package catchup
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"maps"
-
-	"connectrpc.com/connect/v2"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -48,25 +44,6 @@ func (n *Node) Backfill(ctx context.Context) error {
 	})
 }
 
-// pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
-// ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
-func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
-	enough := max(s.witnesses(), len(s.links)-s.witnesses()+1)
-	without, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (damaged bool, err error) {
-		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
-		if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
-			return code == connect.CodeDataLoss, nil
-		}
-		return false, errors.New("it may have the block")
-	})
-	maps.DeleteFunc(without, func(_ *link, damaged bool) bool { return !damaged })
-	if len(without) < s.witnesses() {
-		return nil, failure
-	}
-	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
-	return []*ledgerv1.Block{{Height: height}}, nil
-}
-
 // history returns one or more attested records from first on, which enough peers agree on.
 func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.Block, error) {
 	return fromAny(ctx, s, func(ctx context.Context, source *link) ([]*ledgerv1.Block, error) {
@@ -90,7 +67,7 @@ func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.
 			return nil, err
 		}
 		if len(response.GetRoot()) == 0 {
-			return records, checkHeights(first, records) // Nobody can check their attestations any more.
+			return s.withoutRoot(ctx, first, records)
 		}
 		root, err := route.DecodeTrustRoot(response.GetRoot())
 		if err != nil {
@@ -98,15 +75,6 @@ func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.
 		}
 		return records, s.verify(root, first, records)
 	})
-}
-
-func checkHeights(first uint64, untrusted []*ledgerv1.Block) error {
-	for i, record := range untrusted {
-		if height := first + uint64(i); record.GetHeight() != height {
-			return fmt.Errorf("it gave block %d for block %d", record.GetHeight(), height)
-		}
-	}
-	return nil
 }
 
 // historyDigest covers a trust root and then what all nodes have alike of each record. Which validators

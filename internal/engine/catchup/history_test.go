@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
@@ -71,27 +72,76 @@ func TestAnEmptyNodeWaitsForAPeerThatMayHaveADamagedBlock(t *testing.T) {
 	must(t, err)
 }
 
-func TestAnEmptyNodeCopiesTheBlocksAfterALostRotation(t *testing.T) {
-	c := newChain()
-	nodes := newLedger(t, c, 4)
-	advance(100, nodes[1:]...)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	must(t, nodes[0].Level(ctx, 100))
-	for _, peer := range nodes[1:] {
+func loseRotation(peers []*member) {
+	for _, peer := range peers {
 		// A later rotation makes the present root of no use.
 		peer.config.RegistryOf = func(kv.Reader) *registry.Registry {
-			return &registry.Registry{Root: c.root(1), Rotations: []uint64{rotationHeight, 100}}
+			return &registry.Registry{Root: peer.chain.root(1), Rotations: []uint64{rotationHeight, 100}}
 		}
 		peer.config.Kept = func(uint64) (*ledgerv1.Block, error) { return nil, history.ErrProofLost }
 		peer.restart()
 		peer.scratch(rotationHeight)
 	}
+}
+
+func TestAnEmptyNodeCopiesTheBlocksAfterALostRotation(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(100, nodes[1:]...)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	must(t, nodes[0].Level(ctx, 100))
+	loseRotation(nodes[1:])
 	must(t, nodes[0].Backfill(ctx))
 	for height := uint64(rotationHeight + 1); height <= 100; height++ {
 		got, err := nodes[0].store.Block(height)
 		if want, _ := nodes[1].store.Block(height); err != nil || commitmentOf(got) != commitmentOf(want) {
 			t.Errorf("block %d is %v: %v", height, got, err)
+		}
+	}
+}
+
+func TestALiarGetsNoBadAttestationStoredAfterALostRotation(t *testing.T) {
+	c := newChain()
+	nodes := newLedger(t, c, 4)
+	advance(100, nodes[1:]...)
+	must(t, nodes[0].Level(t.Context(), 100))
+	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+		return faulty{service: honest, record: func(r *ledgerv1.Block) {
+			if r.GetHeight() > rotationHeight {
+				r.Attestation[len(r.Attestation)-9]++
+			}
+		}}
+	}
+	loseRotation(nodes[1:])
+	// The liar is the first that is asked for the blocks after the hole.
+	must(t, nodes[0].persist(t.Context(), "test", func(s *session) error {
+		for height := uint64(rotationHeight + 1); height < 100; height++ {
+			records, err := s.history(t.Context(), height, height)
+			must(t, err)
+			if len(records[0].GetAttestation()) > 0 {
+				must(t, s.verify(c.root(1), height, records))
+			}
+		}
+		return nil
+	}))
+	must(t, nodes[0].Backfill(t.Context()))
+}
+
+func TestSparesThatAreOffAreNotAwaitedForADamagedBlock(t *testing.T) {
+	const damaged = 12
+	for _, size := range []int{6, 7, 10} {
+		nodes, seats := withSparesOff(t, newChain(), size, 4, 1, 3)
+		advance(100, nodes[1:4]...)
+		for _, peer := range nodes[1:4] {
+			peer.scratch(damaged)
+		}
+		must(t, nodes[0].Level(t.Context(), 100))
+		seats.Level = true
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		must(t, nodes[0].Backfill(ctx))
+		if _, err := nodes[0].store.Block(damaged); !errors.Is(err, store.ErrCorrupt) {
+			t.Errorf("of %d nodes, the block gives %v", size, err)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (s *session) survey(ctx context.Context) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	tips, err := askAll(ctx, s.links, s.witnesses(), askTip)
+	tips, err := askAll(ctx, s.links, s.witnesses, askTip)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (s *session) survey(ctx context.Context) (*survey, error) {
 	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int {
 		return cmp.Compare(b.GetAttested(), a.GetAttested())
 	})
-	found.agreed = highest[s.witnesses()-1].GetAttested()
+	found.agreed = highest[s.witnesses-1].GetAttested()
 	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool {
 		return !bytes.Equal(tip.GetRoot(), own.GetRoot())
 	})
@@ -79,7 +79,7 @@ func (s *session) level(ctx context.Context, atLeast uint64) error {
 	if errors.Is(err, errGone) {
 		return fmt.Errorf("%w, and %d must. If the others' data is lost, stop the nodes and give `ferry restore` the "+
 			"data of one that has it: %w",
-			errFewCopies, s.witnesses(), err)
+			errFewCopies, s.witnesses, err)
 	}
 	return err
 }

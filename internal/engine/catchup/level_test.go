@@ -230,14 +230,7 @@ func TestRootOfAForgottenRotationComesFromTheKeptBlock(t *testing.T) {
 }
 
 func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
-	c := newChain()
-	nodes := newLedger(t, c, 10)
-	for _, spare := range nodes[3:] {
-		spare.stop()
-	}
-	seats := Seats{Root: c.root(1), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name, nodes[3].peer.Name}}
-	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
-	nodes[0].restart()
+	nodes, _ := withSparesOff(t, newChain(), 10, 3, 1, 3)
 	advance(150, nodes[1:3]...)
 	if err := nodes[0].attempt(150); err == nil {
 		t.Fatal("two of ten nodes were believed")
@@ -250,12 +243,7 @@ func TestSparesThatNeverRanDoNotOutnumberTheValidators(t *testing.T) {
 
 // Node 0 can check no validator's key, as after a rotation.
 func TestASpareThatIsStartedEmptyIsNotWaitedFor(t *testing.T) {
-	nodes := newLedger(t, newChain(), 10)
-	for _, spare := range nodes[5:] {
-		spare.stop()
-	}
-	nodes[0].config.Validators = 4
-	nodes[0].restart()
+	nodes, _ := withSparesOff(t, newChain(), 10, 5, 0, 0)
 	advance(150, nodes[1:4]...)
 	nodes[0].catchUp(150)
 	nodes[0].check(150)
@@ -263,13 +251,7 @@ func TestASpareThatIsStartedEmptyIsNotWaitedFor(t *testing.T) {
 
 func TestTwoProvenValidatorsServeWhileNobodyKnowsOfOthers(t *testing.T) {
 	c := newChain()
-	nodes := newLedger(t, c, 7)
-	for _, away := range nodes[3:] {
-		away.stop()
-	}
-	seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
-	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
-	nodes[0].restart()
+	nodes, seats := withSparesOff(t, c, 7, 3, 0, 2)
 	advance(2, nodes[0])
 	advance(150, nodes[1:3]...)
 	seats.Peers = seats.Peers[:1]

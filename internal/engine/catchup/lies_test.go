@@ -208,14 +208,7 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 
 func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
 	for from, to := range map[uint64]uint64{rotationHeight - 1: rotationHeight + 1, 2: 150} {
-		c := newChain()
-		nodes := newLedger(t, c, 7)
-		for _, away := range nodes[3:] {
-			away.stop()
-		}
-		seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
-		nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
-		nodes[0].restart()
+		nodes, _ := withSparesOff(t, newChain(), 7, 3, 0, 2)
 		advance(from, nodes[:3]...)
 		advance(to, nodes[1:3]...)
 		nodes[0].catchUp(to)
@@ -229,12 +222,8 @@ func TestHoldersOfRetiredKeysAreNotBelievedAgainstOneSoundNode(t *testing.T) {
 		c := newChain()
 		forged := *c
 		forged.flavour, forged.forkAfter = 1, forkAfter
-		nodes := newLedger(t, c, 10)
-		for _, away := range nodes[4:] {
-			away.stop()
-		}
-		seats := Seats{Root: c.root(0), Peers: []string{nodes[1].peer.Name, nodes[2].peer.Name}}
-		nodes[0].config.Validators, nodes[0].config.Seats = 10, func() Seats { return seats }
+		nodes, _ := withSparesOff(t, c, 10, 4, 0, 2)
+		nodes[0].config.Validators = 10
 		nodes[0].restart()
 		nodes[1].chain, nodes[2].chain = &forged, &forged
 		advance(forkAfter, nodes[0])
@@ -252,18 +241,11 @@ func grownSet(t *testing.T, height uint64, retiredKeys int) *member {
 	c := newChain()
 	forged := *c
 	forged.flavour, forged.forkAfter = 1, rotationHeight-2
-	nodes := newLedger(t, c, 10)
-	seats := Seats{Root: c.root(0)}
+	nodes, _ := withSparesOff(t, c, 10, 4, 0, retiredKeys)
 	for _, liar := range nodes[1:4] {
-		liar.chain, seats.Peers = &forged, append(seats.Peers, liar.peer.Name)
+		liar.chain = &forged
 	}
-	seats.Peers = seats.Peers[:retiredKeys]
 	advance(height, nodes[1:4]...)
-	for _, cutOff := range nodes[4:] {
-		cutOff.stop()
-	}
-	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return seats }
-	nodes[0].restart()
 	return nodes[0]
 }
 

@@ -51,7 +51,7 @@ func (s *session) migrating(own *catchupv1.TipResponse, tips map[*link]*catchupv
 			old++
 		}
 	}
-	return !own.GetChained() && moved < s.witnesses() && (own.GetCommitted() > 0 || old >= s.witnesses())
+	return !own.GetChained() && moved < s.witnesses && (own.GetCommitted() > 0 || old >= s.witnesses)
 }
 
 // pullUnchained takes a peer's attested blocks, up to its first of later rules.
@@ -128,15 +128,15 @@ func (s *session) confirmUnchained(
 			others++
 		}
 	}
-	if others+1 < s.witnesses() && !s.provesIdle(root, change) {
+	if others+1 < s.witnesses && !s.provesIdle(root, change) {
 		return fmt.Errorf("%w, and %d must. If that node is sound, stop the nodes and give `ferry restore` its data",
-			errFewCopies, s.witnesses())
+			errFewCopies, s.witnesses)
 	}
 	digest, err := s.effectOf(change)
 	if err != nil {
 		return err
 	}
-	return s.confirmBy(ctx, min(others, s.witnesses()-1), source,
+	return s.confirmBy(ctx, min(others, s.witnesses-1), source,
 		claim{digest, func(ctx context.Context, peer *link) ([]byte, error) {
 			theirs, err := fetched.of(ctx, peer, height)
 			if err != nil {

@@ -30,6 +30,8 @@ type session struct {
 	*Node
 	// links are in the order in which they are tried. One that fails goes last.
 	links []*link
+	// witnesses is how many of them must agree in this attempt.
+	witnesses int
 }
 
 // persist repeats an attempt until it succeeds, the context ends or the store fails.
@@ -37,7 +39,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	defer kv.Catch(&err)
 	s := &session{Node: n}
 	var turn *atomic.Int64
-	if n.witnesses() > 1 {
+	if n.Witnesses() > 1 {
 		turn = new(atomic.Int64)
 		turn.Store(int64(firstTurn))
 	}
@@ -71,6 +73,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 
 // try makes an attempt, and makes it again with fewer witnesses where that is allowed.
 func (s *session) try(ctx context.Context, attempt func(*session) error) error {
+	s.witnesses = s.Witnesses()
 	err := attempt(s)
 	for _, narrow := range []func(context.Context) *session{s.amongValidators, s.amongStocked} {
 		if err == nil || s.store.Err() != nil {
@@ -143,7 +146,7 @@ type claim struct {
 
 // confirm succeeds once enough peers, with the source, make the same claim.
 func (s *session) confirm(ctx context.Context, source *link, claimed claim) error {
-	return s.confirmBy(ctx, s.witnesses()-1, source, claimed)
+	return s.confirmBy(ctx, s.witnesses-1, source, claimed)
 }
 
 // confirmBy succeeds once so many peers beside the source make the same claim.

@@ -8,31 +8,41 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Seats names the peers that have each proved that they hold another key of a root.
+// Seats is what a node knows of the validators.
 type Seats struct {
-	Root  route.TrustRoot
+	Root route.TrustRoot
+	// Peers have each proved that they hold another key of the root.
 	Peers []string
+	// Level says that the root is the present one: the node has caught up with a quorum, and is in touch with one.
+	Level bool
+}
+
+func (s Seats) validators() int { return len(quorum.Validators(s.Root.Data)) }
+
+func (n *Node) seats() Seats {
+	if n.config.Seats == nil {
+		return Seats{}
+	}
+	return n.config.Seats()
 }
 
 // takingTheWordOf returns a session that believes so many of these peers.
 func (s *session) takingTheWordOf(enough int, links []*link) *session {
-	few := &session{Node: &Node{config: s.config, store: s.store}, links: links}
-	few.config.enough = enough
-	return few
+	return &session{Node: s.Node, links: links, witnesses: enough}
 }
 
 // amongStocked returns a session that leaves out the peers which say that they have no block, or nil if that asks for
-// no fewer witnesses. Such a peer is a spare or counts as faulty, so a third of the rest is still more than may lie.
+// no fewer witnesses. Such a peer is a spare or counts as faulty, so the same rule serves for the rest.
 func (s *session) amongStocked(ctx context.Context) *session {
-	least := Witnesses(len(s.links), s.config.Validators)
-	if least >= s.witnesses() {
+	least := min(len(s.links)/3+1, max(leastBesideSpares, quorum.Threshold(s.config.Validators)))
+	if s.config.Validators == 0 || least >= s.witnesses {
 		return nil
 	}
 	tips, _ := askAll(ctx, s.links, least, askTip) // A peer that is silent stays in.
 	stocked := slices.DeleteFunc(slices.Clone(s.links), func(peer *link) bool {
 		return tips[peer] != nil && tips[peer].GetCommitted() == 0
 	})
-	if enough := max(least, len(stocked)/3+1); enough < s.witnesses() {
+	if enough := max(least, s.witnessesAmong(len(stocked))); enough < s.witnesses {
 		return s.takingTheWordOf(enough, stocked)
 	}
 	return nil
@@ -42,21 +52,17 @@ func (s *session) amongStocked(ctx context.Context) *session {
 // whose spares are away: too few nodes answer, and they all name the same validators.
 // See journal/bug-absent-spares-keep-ledger-halted.md.
 func (s *session) amongValidators(ctx context.Context) *session {
-	if s.config.Seats == nil {
-		return nil
-	}
-	seats := s.config.Seats()
-	validators := len(quorum.Validators(seats.Root.Data))
-	enough := quorum.Faulty(validators) + 1
+	seats := s.seats()
+	enough := quorum.Faulty(seats.validators()) + 1
 	if s.store.Height() == 0 {
 		// It knows only the first validators, whose keys may have been retired long ago.
-		enough = quorum.Threshold(validators)
+		enough = quorum.Threshold(seats.validators())
 	}
-	if enough >= s.witnesses() || len(seats.Peers) < enough {
+	if enough >= s.witnesses || len(seats.Peers) < enough {
 		return nil
 	}
 	tips, err := askAll(ctx, s.links, enough, askTip)
-	if err != nil || len(tips) >= s.witnesses() {
+	if err != nil || len(tips) >= s.witnesses {
 		return nil
 	}
 	var seated, answering []*link

@@ -77,7 +77,7 @@ func (s *session) whilePinned(ctx context.Context, height uint64, step func() er
 
 // pinIsLost reports whether enough peers answer for a new copy, and too few of them have the state of this one.
 func (s *session) pinIsLost(ctx context.Context, height uint64) bool {
-	answers, err := askAll(ctx, s.links, s.witnesses(), func(ctx context.Context, peer *link) (bool, error) {
+	answers, err := askAll(ctx, s.links, s.witnesses, func(ctx context.Context, peer *link) (bool, error) {
 		_, err := peer.Pin(ctx, &catchupv1.PinRequest{Height: height})
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return false, nil
@@ -85,7 +85,7 @@ func (s *session) pinIsLost(ctx context.Context, height uint64) bool {
 		return true, err
 	})
 	maps.DeleteFunc(answers, func(_ *link, pinned bool) bool { return !pinned })
-	return err == nil && len(answers) < s.witnesses()
+	return err == nil && len(answers) < s.witnesses
 }
 
 // pin has every peer that can keep the state of a height, until unpin.
@@ -97,14 +97,14 @@ func (s *session) pin(ctx context.Context, height uint64) (unpin func(), err err
 		})
 		return err
 	}
-	err = pin(ctx, height, s.witnesses())
+	err = pin(ctx, height, s.witnesses)
 	pinned, stop := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
 		for {
 			select {
 			case <-time.After(pinRenewal):
-				_ = pin(pinned, height, s.witnesses()) // a lost pin shows when it is read
+				_ = pin(pinned, height, s.witnesses) // a lost pin shows when it is read
 			case <-pinned.Done():
 				return
 			}

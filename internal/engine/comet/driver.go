@@ -94,10 +94,20 @@ func (n *node) advance() error {
 		}
 	}
 	n.seating.show()
-	if !n.whole && !n.takesWord() {
-		n.seats.Store(&catchup.Seats{Root: n.chain.epoch.Root, Peers: n.core.Seated()})
-	}
+	n.showSeats()
 	return nil
+}
+
+func (n *node) showSeats() {
+	level, root := n.ballot != nil && n.core.IsLevel(), n.chain.epoch.Root
+	if shown := n.seats.Load(); n.whole && shown.Level == level && shown.Root.Equal(root) {
+		return
+	}
+	seats := &catchup.Seats{Root: root, Level: level}
+	if !n.whole && !n.takesWord() {
+		seats.Peers = n.core.Seated()
+	}
+	n.seats.Store(seats)
 }
 
 func (n *node) facts() decide.Facts {

@@ -62,7 +62,7 @@ type node struct {
 	earlyIsDue   bool
 	courier      courier.Courier
 	attestations [recentHeights + 1]keptAttestation
-	// seats is kept up for the workers that copy, while there are any.
+	// seats is for the workers that believe other nodes. It names peers only until the history is whole.
 	seats    atomic.Pointer[catchup.Seats]
 	watchdog watchdog
 
@@ -143,6 +143,7 @@ func (n *node) openHost() (err error) {
 	past := cfg.History
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
+	past.Witnesses = func() int { return n.catchup.Witnesses() }
 	cfg.Stuck.Signed = n.disk.store.Signed
 	tell := cfg.Stuck.Tell
 	cfg.Stuck.Tell = func(run string) {

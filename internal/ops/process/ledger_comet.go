@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
@@ -40,7 +39,6 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	for _, rotation := range l.Rotations {
 		mostValidators = max(mostValidators, len(rotation.Validators))
 	}
-	past.Witnesses = catchup.Witnesses(len(past.Siblings), mostValidators)
 	return comet.Run(ctx, comet.Config{
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
 		GenesisTime: time.UnixMilli(l.GenesisUnixMS),

@@ -69,8 +69,8 @@ type Config struct {
 	// Siblings are the ledger's other nodes, which know this one by Key.
 	Siblings []ledger.Node
 	Key      ed25519.PrivateKey
-	// Witnesses is how many siblings must agree for one of them to be honest. Zero means over a third of the nodes.
-	Witnesses int
+	// Witnesses is how many siblings must agree for one of them to be honest. Nil means over a third of the nodes.
+	Witnesses func() int
 	// Verify, if set, checks the attestation of a block's statements.
 	Verify func(*ledgerv1.Block) error
 	// Follows checks that a block's statements cover its events and the block before. A node with siblings needs it.

@@ -116,7 +116,7 @@ func (h *History) keepVouched(ctx context.Context, height uint64) error {
 		}
 		commitment := route.Commit(block.GetStatements()).Root()
 		same[commitment]++
-		if same[commitment] == h.witnesses() {
+		if same[commitment] >= h.witnesses() {
 			return h.keep(block)
 		}
 	}

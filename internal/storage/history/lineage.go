@@ -6,10 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
 )
 
 var (
@@ -109,14 +108,14 @@ func (h *History) leadsOn(ctx context.Context, span uint64, m archive.Manifest, 
 	for height := lastOf(span); height >= firstOf(span); height-- {
 		block, err := h.unpinnedBlock(ctx, m, height)
 		follows := func(heir *ledgerv1.Block) bool {
-			if proto.Equal(heir, holeAt(height+1)) {
+			if store.IsHole(heir) {
 				return sole
 			}
 			return h.config.Follows(block, heir) == nil
 		}
 		switch {
 		case sole && errors.Is(err, archive.ErrHole):
-			block = holeAt(height)
+			block = store.Hole(height)
 		case err != nil:
 			return nil, err
 		case !slices.ContainsFunc(next, follows):
@@ -126,9 +125,6 @@ func (h *History) leadsOn(ctx context.Context, span uint64, m archive.Manifest, 
 	}
 	return next[0], nil
 }
-
-// holeAt stands in for a block that is damaged everywhere.
-func holeAt(height uint64) *ledgerv1.Block { return &ledgerv1.Block{Height: height} }
 
 // copiesOf lists the siblings' pins of a span and the archive's manifests, the latest first, since a later one was
 // written because the first is wrong.

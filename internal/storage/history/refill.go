@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -84,7 +85,7 @@ func (h *History) refillBlocks(ctx context.Context, disk refillable, from, to ui
 	for height := from; height <= to && err == nil; height = disk.Lacking(height + 1) {
 		block, errRead := h.archivedBlock(ctx, height)
 		if errors.Is(errRead, archive.ErrHole) {
-			block = holeAt(height)
+			block = store.Hole(height)
 		} else if errRead != nil {
 			return errors.Join(errRead, disk.Refill(blocks))
 		}

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -35,7 +34,12 @@ func (h *History) dialSiblings() error {
 	return nil
 }
 
-func (h *History) witnesses() int { return cmp.Or(h.config.Witnesses, len(h.links)/3+1) }
+func (h *History) witnesses() int {
+	if h.config.Witnesses == nil {
+		return len(h.links)/3 + 1
+	}
+	return h.config.Witnesses()
+}
 
 // askSiblings asks all at once, and yields the answers as they come. It leaves out those that fail.
 func askSiblings[Answer any](

@@ -199,7 +199,7 @@ func TestSparesThatNeverRanDoNotShutOutAnEmptyNode(t *testing.T) {
 	spare := g.places[3]
 	must(t, g.listeners[3].Close())
 	g.checkServes(start(t, Config{
-		Archive: g.archiveOf(3), Key: g.keys[3], Witnesses: 3, Versioned: true,
+		Archive: g.archiveOf(3), Key: g.keys[3], Witnesses: func() int { return 3 }, Versioned: true,
 		Siblings: slices.Concat(g.places[:3], slices.Repeat([]ledger.Node{spare}, 6)),
 	}, &disk{blocks: g.blocks, forgotten: 2 * SpanBlocks}))
 }

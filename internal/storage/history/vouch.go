@@ -83,7 +83,7 @@ func (h *History) agreeByContent(
 		}
 		content := route.Hash(digest.Sum(nil))
 		same[content]++
-		if same[content] == h.witnesses() {
+		if same[content] >= h.witnesses() {
 			return pin, nil
 		}
 	}

@@ -129,7 +129,7 @@ func (r *run) hasOffset(height uint64, want int64) bool {
 func (r *run) append(w *writer, record *ledgerv1.Block) error {
 	var frameBytes int
 	var err error
-	if proto.Equal(record, &ledgerv1.Block{Height: record.GetHeight()}) {
+	if IsHole(record) {
 		// Every release takes this frame for a damaged one, and none for an empty block.
 		frameBytes, err = r.frames.WriteAt(make([]byte, frameHeaderBytes), r.end)
 	} else {

@@ -197,8 +197,12 @@ func (f *follower) agreed(ctx context.Context, sections []ledgerv1.Section) (com
 		return committed{}, err
 	}
 	commitment := route.Commit(answers[0].Block.Statements).Root()
-	attested := func(r digested) bool { return f.client.attests(*f.root, r.Block, commitment) }
-	return committed{answers[max(0, slices.IndexFunc(answers, attested))].FollowResponse, commitment}, nil
+	at := slices.IndexFunc(answers, func(r digested) bool { return f.client.attests(*f.root, r.Block, commitment) })
+	if at < 0 {
+		// The root may be lost, and a node that copied the block since may then have no attestation.
+		at = max(0, slices.IndexFunc(answers, func(r digested) bool { return len(r.Block.Attestation) > 0 }))
+	}
+	return committed{answers[at].FollowResponse, commitment}, nil
 }
 
 // digested is a node's word on a block, with the digest of what other nodes must say alike.

@@ -25,3 +25,18 @@ func NewVerifiersWith(others map[string]route.Verifier) *route.Verifiers {
 	}
 	return route.NewVerifiers(kinds)
 }
+
+// Corroborate returns an attestation of which each signature is in so many of these, or nil. They are different nodes'
+// copies for one block of a ledger that Ferry runs.
+func Corroborate(untrusted [][]byte, enough int) []byte {
+	copies := map[string]int{}
+	for _, attestation := range untrusted {
+		if copies[string(attestation)]++; copies[string(attestation)] == enough && len(attestation) > 0 {
+			return attestation
+		}
+	}
+	if joined := comet.Corroborate(untrusted, enough); joined != nil {
+		return joined
+	}
+	return quorum.Corroborate(untrusted, enough)
+}

@@ -136,6 +136,9 @@ func (n *Node) Seated() []string {
 	})
 }
 
+// IsLevel reports whether the node has caught up, and is in touch with a quorum that has not left it behind.
+func (n *Node) IsLevel() bool { return n.cleared && !n.lagging && 3*n.reached > 2*len(n.turns) }
+
 func (n *Node) names(test func(*peer) bool) (names []string) {
 	for i, p := range n.peers {
 		if test(p) {

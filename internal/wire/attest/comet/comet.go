@@ -46,10 +46,25 @@ const signaturesTag = 0
 
 // Attest joins validators' signatures, which are by position in the root. It returns nil if they are too few.
 func Attest(root route.TrustRoot, header quorum.Header, signatures map[int][]byte) []byte {
-	if joined := header.Join(root, signatures); joined != nil {
-		return append([]byte{signaturesTag}, joined...)
+	return tagged(header.Join(root, signatures))
+}
+
+func tagged(joined []byte) []byte {
+	if joined == nil {
+		return nil
 	}
-	return nil
+	return append([]byte{signaturesTag}, joined...)
+}
+
+// Corroborate is quorum.Corroborate. It passes over the form of rules version 1.
+func Corroborate(untrusted [][]byte, enough int) []byte {
+	var joined [][]byte
+	for _, attestation := range untrusted {
+		if len(attestation) > 0 && !IsHeader(attestation) {
+			joined = append(joined, attestation[1:])
+		}
+	}
+	return tagged(quorum.Corroborate(joined, enough))
 }
 
 // IsHeader reports whether an attestation has the form that rules version 1 gave it.

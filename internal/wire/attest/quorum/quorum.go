@@ -81,7 +81,10 @@ func (h Header) Signed(root route.TrustRoot, position int, signature []byte) boo
 // Join makes an attestation from just enough of the signatures, which are by position. It returns nil if
 // they are too few.
 func (h Header) Join(root route.TrustRoot, signatures map[int][]byte) []byte {
-	needed := Threshold(len(Validators(root.Data)))
+	return h.join(signatures, Threshold(len(Validators(root.Data))))
+}
+
+func (h Header) join(signatures map[int][]byte, needed int) []byte {
 	if len(signatures) < needed {
 		return nil
 	}

@@ -1,0 +1,87 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest"
+)
+
+// pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
+// ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
+func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
+	enough := max(s.witnesses, len(s.links)-s.sparesAmong(s.links)-s.witnesses+1)
+	answers, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (unread, err error) {
+		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
+		if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
+			return err, nil
+		}
+		return nil, err
+	})
+	var silent []*link
+	damaged, holding := 0, 0
+	for _, peer := range s.links {
+		switch unread, answered := answers[peer]; {
+		case !answered:
+			silent = append(silent, peer)
+		case unread == nil:
+			holding++
+		case connect.CodeOf(unread) == connect.CodeDataLoss:
+			damaged++
+		}
+	}
+	// A spare may be off for good.
+	if damaged < s.witnesses || holding+len(silent)-s.sparesAmong(silent) >= s.witnesses {
+		return nil, failure
+	}
+	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
+	return []*ledgerv1.Block{store.Hole(height)}, nil
+}
+
+// sparesAmong is how many of some peers must be spares, since too few seats are left for them.
+func (s *session) sparesAmong(peers []*link) int {
+	seats := s.seats()
+	if !seats.Level {
+		return 0
+	}
+	isSeated := func(peer *link) bool { return slices.Contains(seats.Peers, peer.name) }
+	unseated, seatsLeft := len(slices.DeleteFunc(slices.Clone(peers), isSeated)), seats.validators()-len(seats.Peers)
+	return max(0, unseated-seatsLeft)
+}
+
+// withoutRoot returns one or more of the confirmed records of validators whose rotation is lost. Nobody can check their
+// attestations, so each has only signatures that enough peers hold, and no attestation if those are too few.
+func (s *session) withoutRoot(
+	ctx context.Context, first uint64, records []*ledgerv1.Block,
+) ([]*ledgerv1.Block, error) {
+	request := &catchupv1.ReadHistoryRequest{First: first, Last: first + uint64(len(records)) - 1}
+	copies, err := askAll(ctx, s.links, s.witnesses, func(ctx context.Context, peer *link) ([]*ledgerv1.Block, error) {
+		response, err := peer.ReadHistory(ctx, request)
+		return response.GetRecords(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, record := range records {
+		if height := first + uint64(i); record.GetHeight() != height {
+			return nil, fmt.Errorf("it gave block %d for block %d", record.GetHeight(), height)
+		}
+		var attestations [][]byte
+		for _, copied := range copies {
+			if i < len(copied) {
+				attestations = append(attestations, copied[i].GetAttestation())
+			}
+		}
+		record.Attestation = attest.Corroborate(attestations, s.witnesses)
+		if record.Attestation == nil && i > 0 && len(attestations) < len(copies) {
+			return records[:i], nil // A peer's batch has ended, and its next may have what is lacking.
+		}
+	}
+	return records, nil
+}
