@@ -61,7 +61,7 @@ first handover from its next block on, of its own ledger's nodes too. The test o
 Once a false history has outgrown the true one, its blocks are later blocks too. The archive can show its own block at the data's height. If that is another
 block, and newer, the data is the first history, and that source is passed over. The node records when it learned so, since its own tip is soon the newer.
 A peer keeps only a last attestation, which does not tell the two apart. There the operator runs `ferry vouch`, which disowns every block made so far.
-It ends the wait for peers only at a start within an hour, with the watermark as it was, and never for data that has gone back since.
+It ends the wait for peers only at the next start, by a ticket in the machine's memory, within an hour, with the watermark as it was, and never for data that has gone back since.
 
 ## What remains, and why
 
@@ -75,7 +75,6 @@ Each case needs a third of the disks to go back with their watermarks, on machin
   That is a founder that starts first.
 - **The keys signed on another machine,** and the old one starts again without having booted, while no witness answers. Its trace is as true as its disk. To
   distrust it would give up the restart above.
-- **A backup made just after a vouch is put back within the hour,** in a new container on a machine that has not booted. That is the start for which the operator vouched.
 - **The peer lost its last second of sightings on all its nodes,** the data is from within that second, and another peer answers. The first peer still says what it took,
   but to obey that is to let a liar stop the ledger.
 
@@ -85,7 +84,7 @@ holds a proof asks again, and may answer until the reply comes. A peer on the th
 ## Restoring
 
 `ferry restore` copies a directory. The other design had nodes copy from one running survivor over the network, with no files to carry between machines. But it
-needs that survivor's keys and a machine to run it on, and what survives is often a disk or a backup. The command uses the same search, and the local watermarks.
+needs that survivor's keys and a machine to run it on, and what survives is often a disk or a backup. The command uses the same search, and the local watermarks and traces.
 It waits for nobody, since the nodes do when they start.
 
 ## Two smaller cases

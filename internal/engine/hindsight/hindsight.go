@@ -64,6 +64,10 @@ type Proof struct {
 	Root        route.TrustRoot
 	// Source names whoever showed it.
 	Source string
+
+	// block names it, whichever validators signed.
+	block  string
+	timeMs int64
 }
 
 // Explain says what the proof means for data that ends at a height.
@@ -80,7 +84,8 @@ func (t Tip) Check(verifiers *route.Verifiers, source string, untrusted []byte) 
 	for _, root := range append([]route.TrustRoot{t.Root}, t.Successors...) {
 		attested, err := verifiers.Attested(root, untrusted)
 		if err == nil && attested.Height > t.Height && attested.TimeMs >= t.GenesisMs {
-			return &Proof{Height: attested.Height, Attestation: untrusted, Root: root, Source: source}
+			block := fmt.Sprintf("%d-%d-%x", attested.Height, attested.TimeMs, attested.Commitment[:])
+			return &Proof{attested.Height, untrusted, root, source, block, attested.TimeMs}
 		}
 	}
 	return nil
@@ -88,7 +93,10 @@ func (t Tip) Check(verifiers *route.Verifiers, source string, untrusted []byte) 
 
 // Check is the tip's, less the blocks that an operator has disowned.
 func (s *Search) Check(tip Tip, source string, untrusted []byte) *Proof {
-	return s.vouched(tip).Check(s.verifiers, source, untrusted)
+	if proof := s.vouched(tip).Check(s.verifiers, source, untrusted); proof != nil && !s.isDisowned(proof) {
+		return proof
+	}
+	return nil
 }
 
 func (s *Search) vouched(tip Tip) Tip {

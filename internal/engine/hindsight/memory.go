@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +17,8 @@ import (
 // File is the name of a search's memory. It lies beside the watermark, so that it outlasts the data.
 const File = "later-blocks"
 
-// vouchLife is long enough to go round a ledger's machines and start them.
-const vouchLife = time.Hour
+// mostNamed bounds each list of blocks in a memory. A source shows only a few.
+const mostNamed = 1024
 
 // memory is what earlier searches have found out.
 type memory struct {
@@ -28,8 +28,10 @@ type memory struct {
 	// FirstMs is when the data was found to be the first of two histories. It has grown younger than the second since.
 	FirstMs int64 `json:"first_ms,omitempty"`
 	watermark.Word
-	// Boot is the machine's when that word was given.
-	Boot string `json:"vouched_boot,omitempty"`
+	// Ahead names the later blocks that were shown since that word and dated ahead of the clock, and Disowned those that
+	// were shown before it. No time tells them from the blocks that are yet to be made.
+	Ahead    []string `json:"ahead,omitempty"`
+	Disowned []string `json:"disowned,omitempty"`
 }
 
 // recall returns an empty memory if there is no file.
@@ -68,8 +70,9 @@ func (s *Search) Keep(source string, attestation []byte) error {
 // recalled returns the proof that was last kept, if it is still of a block after the tip.
 func (s *Search) recalled(tip Tip) *Proof {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.Check(tip, s.memory.Source, s.memory.Attestation)
+	source, attestation := s.memory.Source, s.memory.Attestation
+	s.mu.Unlock()
+	return s.Check(tip, source, attestation)
 }
 
 // precedes reports whether the tip is of an earlier history than a rival block at its height.
@@ -89,23 +92,43 @@ func (s *Search) precedes(tip Tip, rivalMs int64) (bool, error) {
 // Word is the last that an operator gave for the data.
 func (s *Search) Word() watermark.Word { return s.word }
 
-// isVouchedFor reports whether the operator's word is about this start. A backup that was made after it has it too.
-// The watermark tells whether a block has been made since, for block time may be ahead of the operator's clock.
-func (s *Search) isVouchedFor(tip Tip) bool {
-	return tip.Continuity != watermark.WentBack && tip.Marked == s.word.Marked && s.word.TimeMs > tip.GenesisMs &&
-		s.opened.Sub(time.UnixMilli(s.word.TimeMs)) < vouchLife && s.sameBoot
-}
-
-// bootID changes when the machine boots, which is also when it loses its trace. Only Linux has one.
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
-
-// Vouch records an operator's word that a stopped node's data is the latest. No block made so far counts against it,
-// and if it starts within vouchLife and before a boot, it waits for no peer until it has made another. marked is its
-// watermark.
-func Vouch(disk vfs.FS, dir string, marked uint64) error {
+// Vouch records an operator's word that a stopped node's data is the latest. No block counts against it that is dated
+// earlier, or that the node has been shown. marked is its watermark. The node's next start waits for no peer, if it has
+// one of the traces.
+func Vouch(disk vfs.FS, dir string, marked uint64, traces ...string) error {
+	earlier, _ := recall(disk, dir) // One that is damaged is replaced.
 	word := watermark.Word{TimeMs: time.Now().UnixMilli(), Marked: marked}
-	return memory{Word: word, Boot: bootID()}.store(disk, dir)
+	err := memory{Word: word, Disowned: latestOf(append(earlier.Disowned, earlier.Ahead...))}.store(disk, dir)
+	for _, trace := range traces {
+		if err == nil {
+			err = word.Issue(trace)
+		}
+	}
+	return err
 }
+
+// isDisowned reports whether an operator's word names a proof's block. If not, it notes one that the next word must name.
+func (s *Search) isDisowned(proof *Proof) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.Contains(s.memory.Disowned, proof.block) {
+		return true
+	}
+	if proof.timeMs > time.Now().UnixMilli() && !slices.Contains(s.memory.Ahead, proof.block) {
+		s.memory.Ahead, s.unstored = latestOf(append(s.memory.Ahead, proof.block)), true
+	}
+	return false
+}
+
+// storeNoted returns once the blocks that were noted will outlast a restart.
+func (s *Search) storeNoted() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unstored {
+		return nil
+	}
+	s.unstored = false
+	return s.memory.store(s.disk, s.dir)
+}
+
+func latestOf(blocks []string) []string { return blocks[max(0, len(blocks)-mostNamed):] }

@@ -64,12 +64,11 @@ type Search struct {
 	disk      vfs.FS
 	dir       string
 	word      watermark.Word
-	opened    time.Time
-	// sameBoot says that the machine has not booted since the word.
-	sameBoot bool
 
 	mu     sync.Mutex
 	memory memory
+	// unstored says that the memory has noted blocks which the disk lacks.
+	unstored bool
 	// overdue are the sources that have used up their patience, and not answered since.
 	overdue map[string]bool
 }
@@ -82,7 +81,7 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 	recalled, err := recall(disk, dir)
 	return &Search{
 		verifiers: verifiers, sources: sources, disk: disk, dir: dir, word: recalled.Word,
-		opened: time.Now(), sameBoot: recalled.Boot == bootID(), memory: recalled, overdue: map[string]bool{},
+		memory: recalled, overdue: map[string]bool{},
 	}, err
 }
 
@@ -188,13 +187,13 @@ func (s *Search) take(tip Tip, r reply, found *Finding) error {
 			found.Proof = proof
 		}
 	}
-	return nil
+	return s.storeNoted()
 }
 
 // awaited returns "" once the node may go on. Data that may have gone back waits for one peer, since no pair could move
 // until one answers. Data that is known to have gone back waits for them all.
 func (s *Search) awaited(tip Tip, sources []Source, unknown map[string]error) string {
-	if tip.Continuity == watermark.Unbroken || s.isVouchedFor(tip) {
+	if tip.Continuity == watermark.Unbroken {
 		return ""
 	}
 	answers, answered := map[string]int{}, map[string]bool{}

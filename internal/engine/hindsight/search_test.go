@@ -213,46 +213,6 @@ func TestOnlyTheSecondOfTwoHistoriesIsStoppedByTheOther(t *testing.T) {
 	})
 }
 
-func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
-	onNode(t, func(n *node) {
-		misled, dead := showing("misled", 0, n.block(50, ago(time.Second))), of("customs", 1, showing("dead", never))
-		n.start(misled)
-		n.check(Vouch(n.disk, "/", n.tip.Marked))
-		if found, _ := n.start(misled, dead); found.Proof != nil || found.Awaited != "" {
-			n.t.Fatalf("%+v", found)
-		}
-		n.tip.Height, n.tip.Marked, n.tip.TimeMs = 9, 9, ago(0)
-		if found, _ := n.start(misled, dead); found.Proof != nil || found.Awaited == "" {
-			n.t.Errorf("a block later: %+v", found)
-		}
-		if found, _ := n.start(showing("sound", 0, n.block(10, ago(0)))); found.Proof == nil {
-			n.t.Error("a block made since did not stop it")
-		}
-	})
-}
-
-func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
-	for name, putBack := range map[string]func(*node){
-		"the machine remembers a later block": func(n *node) { n.tip.Continuity = watermark.WentBack },
-		"it has booted, and an hour has gone": func(*node) { time.Sleep(time.Hour) },
-		"it has booted since the word": func(n *node) {
-			word, err := recall(n.disk, "/")
-			n.check(err)
-			word.Boot = "an earlier one"
-			n.check(word.store(n.disk, "/"))
-		},
-	} {
-		onNode(t, func(n *node) {
-			n.check(Vouch(n.disk, "/", n.tip.Marked))
-			putBack(n)
-			slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
-			if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
-				n.t.Errorf("%s, and it went on: %+v", name, found)
-			}
-		})
-	}
-}
-
 func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing.T) {
 	onNode(t, func(n *node) {
 		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, errNotYet }}
@@ -274,16 +234,6 @@ func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing
 	})
 }
 
-func TestAnOperatorsWordCoversDataWhoseBlockTimeIsAhead(t *testing.T) {
-	onNode(t, func(n *node) {
-		n.tip.TimeMs = ago(-30 * 24 * time.Hour)
-		n.check(Vouch(n.disk, "/", n.tip.Marked))
-		if found, _ := n.start(of("customs", 1, showing("dead", never))); found.Awaited != "" {
-			n.t.Error(found.Awaited)
-		}
-	})
-}
-
 func TestDataWaitsForEveryPeerOnlyWhileItLacksWhatItsMachineRemembers(t *testing.T) {
 	for traced, waits := range map[uint64]bool{0: true, 8: false, 9: false, 10: true} {
 		onNode(t, func(n *node) {
@@ -297,18 +247,4 @@ func TestDataWaitsForEveryPeerOnlyWhileItLacksWhatItsMachineRemembers(t *testing
 			}
 		})
 	}
-}
-
-// The node's disk, memory and clock are just those of the start that was vouched for.
-func TestAnOperatorsWordDoesNotCoverABackupThatIsPutBackWithinTheHour(t *testing.T) {
-	var wrong error
-	onNode(t, func(n *node) {
-		n.check(Vouch(n.disk, "/", n.tip.Marked))
-		time.Sleep(time.Minute)
-		slow := showing("slow", time.Minute/2, n.block(9, ago(0)))
-		if found, _ := n.start(of("customs", 1, slow)); found.Proof == nil {
-			wrong = errors.New("it went on before its peer had shown block 9")
-		}
-	})
-	openbug.Shows(t, "A backup made just after a vouch passes for the latest data in a new container", wrong)
 }

@@ -14,18 +14,11 @@ type Continuity int
 const (
 	// Untraced is that of a machine that has booted since the last mark, or never made one.
 	Untraced Continuity = iota
-	// Unbroken says that the mark is the last that was made on this machine.
+	// Unbroken says that the mark is the last that was made on this machine, or has just been vouched for there.
 	Unbroken
 	// WentBack says that the mark is older than that.
 	WentBack
 )
-
-// Word is an operator's, that a stopped node's data is the latest. The zero value is none.
-type Word struct {
-	TimeMs int64 `json:"vouched_ms,omitempty"`
-	// Marked is the height of the watermark at that time.
-	Marked uint64 `json:"vouched_mark,omitempty"`
-}
 
 // Start is how a node found its watermark.
 type Start struct {
@@ -47,27 +40,50 @@ type trace struct {
 }
 
 // Trace compares the watermark with its trace at a path, and keeps up a trace that is there. The path may be "".
-// The word is the last that was given for the data.
-func (f *File) Trace(path string, word Word) (Start, error) {
+// The word is the last that was given for the data. If this is the start that it was given for, a trace begins.
+func (f *File) Trace(path string, word Word) (start Start, err error) {
+	if start, f.trace, err = f.compare(path, word); err != nil || path == "" {
+		return start, err
+	}
+	vouched := word.redeem(path) && word.Marked == start.Marked
+	switch own := f.trace.height; {
+	case own == 0 && vouched && start.Continuity == Untraced:
+		start.Continuity = Unbroken
+	case own == 0:
+		return start, nil
+	case own < start.Marked:
+		// These keys have signed elsewhere since.
+		f.trace.height = 0
+		return start, os.WriteFile(f.trace.path, nil, 0o600)
+	}
+	return start, f.BeginTrace()
+}
+
+// Traced is the Start.Traced that Trace would give. It changes nothing.
+func (f *File) Traced(path string, word Word) (uint64, error) {
+	start, _, err := f.compare(path, word)
+	return start.Traced, err
+}
+
+func (f *File) compare(path string, word Word) (Start, trace, error) {
 	start := Start{Marked: f.mark.Height}
 	if path == "" {
-		return start, nil
+		return start, trace{}, nil
 	}
 	heights, err := tracesAt(path)
 	if err != nil {
-		return start, err
+		return start, trace{}, err
 	}
-	f.trace.path = traceName(path, word)
-	own := heights[word]
+	own := trace{path: traceName(path, word), height: heights[word]}
 	delete(heights, word)
 	var next Word
 	var latest uint64
 	for other, height := range heights {
 		if other.TimeMs <= word.TimeMs {
-			f.trace.earlier = append(f.trace.earlier, traceName(path, other))
+			own.earlier = append(own.earlier, traceName(path, other))
 			continue
 		}
-		f.trace.later, latest = append(f.trace.later, traceName(path, other)), max(latest, height)
+		own.later, latest = append(own.later, traceName(path, other)), max(latest, height)
 		if next == (Word{}) || other.TimeMs < next.TimeMs {
 			next = other
 		}
@@ -79,18 +95,13 @@ func (f *File) Trace(path string, word Word) (Start, error) {
 			start.Traced = latest
 		}
 	}
-	if own == 0 {
-		return start, nil
+	if own.height > 0 && own.height >= start.Marked {
+		start.Traced, start.Continuity = own.height, Unbroken
+		if own.height > start.Marked {
+			start.Continuity = WentBack
+		}
 	}
-	if own < start.Marked {
-		// These keys have signed elsewhere since.
-		return start, os.WriteFile(f.trace.path, nil, 0o600)
-	}
-	f.trace.height, start.Traced, start.Continuity = own, own, Unbroken
-	if own > start.Marked {
-		start.Continuity = WentBack
-	}
-	return start, f.BeginTrace()
+	return start, own, nil
 }
 
 // wordFormat ends the name of a trace that follows a word.

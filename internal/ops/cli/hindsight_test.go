@@ -157,6 +157,44 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 	}
 }
 
+// Promise 1: the backup has the operator's word, and the new container has no memory of what followed it.
+func TestABackupMadeAfterAnOperatorsWordWaitsInANewContainer(t *testing.T) {
+	o := testnet.Running(t)
+	defer o.LogOnFailure()
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	o.Stop("port.node0")
+	o.OK("vouch", "port")
+	putBack := snapshot(o, "port.node0")
+	o.Start()
+	o.Expect("call port/echo customs/echo pay", 0, "executed", "index 2")
+	o.Stop("port.node0", "customs.node0")
+
+	putBack()
+	reboot(o, "port")
+	o.Start("port.node0")
+	o.Eventually("doctor", awaitsPeer, "node customs.node")
+}
+
+func TestRestoreRefusesDataThatIsOlderThanItsMachineRemembers(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port")
+	defer o.LogOnFailure()
+	port := nodesOf(o, "port")
+	o.Eventually("status", "port")
+	o.Stop(port...)
+	putBack := snapshot(o, port...)
+	o.Start(port...)
+	o.Eventually("admin service add port/one echo")
+	o.Expect("admin service add port/two echo", 0, "final at height")
+	o.Stop(port...)
+
+	putBack()
+	// The node that stopped last has every block of the backup.
+	restore := "restore port " + o.Layout.NodeData(port[3])
+	o.Expect(restore, 1, "this machine remembers that port.node", "ferry vouch")
+	o.OK("vouch", "port")
+	o.Expect(restore, 0, "Restored port")
+}
+
 // Each ledger needs the word of three of the other's nodes, and one of those has yet to copy its state.
 func TestTwoLedgersBootWithOneNodeOffAndOneEmptyEach(t *testing.T) {
 	o := testnet.Running(t, "--engine", "comet")

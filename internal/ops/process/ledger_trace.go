@@ -14,17 +14,45 @@ const traceLife = 7 * 24 * time.Hour
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
 func traceOf(p *process) string {
-	dir := filepath.Join(cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", os.Geteuid()))
-	_ = os.Mkdir(dir, 0o700) // It is usually there already.
-	if owner := ownerOf(os.Lstat(dir)); owner == nil || int(owner.Uid) != os.Geteuid() {
+	dir := memoryOf(os.Geteuid())
+	if dir == "" {
 		return ""
 	}
 	return traceIn(dir, p.Key.String(), p.Ledger.GenesisUnixMS)
 }
 
+// tracesOf is traceOf for an operator's command. Under sudo the node may run as the owner of its state.
+func tracesOf(p *process) (traces []string) {
+	users := []int{os.Geteuid()}
+	if owner := ownerOf(os.Stat(p.Layout.NodeState(p.Name))); owner != nil && owner.Uid != 0 && users[0] == 0 {
+		users = append(users, int(owner.Uid))
+	}
+	for _, user := range users {
+		if dir := memoryOf(user); dir != "" {
+			traces = append(traces, filepath.Join(dir, traceName(p.Key.String(), p.Ledger.GenesisUnixMS)))
+		}
+	}
+	return traces
+}
+
+// memoryOf returns a user's own directory in memory, or "".
+func memoryOf(user int) string {
+	dir := filepath.Join(cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", user))
+	if os.Mkdir(dir, 0o700) == nil {
+		_ = os.Lchown(dir, user, -1) // A failure shows below.
+	}
+	info, err := os.Lstat(dir)
+	if owner := ownerOf(info, err); owner == nil || int(owner.Uid) != user || !info.IsDir() {
+		return ""
+	}
+	return dir
+}
+
+func traceName(key string, genesisMs int64) string { return fmt.Sprint(key, "-", genesisMs) }
+
 // traceIn also removes the traces that are stale, or are of an earlier ledger with the same key.
 func traceIn(dir, key string, genesisMs int64) string {
-	own := fmt.Sprint(key, "-", genesisMs)
+	own := traceName(key, genesisMs)
 	traces, _ := os.ReadDir(dir) // Whatever stays does no harm.
 	for _, trace := range traces {
 		info, err := trace.Info()

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ type Restored struct {
 }
 
 // Restore gives one node's data directory to each node of a CometBFT ledger whose key is on this machine. They must
-// all be stopped. It changes nothing if a watermark, a node, the archive or a peer ledger shows a later block,
+// all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a peer ledger shows a later block,
 // and never the source.
 func Restore(ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string) (
 	_ *Restored, err error,
@@ -69,6 +70,7 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	}
 	defer release()
 	done.Height = tip.Height
+	var remembered error
 	for _, p := range local {
 		// The watermark's lock keeps the node from starting meanwhile.
 		signed, err := watermark.Open(vfs.Default, p.Layout.Watermark(p.Name), true)
@@ -79,8 +81,10 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 		if err := checkNotPast(p, signed.Mark().Height, tip, slices.Contains(takers, p)); err != nil {
 			return nil, err
 		}
+		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip))
 	}
-	if err := checkNoneSawPast(ctx, local[0], tip, done); err != nil {
+	// A proof says more than a trace, which may be of a false history.
+	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
 		return nil, err
 	}
 	return done, giveCopies(takers, done)
@@ -174,6 +178,25 @@ func checkNotPast(p *process, signed uint64, tip hindsight.Tip, hasOtherData boo
 	if signed > tip.Height {
 		return hint.Next(fmt.Errorf("the watermark of %s shows that it signed block %d, and this data ends at block %d",
 			p.Name, signed, tip.Height), findLater)
+	}
+	return nil
+}
+
+// checkNotTraced refuses a tip that the machine remembers a node going past, whose watermark may have been put back.
+func checkNotTraced(p *process, signed *watermark.File, tip hindsight.Tip) error {
+	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers, nil)
+	if err != nil {
+		return err
+	}
+	for _, trace := range tracesOf(p) {
+		traced, err := signed.Traced(trace, search.Word())
+		if err != nil {
+			return err
+		}
+		if traced > tip.Height {
+			return hint.Next(fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
+				p.Name, traced, tip.Height), findLater+"; if that block was of a false history, run `ferry vouch` first")
+		}
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes
 	if err != nil {
 		return nil, err
 	}
-	marks := make([]uint64, len(local))
+	marks, traces := make([]uint64, len(local)), make([][]string, len(local))
 	for i, p := range local {
 		defer func() { err = errors.Join(err, handBack(p)) }()
 		var held io.Closer
@@ -31,9 +31,13 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes
 			return nil, hint.Next(err, "stop %s, and run this again", p.Name)
 		}
 		defer held.Close()
+		if traces[i] = tracesOf(p); len(traces[i]) == 0 {
+			return nil, hint.Next(errors.New("there is no directory in memory in which to leave word for the next start"),
+				"set $FERRY_MEMORY to one, for this command and for %s", p.Name)
+		}
 	}
 	for i, p := range local {
-		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name), marks[i]); err != nil {
+		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name), marks[i], traces[i]...); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,38 @@
+package watermark
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+)
+
+// ticketLife is long enough to go round a ledger's machines and start them.
+const ticketLife = time.Hour
+
+// Word is an operator's, that a stopped node's data is the latest. The zero value is none.
+type Word struct {
+	TimeMs int64 `json:"vouched_ms,omitempty"`
+	// Marked is the height of the watermark at that time.
+	Marked uint64 `json:"vouched_mark,omitempty"`
+}
+
+// Issue leaves a ticket for the node's next start beside its trace. A backup has the word too, but never the ticket.
+func (w Word) Issue(trace string) error {
+	// The directory may be another user's, so no link is followed.
+	ticket, err := os.OpenFile(w.ticket(trace), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("leave word for the next start: %w", err)
+	}
+	return ticket.Close()
+}
+
+// redeem uses up the ticket, and reports whether there was one that is still good.
+func (w Word) redeem(trace string) bool {
+	return os.Remove(w.ticket(trace)) == nil && time.Since(time.UnixMilli(w.TimeMs)) < ticketLife
+}
+
+func (w Word) ticket(trace string) string { return traceName(trace, w) + ".ticket" }
