@@ -28,8 +28,8 @@ type memory struct {
 	// FirstMs is when the data was found to be the first of two histories. It has grown younger than the second since.
 	FirstMs int64 `json:"first_ms,omitempty"`
 	watermark.Word
-	// Ahead names the later blocks that were shown since that word and dated ahead of the clock, and Disowned those that
-	// were shown before it. No time tells them from the blocks that are yet to be made.
+	// Ahead names the later blocks that were shown since that word and dated ahead of the clock, and Disowned those
+	// shown before it. No time tells them from the blocks that are yet to be made.
 	Ahead    []string `json:"ahead,omitempty"`
 	Disowned []string `json:"disowned,omitempty"`
 }
@@ -107,7 +107,7 @@ func Vouch(disk vfs.FS, dir string, marked uint64, traces ...string) error {
 	return err
 }
 
-// isDisowned reports whether an operator's word names a proof's block. If not, it notes one that the next word must name.
+// isDisowned reports whether an operator's word names a proof's block. It notes one that the next must name.
 func (s *Search) isDisowned(proof *Proof) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

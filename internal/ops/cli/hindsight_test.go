@@ -176,20 +176,17 @@ func TestABackupMadeAfterAnOperatorsWordWaitsInANewContainer(t *testing.T) {
 }
 
 func TestRestoreRefusesDataThatIsOlderThanItsMachineRemembers(t *testing.T) {
-	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port")
+	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port", "--validators", "1")
 	defer o.LogOnFailure()
-	port := nodesOf(o, "port")
-	o.Eventually("status", "port")
-	o.Stop(port...)
-	putBack := snapshot(o, port...)
-	o.Start(port...)
-	o.Eventually("admin service add port/one echo")
-	o.Expect("admin service add port/two echo", 0, "final at height")
-	o.Stop(port...)
+	o.Expect("admin service add port/one echo", 0, "final at height")
+	o.Stop("port.node0")
+	putBack := snapshot(o, "port.node0")
+	o.Start()
+	o.Eventually("admin service add port/two echo", "final at height")
+	o.Stop("port.node0")
 
 	putBack()
-	// The node that stopped last has every block of the backup.
-	restore := "restore port " + o.Layout.NodeData(port[3])
+	restore := "restore port " + o.Layout.NodeData("port.node0")
 	o.Expect(restore, 1, "this machine remembers that port.node", "ferry vouch")
 	o.OK("vouch", "port")
 	o.Expect(restore, 0, "Restored port")

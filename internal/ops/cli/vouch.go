@@ -34,7 +34,7 @@ freeze the ledger.`,
 				if len(done.Elsewhere) > 0 {
 					fmt.Fprintf(w, "Run this on the machines of %s too.\n", strings.Join(done.Elsewhere, ", "))
 				}
-				fmt.Fprintln(w, "Then start every node within an hour, in this container if this is one, and before a boot.")
+				fmt.Fprintln(w, "Then start every node within an hour, and before a boot or a new container.")
 			})
 		}),
 	}

@@ -39,8 +39,8 @@ type Restored struct {
 }
 
 // Restore gives one node's data directory to each node of a CometBFT ledger whose key is on this machine. They must
-// all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a peer ledger shows a later block,
-// and never the source.
+// all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a peer ledger shows a later
+// block, and never the source.
 func Restore(ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string) (
 	_ *Restored, err error,
 ) {
@@ -194,8 +194,10 @@ func checkNotTraced(p *process, signed *watermark.File, tip hindsight.Tip) error
 			return err
 		}
 		if traced > tip.Height {
-			return hint.Next(fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
-				p.Name, traced, tip.Height), findLater+"; if that block was of a false history, run `ferry vouch` first")
+			return hint.Next(
+				fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
+					p.Name, traced, tip.Height),
+				findLater+"; if that block was of a false history, run `ferry vouch` first")
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes
 		}
 		defer held.Close()
 		if traces[i] = tracesOf(p); len(traces[i]) == 0 {
-			return nil, hint.Next(errors.New("there is no directory in memory in which to leave word for the next start"),
+			return nil, hint.Next(errors.New("there is no directory in memory to leave word in"),
 				"set $FERRY_MEMORY to one, for this command and for %s", p.Name)
 		}
 	}
