@@ -6,11 +6,20 @@ own gateways a false outcome, although no peer would take it.
 Four are needed only for consensus, which adapters do not keep. A reader of three now wants two to agree, so one may lie or fail. The cost is that
 two of the three must be up, where one was enough.
 
-One or two adapters are still believed singly. Two that disagree are word against word, and wanting both would let either stop the ledger's reads,
-which is what the second is there to prevent. The way out is a proof with every answer. A block's attestation covers its statements but not its
-events, and the state has no proof that every engine can give, so that would be a new interface for all attached ledgers. `ferry init` makes four.
+A reader of two now wants both. That was once tried and dropped, since one adapter that is down, or whose node lags, then stops every read. But a liar beside a silent adapter and a sound one beside a dead adapter give a reader the
+same bytes, so it is that or a wrong answer. The cost is that two adapters are less available than one: the ledger's gateways and admin wait for both. Relays need only one, so calls that are saved or incoming go on. To do without an adapter
+that is gone for good, take it out of the network file. `ferry init` makes four.
 
-Wanting both of two was later tried. It ends the lie, and `TestNoAdapterThatIsBehindHidesTheLastBlock` then fails: one adapter that is down, or whose node lags, stops every read, so two are less available than one. A liar beside a
-silent adapter and a sound one beside a dead adapter give a reader the same bytes, so no rule serves both. Nor would proofs be enough, since a query's answer and a refusal come from running code, and only a second node can check that.
+**Still open:** a ledger's only adapter is believed. The chain's own proofs do not serve its reader:
 
-`TestThreeAdaptersWithstandOne` shows the fix, and `TestOneOfTwoAdaptersIsNotBelieved` what is left.
+| The reader is told | The chain proves |
+|---|---|
+| a block's statements | them, and peers check that |
+| its events: saved calls, offers, outcomes | nothing, since no attested statement covers them |
+| a look-up or an inbox | at most single keys of the state, by a proof that each engine would have to add to the interface |
+| a query's answer, or a refusal | nothing: they come from running code |
+| which block is the last | nothing: an old attestation is as good as a new one |
+
+A state statement on the chain would cover the second row, with a chain upgrade. The last two need a second node whatever is built, and an adapter that hides blocks can still deny a saved call.
+
+`TestThreeAdaptersWithstandOne` and `TestOneOfTwoAdaptersIsNotBelieved` show the fix. The second was an expected failure before it. `TestALedgersOnlyAdapterIsNotBelieved` shows what is left.

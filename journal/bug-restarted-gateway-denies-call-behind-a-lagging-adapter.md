@@ -7,7 +7,7 @@ A gateway starts from a height that [enough validators have not passed](bug-liar
 reduced to a count that overlaps any set that can give a block. One of two can, and nothing was asked of the other. With three or more the overlap could be a liar alone.
 
 A gateway now starts at once only if every adapter denies a later block. If one has not within 2 s, the gateway puts a cancel of no call into
-a block, and starts from that. Of two adapters it uses the one that is ahead. Asking the clock whether a block is recent was the other design,
+a block, and starts from that. Of two adapters it [waits for both](bug-attached-ledger-believes-one-adapter.md). Asking the clock whether a block is recent was the other design,
 but an idle ledger has none, and a clock can be wrong.
 
 The cost falls on a gateway that starts while an adapter is down: 2 s, two or three blocks, and one fee. If the chain then takes no transaction, as when

@@ -25,12 +25,24 @@ func TestThreeAdaptersWithstandOne(t *testing.T) {
 	}
 }
 
-// Each of two adapters stands in for the other, so neither can be asked to bear the other out.
 func TestOneOfTwoAdaptersIsNotBelieved(t *testing.T) {
-	nodes := serve(t, attached, says(7, "lie"), refuses(connect.CodeUnavailable))
+	for _, other := range []*witness{refuses(connect.CodeUnavailable), says(7, "truth")} {
+		nodes := serve(t, attached, says(7, "lie"), other)
+		if response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err == nil {
+			t.Errorf("the read gives %q", response.GetRegistry())
+		}
+	}
+	nodes := serve(t, attached, says(7, "truth"), says(7, "truth"))
+	if _, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALedgersOnlyAdapterIsNotBelieved(t *testing.T) {
+	nodes := serve(t, attached, says(7, "lie"))
 	var wrong error
 	if response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err == nil {
 		wrong = fmt.Errorf("the read gives %q", response.GetRegistry())
 	}
-	openbug.Shows(t, "One of one or two adapters is believed", wrong)
+	openbug.Shows(t, "A ledger's only adapter is believed", wrong)
 }

@@ -32,8 +32,8 @@ func thresholds(nodes []Node) (witnesses, working int) {
 	if nodes[0].Validators > 0 {
 		validators = nodes[0].Validators
 	}
-	// Adapters have no consensus to keep, so three are enough to withstand one.
-	if nodes[0].Validators == 0 && count == 3 {
+	// Adapters have no consensus to keep, so two are enough to catch a liar, and three to go on without it.
+	if nodes[0].Validators == 0 && (count == 2 || count == 3) {
 		return 2, 2
 	}
 	faulty, spares := quorum.Faulty(validators), max(0, count-validators)

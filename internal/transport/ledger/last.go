@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,15 +20,11 @@ import (
 	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
 	// denialsWait is when Last gives up, so that its caller asks the nodes afresh.
 	denialsWait = 5 * time.Second
-	// adaptersWait is how long Last waits for an attached ledger's last adapter, and markWait then for a block.
-	adaptersWait = 2 * time.Second
-	markWait     = 3 * time.Minute
 	// seatRules is the first version under which every node's program proves its validator keys to a gateway.
 	seatRules = 4
 )
@@ -42,78 +38,92 @@ type denial struct {
 	unproved bool
 }
 
+// A canvass gathers the nodes' denials of a block after the last that the client has read.
+type canvass struct {
+	client  *Client
+	answers chan denial
+	denials []denial
+	// settings is the registry at that height.
+	height   uint64
+	settings *registry.Registry
+}
+
 // Last returns a height that is no lower than that of any block which was final when it was called. It is for members.
 //
 // Enough nodes to give an answer are too few for this, since a liar may side with one that is behind. It takes so many
 // validators' denials of a later block that the rest, with all who may lie, could not have attested one.
-//
-// Adapters attest nothing, and any one may be the only sound one that has shown a block. So it takes all of them, or
-// else a new block.
 func (c *Client) Last(ctx context.Context) (uint64, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	waiting, cancel := context.WithTimeout(ctx, denialsWait)
 	defer cancel()
-	answers := make(chan denial, len(c.nodes))
+	v := &canvass{client: c, answers: make(chan denial, len(c.nodes))}
 	for _, n := range c.nodes {
-		asking.Go(func() {
-			for pause := firstRetry; waiting.Err() == nil; pause = min(2*pause, lastRetry) {
-				if d, err := n.deny(waiting); err == nil {
-					answers <- d
-					return
-				}
-				wake.Sleep(waiting, pause)
-			}
-		})
+		asking.Go(func() { n.keepDenying(waiting, v.answers) })
 	}
-	var denials []denial
-	began := time.Now()
-	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
-		response, err := c.Registry(ctx, &ledgerv1.RegistryRequest{})
-		if err != nil {
-			return 0, err
-		}
-		settings, err := registry.Decode(response.Registry)
-		if err != nil {
-			return 0, c.wrap(fmt.Errorf("registry at block %d: %w", response.Height, err))
-		}
-		seated := settings.Root.Kind == comet.Kind
-		for again := time.After(pause); again != nil; {
-			have, need := c.weigh(denials, settings, response.Height)
-			if have >= need {
-				return response.Height, nil
-			}
-			if !seated && time.Since(began) > adaptersWait {
-				cancel()
-				return c.mark(ctx)
-			}
-			select {
-			case d := <-answers:
-				denials = append(denials, d)
-				if c.witnesses == 1 && d.height > response.Height {
-					at := slices.IndexFunc(c.nodes, func(n node) bool { return n.Node == d.node })
-					c.moveTo(c.stay.Load(), at, errors.New("another node has a later block"))
-				}
-			case <-again:
-				again = nil
-			case <-waiting.Done():
-				return 0, c.wrap(connect.Errorf(connect.CodeUnavailable,
-					"%d validators must say that block %d is the last, and %d do", need, response.Height, have))
-			}
-		}
+	if err := v.read(ctx); err != nil {
+		return 0, err
 	}
+	if v.settings.Root.Kind != comet.Kind {
+		return v.lastOfAdapters(ctx)
+	}
+	enough, err := v.await(ctx, waiting.Done(), func() bool {
+		have, need := v.weigh()
+		return have >= need
+	})
+	if enough || err != nil {
+		return v.height, err
+	}
+	have, need := v.weigh()
+	return 0, c.wrap(connect.Errorf(connect.CodeUnavailable,
+		"%d validators must say that block %d is the last, and %d do", need, v.height, have))
 }
 
-// mark returns a block that was made after it was called. The cancel names no call, and so changes nothing.
-func (c *Client) mark(ctx context.Context) (uint64, error) {
-	waiting, cancel := context.WithTimeout(ctx, markWait)
-	defer cancel()
-	height, _, err := c.Transact(waiting, txn.Op{Kind: txn.Cancel, Service: "gateway", Key: rand.Text()})
-	if err != nil && waiting.Err() != nil {
-		return 0, c.wrap(connect.NewError(connect.CodeUnavailable,
-			"an adapter has not said which block is the last, and the others get nothing into a new one"))
+func (v *canvass) read(ctx context.Context) error {
+	response, err := v.client.Registry(ctx, &ledgerv1.RegistryRequest{})
+	if err != nil {
+		return err
 	}
-	return height, err
+	if v.settings, err = registry.Decode(response.Registry); err != nil {
+		return v.client.wrap(fmt.Errorf("registry at block %d: %w", response.Height, err))
+	}
+	v.height = response.Height
+	return nil
+}
+
+// await takes denials and reads later heights until they are enough, or it is late.
+func (v *canvass) await(ctx context.Context, late <-chan struct{}, isEnough func() bool) (bool, error) {
+	c, pause := v.client, firstRetry
+	for again := time.After(pause); !isEnough(); {
+		select {
+		case d := <-v.answers:
+			v.denials = append(v.denials, d)
+			if c.witnesses == 1 && d.height > v.height {
+				at := slices.IndexFunc(c.nodes, func(n node) bool { return n.Node == d.node })
+				c.moveTo(c.stay.Load(), at, errors.New("another node has a later block"))
+			}
+		case <-again:
+			if err := v.read(ctx); err != nil {
+				return false, err
+			}
+			pause = min(2*pause, lastRetry)
+			again = time.After(pause)
+		case <-late:
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// keepDenying asks a node until it gives one denial.
+func (n node) keepDenying(ctx context.Context, answers chan<- denial) {
+	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
+		if d, err := n.deny(ctx); err == nil {
+			answers <- d
+			return
+		}
+		wake.Sleep(ctx, pause)
+	}
 }
 
 func (n node) deny(ctx context.Context) (denial, error) {
@@ -131,31 +141,24 @@ func (n node) deny(ctx context.Context) (denial, error) {
 	return denial{n.Node, info.Height, held.GetProofs(), err != nil}, nil
 }
 
-// weigh counts the validators that deny the block after a height, under that height's registry.
-func (c *Client) weigh(denials []denial, settings *registry.Registry, height uint64) (have, need int) {
-	seated := settings.Root.Kind == comet.Kind
-	var validators []identity.PublicKey
-	switch {
-	case seated:
-		for _, key := range quorum.Validators(settings.Root.Data) {
-			validators = append(validators, identity.PublicKey(key))
-		}
-		need = len(validators) - quorum.Threshold(len(validators)) + quorum.Faulty(len(validators)) + 1
-	case len(c.nodes) > 1:
-		need = len(namesOf(c.config.Nodes))
-	}
+// weigh counts the validators that deny the block after the height.
+func (v *canvass) weigh() (have, need int) {
+	validators := quorum.Validators(v.settings.Root.Data)
 	// The map has a seat for each node, since one that is moving answers at two addresses.
 	seats := map[string]string{}
-	for _, d := range denials {
-		if d.height > height {
+	for _, d := range v.denials {
+		if d.height > v.height {
 			continue
 		}
-		holds := func(key identity.PublicKey) bool { return identity.Possesses(d.node.Key, key, d.proofs) }
+		holds := func(key ed25519.PublicKey) bool {
+			return identity.Possesses(d.node.Key, identity.PublicKey(key), d.proofs)
+		}
 		if seat := slices.IndexFunc(validators, holds); seat >= 0 {
-			seats[d.node.Name] = validators[seat].String()
-		} else if !seated || d.unproved && settings.InForce().Rules < seatRules {
+			seats[d.node.Name] = identity.PublicKey(validators[seat]).String()
+		} else if d.unproved && v.settings.InForce().Rules < seatRules {
 			seats[d.node.Name] = d.node.Name
 		}
 	}
+	need = len(validators) - quorum.Threshold(len(validators)) + quorum.Faulty(len(validators)) + 1
 	return len(slices.Compact(slices.Sorted(maps.Values(seats)))), need
 }

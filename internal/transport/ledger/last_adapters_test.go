@@ -53,13 +53,15 @@ func (a adapter) Follow(
 
 func TestNoAdapterThatIsBehindHidesTheLastBlock(t *testing.T) {
 	t.Parallel()
-	const down = 0
+	const down, none = 0, 0
 	for name, c := range map[string]struct {
 		heights []uint64
 		want    uint64
 	}{
-		"one of two is behind":         {[]uint64{7, 4}, 7},
-		"the other of two is down":     {[]uint64{4, down}, nextBlock},
+		"one of two is behind":         {[]uint64{7, 4}, none},
+		"the other of two is down":     {[]uint64{4, down}, none},
+		"both of two agree":            {[]uint64{7, 7}, 7},
+		"one of three is behind":       {[]uint64{7, 7, 4}, 7},
 		"a liar sides with a slow one": {[]uint64{4, 4, down}, nextBlock},
 		"all agree":                    {[]uint64{7, 7, 7}, 7},
 	} {
@@ -76,6 +78,9 @@ func TestNoAdapterThatIsBehindHidesTheLastBlock(t *testing.T) {
 					adapters = append(adapters, adapter{node, batch})
 				}
 				last, err := clientOf(t, serve(t, attached, adapters...)).Last(t.Context())
+				if c.want == none && connect.CodeOf(err) != connect.CodeUnavailable {
+					t.Errorf("got block %d, %v; want it to be unavailable", last, err)
+				}
 				// On a busy machine an adapter may be too slow to count, which costs a block.
 				if last != c.want && (last != nextBlock || batch.Load() == nil) {
 					t.Errorf("got block %d, %v; want %d", last, err, c.want)
