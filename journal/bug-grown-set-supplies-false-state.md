@@ -21,4 +21,13 @@ Retired keys can still mislead a node that missed their rotation, while too few 
 what it would see if there had been no rotation and the silent nodes were spares that are off. There it must go on, or three sound validators of four stay halted. Without the second case above,
 `TestThreeValidatorsOfFourGoOnWithoutTheirSpares` is that halt. Nothing that the node holds is newer than the keys, so no rule serves both. `TestRetiredKeysSupplyNoFalseState` shows it, as an expected failure.
 
+Giving up that way out would not end it either. Whoever has the retired keys of enough nodes for any count, or of all that the node lists, can show it a whole ledger at work in which no rotation came. What was weighed:
+
+| Option | Why not |
+|---|---|
+| Ask another ledger for the handover, as the search for later blocks does | The node is cut off, so the peers are silent too. To wait for one halts a sound ledger beside its dead peer, against P5. |
+| Let a root expire | An empty node has only the first root, so none could join a ledger that is older than that without a new network file. |
+| Refuse keys that the file shows to be retired | Only the admin's file learns of rotations. |
+| Have nodes erase retired keys | Key directories may be read-only, and a node that lies keeps its keys anyway. |
+
 The digests of archived spans [follow the same rule](bug-three-of-ten-vouch-for-a-false-span.md).

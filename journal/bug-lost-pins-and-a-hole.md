@@ -5,10 +5,12 @@ An independent tester, a model, deleted `pins/` on a CometBFT ledger of one node
 Such a node walks back from its own blocks, each of which commits to the one before, and a hole breaks that chain. A lone node now crosses it if the span has only one copy, since nobody
 else writes its archive. `TestALoneNodeWithoutPinsReadsBackPastAHole` shows it.
 
-Two cases remain, each with a test that is expected to fail. Neither gives a wrong answer or deletes anything.
+Spans were also pinned strictly in order, so one that could not be had stopped the archive for good: a lost manifest on a lone node, or a hole on several. Such a span is now left unpinned, and the pass that tends the archive
+pins it once it is back. I had thought that this needed a pin to stand for the loss, which must never be published. No pin at all does the same. The first span after it is checked against any copy of the block before, since it commits to that.
 
-- Several nodes that all lose their pins cannot cross a hole, nor then pin any later span. One of them could write a false hole, and put an earlier ledger's blocks before it.
-  Any f + 1 nodes' pins avoid that. See `TestNodesWithoutPinsReadBackPastAHole`.
-- A lone node that has lost its pins and one manifest reads the other spans, but archives no more, since spans are pinned in order. Restoring the manifest cures it.
-  I did not build a pin that stands for a lost span: it must never be published, must give way when the manifest is back, and earlier releases would take it for a true one.
-  See `TestALoneNodeWithoutPinsArchivesPastALostManifest`.
+It costs a look for each lost span at every start, and one a second while any is lost. A node that has lost its index too cannot index past such a span, so its listings scan until that is restored.
+
+`TestALoneNodeWithoutPinsArchivesPastALostManifest` and `TestNodesWithoutPinsReadAndArchiveTheSpansAfterAHole` show it. I saw both fail without the fix.
+
+**Still open:** several nodes that all lose their pins cannot read the span that has a hole, nor those before it. One of them could write a false hole, and put a drill's blocks before it, which the same keys have attested. Only the lost block
+tied the earlier ones to this history, and the events of the next are stated together with its commitment. Any f + 1 nodes' pins avoid that. `TestNodesWithoutPinsReadBackPastAHole` shows it, as an expected failure.

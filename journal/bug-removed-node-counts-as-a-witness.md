@@ -11,4 +11,7 @@ Wanting three of four for every read was tried. `TestAReadIsWhatASoundValidatorS
 after two removals that the reader has missed, the same liar makes three. Having the removal wait for every reader would let one stopped gateway block it, and commands on other machines are not known at all.
 Letting a list expire would bring the wait of three of four to any ledger that is halted for longer than that.
 
-`TestARemovedNodeBearsNoLiarOut` shows it, as an expected failure.
+No count serves, however high. Let every node that the reader lists be replaced while it is stopped. Those four can then give it all that a sound ledger at work would, new attested blocks too, since they have every key that it knows.
+A reader that believes the one believes the other. Only what is outside the reader can part them: that removed keys are destroyed, or that somebody brings it a newer network file.
+
+It costs nothing as it stands. `TestARemovedNodeBearsNoLiarOut` shows it, as an expected failure.

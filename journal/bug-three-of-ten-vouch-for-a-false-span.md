@@ -16,4 +16,5 @@ its file and its state know of. If the set has shrunk unknown to both, it may no
 The cost falls on ledgers with spares. Four validators with one or two spares need three witnesses in place of two, and seven with spares need four or five. Two proven validators of four still
 serve a node that is only behind, under rules 3, but not an empty one, nor for pins. So with the spare off and a validator down, a second validator that has lost its disk waits for either.
 
-`TestThreeOfTenNodesVouchForASpanOnlyIfTheRestAreKnownToBeSpares`, `TestAValidatorAndASpareSupplyNoFalseState` and `TestTwoEmptyNodesCopyTheHistoryBesideFiveSparesThatAreOff` show it. I saw each fail with the old count.
+`TestThreeOfTenNodesVouchForASpanOnlyIfTheRestAreKnownToBeSpares`, `TestAValidatorAndASpareSupplyNoFalseState`, `TestTwoEmptyNodesCopyTheHistoryBesideFiveSparesThatAreOff` and
+`TestAnEmptyValidatorCopiesTheHistoryFromThreeOfTenNodes` show it. I saw each fail with the old count.

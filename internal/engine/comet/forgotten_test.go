@@ -6,11 +6,26 @@ import (
 	"path/filepath"
 	"testing"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
 // forgetAll leaves a stopped node only its last attested block, as if the others had gone to an archive.
 func (c *cluster) forgetAll(node int) {
+	c.keepOnlyState(node, func(whole, short *store.Store) { c.check(short.Forget(whole.Attested())) })
+}
+
+// forgetWrites leaves a stopped node its history and no log, so that its peers can only copy its state.
+func (c *cluster) forgetWrites(node int) {
+	c.keepOnlyState(node, func(whole, short *store.Store) {
+		for height := uint64(1); height < whole.Attested(); height++ {
+			record, err := whole.Block(height)
+			c.check(errors.Join(err, short.Backfill([]*ledgerv1.Block{record})))
+		}
+	})
+}
+
+func (c *cluster) keepOnlyState(node int, finish func(whole, short *store.Store)) {
 	dir := filepath.Join(c.data(node), "ledger")
 	c.check(os.Rename(dir, dir+"-whole"))
 	whole, err := store.Open(dir+"-whole", store.Options{})
@@ -27,7 +42,9 @@ func (c *cluster) forgetAll(node int) {
 	export.Release()
 	copied, err := short.BeginImport(record)
 	c.check(err)
-	c.check(errors.Join(copied.Add(state), copied.Install(), short.Forget(height), short.Close(), whole.Close()))
+	c.check(errors.Join(copied.Add(state), copied.Install()))
+	finish(whole, short)
+	c.check(errors.Join(short.Close(), whole.Close()))
 }
 
 func TestValidatorReturnsAfterItsPeersHaveForgottenItsUnattestedBlock(t *testing.T) {

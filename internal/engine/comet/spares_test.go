@@ -137,3 +137,24 @@ func TestANodeCopiesTheBlocksOfAContractVersionThatItsProgramHasDropped(t *testi
 		t.Errorf("it ended with: %v", err)
 	}
 }
+
+// The spare that runs has the state and no history, so the node must go by the number of validators that it has learnt.
+func TestAnEmptyValidatorCopiesTheHistoryFromThreeOfTenNodes(t *testing.T) {
+	s := withSpares(t, 6)
+	s.stop(5, 6, 7, 8, 9)
+	s.awaitBlocks(0, 20)
+	for node := range 5 {
+		s.stop(node)
+		if node == 4 {
+			s.forgetAll(node)
+		} else {
+			s.forgetWrites(node)
+		}
+		s.start(node)
+		s.save(node)
+	}
+	s.stop(3)
+	s.check(os.RemoveAll(s.data(3)))
+	s.start(3)
+	s.audit(3, s.save(3))
+}

@@ -96,7 +96,7 @@ func spanError(span uint64, err error) error {
 }
 
 // secure pins a true manifest of a span. The other nodes' word does if this one lacks the blocks, or cannot reach
-// the archive, so that a node which returns waits for no archive.
+// the archive, so that a node which returns waits for no archive. A span that is lost is left unpinned, for tend.
 func (a *archiver) secure(ctx context.Context, span uint64) error {
 	var unreachable error
 	if a.holdsWhole(span) {
@@ -106,11 +106,15 @@ func (a *archiver) secure(ctx context.Context, span uint64) error {
 		}
 	}
 	manifest, err := a.vouched(ctx, span, unreachable == nil)
-	if err != nil {
+	lost := unreachable == nil && archive.IsLoss(err)
+	if err != nil && !lost {
 		return cmp.Or(unreachable, err)
 	}
 	a.gathered = a.gathered && unreachable != nil
 	delete(a.attempts, span)
+	if lost {
+		return nil
+	}
 	defer wake.Raise(a.published)
 	return a.pins.pin(span, manifest)
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -208,7 +207,8 @@ func TestALoneNodeWithoutPinsReadsBackPastAHole(t *testing.T) {
 	}
 }
 
-func TestNodesWithoutPinsReadBackPastAHole(t *testing.T) {
+// withHoleAndNoPins returns one of four nodes that have lost the pins of an archive with a hole in its first span.
+func withHoleAndNoPins(t *testing.T) (*group, *node) {
 	g := newGroup(t)
 	g.needed.Store(new([]uint64))
 	d := &disk{blocks: g.blocks}
@@ -219,26 +219,48 @@ func TestNodesWithoutPinsReadBackPastAHole(t *testing.T) {
 	for rank := range 4 {
 		n, _ = g.start(rank, forgettable)
 	}
+	return g, n
+}
+
+func TestNodesWithoutPinsReadAndArchiveTheSpansAfterAHole(t *testing.T) {
+	g, n := withHoleAndNoPins(t)
+	until(t, "all is archived", func() bool { return n.archived.Load() == chainBlocks/SpanBlocks })
+	for _, want := range g.blocks[firstOf(1):] {
+		if got, err := n.Block(t.Context(), want.GetHeight()); err != nil || !alike(got, want) {
+			t.Fatalf("block %d came back as %v: %v", want.GetHeight(), got, err)
+		}
+	}
+}
+
+func TestNodesWithoutPinsReadBackPastAHole(t *testing.T) {
+	_, n := withHoleAndNoPins(t)
 	var err error
 	until(t, "it has an answer", func() bool {
 		_, err = n.Block(t.Context(), damagedHeight+1)
 		return err == nil || errors.Is(err, ErrLost)
 	})
-	openbug.Shows(t, "Nodes that all lose their pins cannot read an archive that has a hole", err)
+	openbug.Shows(t, "Nodes that all lose their pins cannot read their archive back past a hole", err)
 }
 
 func TestALoneNodeWithoutPinsArchivesPastALostManifest(t *testing.T) {
-	blocks, _ := drawChain(chainBlocks)
+	blocks, topics := drawChain(chainBlocks)
 	dir, d := t.TempDir(), &disk{blocks: blocks}
 	n := start(t, Config{Archive: openArchive(t, dir)}, d)
 	awaitForgotten(t, n, d)
 	n.stop()
-	must(t, os.Remove(objects(dir, "manifest")[0]))
-	n = startOn(t, Config{Archive: openArchive(t, dir)}, d, nil)
-	n.latest.Store(blocks[chainBlocks])
-	var wrong error
-	if err := newArchiver(n.History).run(t.Context()); n.archived.Load() < chainBlocks/SpanBlocks {
-		wrong = fmt.Errorf("it stops after %d spans: %w", n.archived.Load(), err)
+	manifest, aside := objects(dir, "manifest")[0], t.TempDir()+"/manifest"
+	must(t, os.Rename(manifest, aside))
+	config := Config{PinDir: t.TempDir(), Archive: openArchive(t, dir)}
+	n = start(t, config, d)
+	until(t, "all is archived", func() bool { return n.archived.Load() == chainBlocks/SpanBlocks })
+	if _, err := n.Block(t.Context(), 1); !errors.Is(err, ErrLost) {
+		t.Errorf("a block of the lost span gives %v", err)
 	}
-	openbug.Shows(t, "A one-node ledger that loses its pins and a manifest archives no more", wrong)
+	n.stop()
+
+	n = start(t, config, d)
+	must(t, os.Rename(aside, manifest))
+	n.awaitIndex(t)
+	checkReads(t, n, blocks)
+	checkFind(t, n, blocks, topics)
 }

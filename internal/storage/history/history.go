@@ -100,7 +100,7 @@ type History struct {
 	coveredMore, wantedMore            wake.Signal
 	stop                               context.CancelFunc
 	workers                            sync.WaitGroup
-	// archived counts the pinned spans. lostFrom, unless 0, starts one of them that must stay on the node.
+	// archived counts the spans that are pinned or lost. lostFrom, unless 0, starts one that must stay on the node.
 	archived, lostFrom atomic.Uint64
 	// covered is the height that coveredKind has. Only the archiver raises it.
 	covered atomic.Uint64

@@ -7,10 +7,12 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // tending is a pass over the pinned spans, which starts again whenever the archive moves or the ledger's nodes change.
 // It brings what the archive lacks from its former places, and leaves a manifest that the present nodes can open.
+// It also pins a span that was lost, once that is back.
 type tending struct {
 	Location, Readers string
 	Formers           []string
@@ -96,6 +98,16 @@ func (a *archiver) tend(ctx context.Context) error {
 
 func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
 	manifest, err := a.pins.pinned(span)
+	if errors.Is(err, errUnpinned) {
+		if a.holdsWhole(span) {
+			return a.store(ctx, span)
+		}
+		if manifest, err = a.vouched(ctx, span, true); err != nil {
+			return err
+		}
+		err = a.pins.pin(span, manifest)
+		wake.Raise(a.published)
+	}
 	if err == nil && len(a.tending.Formers) > 0 {
 		err = a.archive.Bring(ctx, manifest, a.tending.Formers)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -119,12 +120,15 @@ func (h *History) prove(ctx context.Context, span uint64, manifest archive.Manif
 	if span > h.archived.Load() {
 		return nil, errors.New("earlier blocks are yet to be checked")
 	} else if span > 0 {
-		if previous, err = h.Block(ctx, firstOf(span)-1); err != nil {
+		if previous, err = h.blockBefore(ctx, span, manifest); err != nil {
 			return nil, err
 		}
 	}
 	return h.summarize(ctx, span, manifest, func(block *ledgerv1.Block) error {
-		if err := errors.Join(h.verify(block), h.config.Follows(previous, block)); err != nil {
+		err := errors.Join(h.verify(block), h.config.Follows(previous, block))
+		if errors.Is(err, ErrProofLost) {
+			return fmt.Errorf("%w, so %w", err, archive.ErrMissing)
+		} else if err != nil {
 			return err
 		}
 		previous = block
@@ -133,6 +137,28 @@ func (h *History) prove(ctx context.Context, span uint64, manifest archive.Manif
 		}
 		return nil
 	})
+}
+
+// blockBefore returns the block that a span's first must follow. If its own span is lost, a copy that nobody vouches
+// for will do, since the later block commits to it.
+func (h *History) blockBefore(ctx context.Context, span uint64, manifest archive.Manifest) (*ledgerv1.Block, error) {
+	if _, err := h.pins.pinned(span - 1); !errors.Is(err, errUnpinned) || h.holds(lastOf(span-1)) {
+		return h.Block(ctx, lastOf(span-1))
+	}
+	first, errFirst := h.unpinnedBlock(ctx, manifest, firstOf(span))
+	copies, errCopies := h.copiesOf(ctx, span-1)
+	if err := cmp.Or(errFirst, errCopies); err != nil {
+		return nil, err
+	}
+	for _, earlier := range copies {
+		block, err := h.unpinnedBlock(ctx, earlier, lastOf(span-1))
+		if err == nil && h.config.Follows(block, first) == nil {
+			return block, nil
+		} else if err != nil && !archive.IsLoss(err) {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("the block before them is lost, so %w", archive.ErrMissing)
 }
 
 // summarize reads a span from the archive, shows each block to accept, and returns the note for its manifest.
