@@ -93,6 +93,12 @@ func (b *Block) vote(op *txn.Op) event.Result {
 	p, w := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane}), b.worker(op.Service)
 	shift := txn.ShiftOf(op.Round, p.round)
 	switch {
+	case op.IsSign() && b.settings.versions.Rules >= txn.SignRules:
+		if shift == w.Holder && p.done < p.received {
+			sign := event.Offer{Place: p.place(0), Last: p.received, Round: op.Round}
+			b.events.Offers = sign.AppendTo(b.events.Offers)
+		}
+		return event.Result{Code: event.Done}
 	case op.Index == 0 || op.Index > p.received:
 		return refuse(event.NotFound, "call %d has not arrived", op.Index)
 	case !w.Admits(shift):

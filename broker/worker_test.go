@@ -168,3 +168,24 @@ func TestW1TheFirstVoteStandsWhicheverIsOversized(t *testing.T) {
 		f.reasons(contract.Executed, want)
 	}
 }
+
+func TestBlocksShowOnlyTheHoldersSignsOfLifeW2(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 2, 0)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	holder := f.newShift(1)
+	f.b.Do(f.yeses(holder, 0, 0)[0])
+	before := f.b.View().Baton("worker")
+	for shift, want := range map[txn.Shift]int{holder: 1, f.newShift(2): 0} {
+		sign := f.yeses(shift, 0, 0)[0]
+		sign.MakeSign()
+		signs := 0
+		for offer, err := range event.Offers(f.b.Step(f.b.Sign("gateway", sign)).Events.Offers) {
+			if f.equal(err, nil); offer.IsSign() && offer.Round == sign.Round {
+				signs++
+			}
+		}
+		f.equal(signs, want)
+		f.equal(f.b.View().Baton("worker"), before)
+	}
+}

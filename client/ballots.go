@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -8,6 +10,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -71,7 +74,7 @@ func (w *work) gather() *ferryv1.VoteRequest {
 			return req
 		case ballot := <-w.ballots:
 			if ballot != nil {
-				req.Ballots = append(req.Ballots, ballot)
+				req.Ballots = appendBallot(req.Ballots, ballot)
 				size += proto.Size(ballot) + len(ballot.Votes)*callOverheadBytes
 			} else if size > 0 && len(w.ballots) == 0 {
 				return req
@@ -82,4 +85,39 @@ func (w *work) gather() *ferryv1.VoteRequest {
 		}
 	}
 	return req
+}
+
+// appendBallot joins a ballot to the last one, if that is of the same pair and round.
+func appendBallot(ballots []*ferryv1.Ballot, next *ferryv1.Ballot) []*ferryv1.Ballot {
+	if len(ballots) > 0 {
+		if last := ballots[len(ballots)-1]; last.Round == next.Round && nameOf(last.Pair) == nameOf(next.Pair) {
+			last.Votes = append(last.Votes, next.Votes...)
+			return ballots
+		}
+	}
+	return append(ballots, next)
+}
+
+// giveSigns tells the gateway of a stream, until ctx ends, whenever the handler is busy with a slow run. Other copies
+// then leave the baton where it is (W2).
+func giveSigns(ctx context.Context, a *attempt, offers *waiting) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	ticker := time.NewTicker(txn.SignEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if sign := offers.busyWith(time.Now().Add(-voteLinger)); sign != nil {
+			sending.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, defaultPatience)
+				defer cancel()
+				// One that fails is not worth repeating, since the next is due.
+				_, _ = a.Vote(ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{sign}})
+			})
+		}
+	}
 }

@@ -12,17 +12,14 @@ import (
 const (
 	// maxWaitingBytes is where a worker stops reading offers ahead.
 	maxWaitingBytes = 64 << 20
-	// The pairs that wait share lapTime, well within the default stall limit, but each has leastTurn.
-	lapTime   = 5 * time.Second
-	leastTurn = time.Second
-	// callerTurnEvery spaces the extra turns, of one offer, for the caller that has waited longest.
-	callerTurnEvery = 250 * time.Millisecond
-	// Calls may turn slow at any time, so a run is only as long as it must be to make up for a handler's cost for each
-	// run: shortRun offers, or shortRun times that cost in work. A cost under freeRun needs no making up for.
-	shortRun = 8
-	freeRun  = 50 * time.Microsecond
-	// maxTimedPairs is where the pairs' speeds are forgotten.
-	maxTimedPairs = 1 << 16
+	// The pairs that wait share lapTime, well within the default stall limit. Each has one run, and begins none after
+	// longestTurn.
+	lapTime     = 5 * time.Second
+	longestTurn = 250 * time.Millisecond
+	// The caller that has waited longest may go ahead of its turn every aheadEvery, and for one part in aheadParts of
+	// the time.
+	aheadEvery = 250 * time.Millisecond
+	aheadParts = 8
 )
 
 // waiting holds the offers of one stream that the worker has yet to vote on. Pairs take turns, so that no pair's
@@ -30,6 +27,7 @@ const (
 type waiting struct {
 	// filled is raised when there are offers, and drained when there may be room for more.
 	filled, drained wake.Signal
+	maxRun          int
 
 	mu    sync.Mutex
 	pairs map[pairName]*waitingPair
@@ -37,23 +35,15 @@ type waiting struct {
 	bytes int
 	// height is that of the last run.
 	height uint64
-	// served has each caller's last turn, and callerTurn is when the last extra one ended.
-	served     map[string]time.Time
-	callerTurn time.Time
-	extra      bool
-	speeds     map[pairName]speed
-	// taken is the pair of the last run.
-	taken pairName
-}
-
-// speed is what the handler has shown on one pair, which says nothing of another.
-type speed struct {
-	// perOffer rises at once and falls by halves, since a few quick calls may be chance.
-	perOffer time.Duration
-	// timed counts the offers that it rests on. No run is longer.
-	timed int
-	// perRun is the time of its quickest run. Each slower run of one offer may double it.
-	perRun time.Duration
+	// served has each caller's last run, and aheadAt is when one may next go ahead.
+	served  map[string]time.Time
+	aheadAt time.Time
+	// inHand is the last run until the next is asked for, and takenAt is when it was taken.
+	inHand  *ferryv1.Run
+	takenAt time.Time
+	// turnTook is the time that the first of turns has had, and ahead says that it went ahead.
+	turnTook time.Duration
+	ahead    bool
 }
 
 type waitingPair struct {
@@ -61,10 +51,10 @@ type waitingPair struct {
 	runs []*ferryv1.Run
 }
 
-func newWaiting() *waiting {
+func newWaiting(maxRun int) *waiting {
 	return &waiting{
 		filled: wake.NewSignal(), drained: wake.NewSignal(), pairs: map[pairName]*waitingPair{},
-		served: map[string]time.Time{}, speeds: map[pairName]speed{},
+		served: map[string]time.Time{}, maxRun: maxRun,
 	}
 }
 
@@ -79,9 +69,6 @@ func bytesOf(offers []*ferryv1.Offer) (size int) {
 func (q *waiting) add(ctx context.Context, runs []*ferryv1.Run) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.turns) == 0 {
-		q.callerTurn = time.Now()
-	}
 	for _, run := range runs {
 		name := nameOf(run.Pair)
 		p := q.pairs[name]
@@ -112,51 +99,59 @@ func (q *waiting) add(ctx context.Context, runs []*ferryv1.Run) {
 func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.extra {
-		q.extra, q.callerTurn = false, now
+	if q.inHand != nil {
+		q.turnTook, q.inHand = q.turnTook+now.Sub(q.takenAt), nil
 	}
-	if now.Sub(q.callerTurn) >= callerTurnEvery {
-		if p := q.longestUnserved(); p != nil {
-			q.extra = true
-			return q.take(p, 1, now), 0
-		}
-	}
-	for run == nil && len(q.turns) > 0 {
+	for len(q.turns) > 0 {
 		p := q.turns[0]
-		if len(p.runs) > 0 {
-			run = q.take(p, q.turnOffers(p), now)
+		if len(p.runs) > 0 && q.turnTook <= min(lapTime/time.Duration(len(q.turns)), longestTurn) {
+			return q.take(p, q.maxRun, now), q.height
 		}
-		q.turns[0], q.turns = nil, q.turns[1:]
-		if len(p.runs) > 0 {
-			q.turns = append(q.turns, p)
-		} else {
-			delete(q.pairs, p.name)
-		}
+		q.endTurn(now)
 	}
-	if run == nil {
-		clear(q.served)
-	}
-	return run, q.height
+	clear(q.served)
+	return nil, q.height
 }
 
-// longestUnserved keeps a caller of one lane from waiting for each lane of the others.
-func (q *waiting) longestUnserved() (found *waitingPair) {
-	for _, p := range q.turns {
-		if len(p.runs) > 0 && (found == nil || q.served[p.name.from].Before(q.served[found.name.from])) {
-			found = p
-		}
+// busyWith returns a ballot with no votes for the run that has been in hand since this time, or nil.
+func (q *waiting) busyWith(since time.Time) *ferryv1.Ballot {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.inHand == nil || q.takenAt.After(since) {
+		return nil
 	}
-	return found
+	return &ferryv1.Ballot{Pair: q.inHand.Pair, Round: q.inHand.Round}
 }
 
-func (q *waiting) turnOffers(p *waitingPair) int {
-	s := q.speeds[p.name]
-	if s.timed == 0 {
-		return 1
+func (q *waiting) endTurn(now time.Time) {
+	p := q.turns[0]
+	if q.ahead {
+		q.aheadAt = now.Add(max(aheadEvery, (aheadParts-1)*q.turnTook))
 	}
-	fitting := max(1, int(max(lapTime/time.Duration(len(q.turns)), leastTurn)/s.perOffer))
-	needed := max(shortRun, int(shortRun*(s.perRun-freeRun)/s.perOffer))
-	return min(fitting, needed, s.timed)
+	q.turns[0], q.turns, q.turnTook, q.ahead = nil, q.turns[1:], 0, false
+	if len(p.runs) > 0 {
+		q.turns = append(q.turns, p)
+	} else {
+		delete(q.pairs, p.name)
+	}
+	if len(q.turns) > 1 && !now.Before(q.aheadAt) {
+		q.aheadAt, q.ahead = now.Add(aheadEvery), q.advanceLongestUnserved()
+	}
+}
+
+// advanceLongestUnserved keeps a caller of one lane from waiting for each lane of the others. It reports whether
+// that changes the order.
+func (q *waiting) advanceLongestUnserved() bool {
+	found := 0
+	for i, p := range q.turns {
+		if q.served[p.name.from].Before(q.served[q.turns[found].name.from]) {
+			found = i
+		}
+	}
+	p := q.turns[found]
+	copy(q.turns[1:], q.turns[:found])
+	q.turns[0] = p
+	return found > 0
 }
 
 // take removes up to so many of a pair's first offers, as one run.
@@ -173,30 +168,7 @@ func (q *waiting) take(p *waitingPair, most int, now time.Time) *ferryv1.Run {
 			p.runs = p.runs[1:]
 		}
 	}
-	q.served[p.name.from], q.taken, q.bytes = now, p.name, q.bytes-bytesOf(run.Offers)
+	q.served[p.name.from], q.inHand, q.takenAt, q.bytes = now, run, now, q.bytes-bytesOf(run.Offers)
 	wake.Raise(q.drained)
 	return run
-}
-
-// took notes the handler's time for so many offers of the last run.
-func (q *waiting) took(spent time.Duration, offers int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if len(q.speeds) >= maxTimedPairs {
-		clear(q.speeds)
-	}
-	if offers == 0 {
-		return
-	}
-	s := q.speeds[q.taken]
-	if offers == 1 {
-		s.perRun *= 2
-	}
-	if s.perRun == 0 || spent < s.perRun {
-		s.perRun = max(spent, 1)
-	}
-	if !q.extra {
-		s.perOffer, s.timed = max(spent/time.Duration(offers), s.perOffer/2, 1), s.timed+offers
-	}
-	q.speeds[q.taken] = s
 }

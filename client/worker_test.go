@@ -94,11 +94,15 @@ func TestWorkerOfAContractIsRefused(t *testing.T) {
 
 // serve runs a worker of bank/clerk that keeps no store, until stop is called or the test ends.
 func serve(t *testing.T, n *testnet.Net, worker client.Worker) (stop func()) {
+	return serveWith(t, n, n.Client("bank"), worker)
+}
+
+func serveWith(t *testing.T, n *testnet.Net, bank *client.Client, worker client.Worker) (stop func()) {
 	if worker.Service = "clerk"; worker.Commit == nil {
 		worker.Commit = func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil }
 	}
 	ctx, cancel := context.WithCancel(n.Ctx)
-	bank, ended := n.Client("bank"), make(chan struct{})
+	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
 		if err := bank.Work(ctx, worker); ctx.Err() == nil {

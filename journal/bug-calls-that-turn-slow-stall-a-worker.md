@@ -6,11 +6,15 @@ rolled back as stalled, two of them instant, and a minute's work was not done in
 `Work` cut a run to a few seconds at its pair's [past speed](bug-quick-calls-make-a-worker-stall-slow-ones.md). After instant calls that was over a thousand offers, and no vote is sent until `Vote` has
 answered them all.
 
-No cut can foresee the change, but a long run serves only to spread a cost that the handler has for each run, such as a round trip to its store. So a run now has eight offers, unless the pair's
-quickest run shows such a cost, and then eight times that cost in work. The turns of one offer keep that measure fresh. A fixed small bound would have held a handler with a round trip of 50 ms to a few hundred calls a second.
+The first fix cut runs to eight offers, unless the pair's quickest run showed a cost for each run, such as a round trip. Calls still stalled with such a handler, or when they came to take over 3 s.
 
-A handler with no such cost now keeps its calls when they jump to about 3 s each on one pair, and less when many pairs jump together. One that has the cost, and whose calls jump as well, can
-still outlast the stall limit with one run. The price is a ballot for every eight votes, and up to an eighth of the rate of a handler with that cost.
+No cut can foresee the change, and a run cannot be interrupted: a `Vote` that returns an error on a deadline would not give back what it had reserved. So a run now has one offer, and the estimates of speed are deleted.
+A pair keeps its turn by the time that it has in fact taken. A handler that knows its worst case may ask for longer runs with `MaxRun`.
 
-`TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit` failed without the fix, and `TestAHandlerThatPaysForEachRunGetsLongOnes` holds the other side.
-`TestCallsThatTurnSlowInALongRunKeepNoPairWaitingForTheStallLimit` shows what is open. Ending it needs a `Vote` that can answer part of a run, which changes its contract.
+With runs of one, the extra turn for the caller that had waited longest mostly fell to the pair whose turn came next. That doubled a lap of slow calls, and stalled 2 of 64 on eight lanes. Such a caller now only goes ahead
+of its turn, and for an eighth of the time at most.
+
+The cost falls on a handler that pays for each run, or works on a run's offers at once, and does not set `MaxRun`: with a round trip of 5 ms it answers 200 calls a second. `BenchmarkWorker` at 100 bytes, whose handler does nothing, fell from
+88,000 calls a second to 48,000: two runs each, on a machine that was busy with other work.
+
+`TestCallsThatTurnSlowInALongRunKeepNoPairWaitingForTheStallLimit` was an expected failure before. `TestALapOfSlowCallsTakesLittleMoreThanOneOfEachPair` covers the turns, and was written after their fix.

@@ -6,10 +6,7 @@ calls had run, and three of each had stalled. Alone, the slow ones all ran in 82
 `Work` cuts each run to a few seconds, and it kept one speed for all pairs: that of the last run. After a quick run the slow pair's turn took all 32 of its offers, which
 outlasted the stall limit of both pairs and voided the votes.
 
-The speed is now kept for each pair. That alone stalled 4 of 64 calls on eight lanes where a third took 3 s and the rest 0.1 s: one quick call earned its lane a
-long turn. So a pair's runs begin at one offer and at most double, and its time for an offer falls only by halves. That costs a quick handler a dozen short runs
-for each busy pair of a stream.
-
-A pair whose own calls suddenly turn slow needed [a further cut](bug-calls-that-turn-slow-stall-a-worker.md).
+The first fix kept the speed for each pair. That alone stalled 4 of 64 calls on eight lanes where a third took 3 s and the rest 0.1 s: one quick call earned its lane a
+long turn. Cautious estimates mended that, but not a pair whose own calls turn slow. So [runs are no longer cut by any estimate](bug-calls-that-turn-slow-stall-a-worker.md), and that page has the cost.
 
 `TestOnePairsQuickCallsDoNotLengthenAnothersTurn` and `TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn` show it.

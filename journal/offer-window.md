@@ -8,8 +8,8 @@ The gateway cannot tell a worker that takes calls one at a time from one that ta
 - **The gateway** bounds a stream's unanswered offers by what its worker answered in the last sixth to third of the stall limit, plus 32. A pair may
   take what is free, may claim an equal part, and may always have one offer. That alone keeps a worker that answers in order within the limit, as long as
   it can answer one call of each pair in that time.
-- **The worker** knows its own pace. Go's `Work` reads offers ahead, drops those that a new round replaces, takes pairs in turns, cuts each run to the
-  handler's speed on that pair, and sends votes every 50 ms. Four times a second the caller that has waited longest gets one offer in, so one lane does not wait for 256.
+- **The worker** knows its own pace. Go's `Work` reads offers ahead, drops those that a new round replaces, takes pairs in turns, hands the handler one
+  offer at a time, and sends votes every 50 ms. Now and then the caller that has waited longest goes ahead, so one lane does not wait for 256.
 
 | Option | Why not |
 |---|---|

@@ -103,6 +103,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		// The height moves before any answer goes out, so no later read is older than that answer.
 		results := block.Results
 		block.Results = nil
+		g.offering.noteSigns(block)
 		g.feed.publish(block)
 		// The streams go before the answers: an outcome ends a call and an offer holds one up, but a saved call is
 		// on its way whenever its app hears so.

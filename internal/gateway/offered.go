@@ -1,6 +1,11 @@
 package gateway
 
-import "time"
+import (
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/event"
+)
 
 const (
 	// A pair may have as many offers unanswered as its worker answered in the last one or two
@@ -19,6 +24,13 @@ type caller struct {
 	lane            uint8
 }
 
+func callerAt(place event.Place) caller { return caller{place.Peer, place.Pair.From, place.Pair.Lane} }
+
+// clone lets go of the block that the names are in.
+func (c caller) clone() caller {
+	return caller{strings.Clone(c.ledger), strings.Clone(c.service), c.lane}
+}
+
 // offered is how far a stream has come with one pair's calls.
 type offered struct {
 	from caller
@@ -34,10 +46,8 @@ type offered struct {
 	counted uint64
 	// firstSince is the block from which the first undecided call has been that.
 	firstSince uint64
-	// awaitsAck says that no vote could decide that call, at the last read.
-	awaitsAck bool
-	// inVain is the last call that the worker voted on too late, in the shift that held the baton.
-	inVain uint64
+	// redoneBy is the block by which a new holder has answered that call, if this stream's answer was in vain.
+	redoneBy uint64
 }
 
 // restart forgets the offers made so far.
@@ -58,7 +68,7 @@ func (o *offered) answer(index uint64, now time.Time) uint64 {
 // decide notes that the calls up to an index need no answer any more, as of a block.
 func (o *offered) decide(index, height uint64) {
 	if index > o.decided {
-		o.decided, o.firstSince = index, height
+		o.decided, o.firstSince, o.redoneBy = index, height, 0
 	}
 	o.answered, o.sent, o.read = max(o.answered, index), max(o.sent, index), max(o.read, index)
 }

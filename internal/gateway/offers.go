@@ -3,9 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
@@ -99,7 +97,7 @@ func (g *gateway) Offers(
 func (s *offerStream) pair(from caller, height uint64) *offered {
 	o := s.pairs[from]
 	if o == nil {
-		from = caller{strings.Clone(from.ledger), strings.Clone(from.service), from.lane}
+		from = from.clone()
 		o = &offered{from: from, stale: true, firstSince: height}
 		s.pairs[from] = o
 	}
@@ -152,7 +150,7 @@ func (s *offerStream) note(block *ledgerv1.Block) error {
 			continue
 		}
 		s.unsure = true
-		if o := s.pairs[caller{verdict.Peer, verdict.Pair.From, verdict.Pair.Lane}]; o != nil {
+		if o := s.pairs[callerAt(verdict.Place)]; o != nil {
 			if verdict.Reason <= contract.Refused && o.answered < verdict.Index && verdict.Index <= o.sent {
 				s.shift.unseen = true
 			}
@@ -164,8 +162,8 @@ func (s *offerStream) note(block *ledgerv1.Block) error {
 		if err != nil {
 			return fmt.Errorf("offers of block %d: %w", block.Height, err)
 		}
-		if offer.Pair.To == s.service {
-			o := s.pair(caller{offer.Peer, offer.Pair.From, offer.Pair.Lane}, block.Height)
+		if offer.Pair.To == s.service && !offer.IsSign() {
+			o := s.pair(callerAt(offer.Place), block.Height)
 			s.unsure, o.received = true, max(o.received, offer.Last)
 			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
 			s.review(o)
@@ -179,30 +177,16 @@ func (s *offerStream) answered(ballot *ferryv1.Ballot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.pairs[callerOf(ballot.Pair)]
+	if o != nil && txn.NameOf(ballot.Round) == s.shift.lastHeld {
+		s.heard(o, ballot)
+	}
 	if o != nil && len(ballot.Votes) > 0 && ballot.Round == s.shift.Round(o.round) {
 		now := time.Now()
-		if s.shift.held {
-			s.shift.ousted.free = false // It may begin on a slow call next.
-		}
 		s.window.answer(o.answer(ballot.Votes[len(ballot.Votes)-1].Index, now), now)
 		s.review(o)
 		if o.queued {
 			wake.Raise(s.wake)
 		}
-	}
-}
-
-// voided takes a vote that had no effect. If that is of the shift that held the baton, its worker is not kept busy.
-func (s *offerStream) voided(vote *txn.Op) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	// A shift's high half is its name.
-	if vote.Round>>32 != uint64(s.shift.ousted.shift)>>32 {
-		return
-	}
-	s.shift.ousted.free = true
-	if o := s.pairs[caller{vote.Peer.Ledger, vote.Peer.Service, vote.Lane}]; o != nil {
-		o.inVain = max(o.inVain, vote.Index)
 	}
 }
 
@@ -283,6 +267,9 @@ func (s *offerStream) list(ctx context.Context) error {
 func (s *offerStream) nextRead() (*ledgerv1.InboxRequest, []*offered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if _, atWork := s.rival(s.feed.height()); atWork {
+		s.shift.losses = max(s.shift.losses, waryLosses)
+	}
 	reading := s.turn[:min(len(s.turn), maxRunPairs)]
 	if s.shift.standingBy() {
 		reading = nil
@@ -322,10 +309,7 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	baton := txn.Baton{Holder: txn.Shift(res.Holder), Version: res.Version}
-	if s.shift.held && !baton.Admits(s.shift.Shift) && !s.mayBeBusy() {
-		s.shift.ousted.free = true
-	}
-	if !s.shift.follow(baton, res.Height, rand.Uint32(), voteBlocks(s.limits)) {
+	if !s.shift.follow(baton, res.Height, rand.Uint32(), patience(s.limits)) {
 		for _, o := range s.pairs {
 			o.restart()
 			o.stale = true
@@ -334,20 +318,19 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		return nil
 	}
 	s.turn = s.turn[len(res.Inboxes):]
-	bidSince := s.bidSince()
+	mayBid := s.mayBid(res.Height)
 	for i, inbox := range res.Inboxes {
 		o, status := reading[i], inbox.Pair
 		o.decide(status.Inbound, res.Height)
 		o.queued, o.height, o.received = false, res.Height, max(o.received, status.Received)
-		o.awaitsAck = status.AwaitsAck
 		if status.Round != o.round {
 			o.round = status.Round
 			o.restart()
 		}
 		// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 		// that the other has not had the time to answer.
-		early := s.shift.wary() && (res.Height < o.firstSince+voteBlocks(s.limits) || o.firstSince > bidSince)
-		if o.awaitsAck && !s.shift.held || early {
+		early := s.shift.wary() && res.Height < o.firstSince+patience(s.limits)
+		if status.AwaitsAck && !s.shift.held || early || !mayBid(o) {
 			s.count(o)
 			o.queued, s.blocked = true, append(s.blocked, o)
 			continue
@@ -373,36 +356,6 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		s.review(o)
 	}
 	return runs
-}
-
-// mayBeBusy reports whether one pair's call may have kept the worker from another that it was offered.
-func (s *offerStream) mayBeBusy() bool {
-	waiting := 0
-	for _, o := range s.pairs {
-		if o.unanswered() > 0 {
-			waiting++
-		}
-	}
-	return waiting > 1 || s.shift.unseen
-}
-
-// bidSince is the last block from which a call must have waited for a wary stream to offer it.
-//
-// A copy that is busy with a slow call can lose the baton over a quick one. The other copy is then busy with that same
-// call, and would lose it in the same way. So while a call from before its loss is open, it bids only with the oldest.
-// Once it is free again, that holds only for the calls on which it has worked. It may never answer the others.
-func (s *offerStream) bidSince() uint64 {
-	since := uint64(math.MaxUint64)
-	if !s.shift.wary() {
-		return since
-	}
-	for _, o := range s.pairs {
-		ousted := s.shift.ousted
-		if o.firstSince < ousted.height && !o.awaitsAck && (!ousted.free || o.inVain > o.decided) {
-			since = min(since, o.firstSince)
-		}
-	}
-	return since
 }
 
 // add puts a run into the next response, and cuts it where that is full.

@@ -42,6 +42,7 @@ func shorten(vote *txn.Op, maxOpBytes int) {
 type offering struct {
 	mu      sync.Mutex
 	streams map[string][]*offerStream
+	signs   map[string]sign
 }
 
 func (o *offering) add(s *offerStream) (remove func()) {
@@ -66,35 +67,61 @@ func (o *offering) of(service string) []*offerStream {
 	return o.streams[service]
 }
 
+// appendVotes makes the entries for a ballot. One with no votes is a sign of life.
+func (g *gateway) appendVotes(
+	entries []submit.Entry, service string, ballot *ferryv1.Ballot,
+) ([]submit.Entry, *ferryv1.Failure) {
+	blank := submit.Entry{
+		Op: txn.Op{Kind: txn.Vote, Service: service, Peer: addressOf(ballot.Pair.GetFrom()), Round: ballot.Round},
+	}
+	if len(ballot.Votes) == 0 && g.access.Load().rules >= txn.SignRules {
+		blank.Op.MakeSign()
+		if check(&blank, ballot.Pair.GetLane()); blank.Failure == nil {
+			entries = append(entries, blank)
+		}
+	}
+	entries = slices.Grow(entries, len(ballot.Votes))
+	maxOpBytes := g.submitter.MaxOpBytes()
+	for _, vote := range ballot.Votes {
+		e := blank
+		e.Op.Index, e.Op.Accept = vote.Index, !vote.Refuse
+		e.Op.Body, e.Failure = bodyOf(vote.Result, vote.Text, vote.Json)
+		shorten(&e.Op, maxOpBytes)
+		if check(&e, ballot.Pair.GetLane()); e.Failure != nil {
+			return nil, cause.Invalid("vote for index %d: %s", vote.Index, e.Failure.Message)
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
 // Vote implements the API.
 func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
 	var entries []submit.Entry
-	maxOpBytes := g.submitter.MaxOpBytes()
+	var bids []func(context.Context)
 	for _, ballot := range req.Ballots {
 		service, failure := g.worker(ctx, ballot.Pair.GetTo())
 		if failure != nil {
 			return nil, cause.Error(failure)
 		}
-		if len(entries)+len(ballot.Votes) > maxRequestItems {
+		if len(entries)+max(len(ballot.Votes), 1) > maxRequestItems {
 			return nil, cause.InvalidError("the request has over %d votes", maxRequestItems)
 		}
-		entries = slices.Grow(entries, len(ballot.Votes))
-		for _, vote := range ballot.Votes {
-			e := submit.Entry{Op: txn.Op{
-				Kind: txn.Vote, Service: service.Name, Peer: addressOf(ballot.Pair.GetFrom()),
-				Index: vote.Index, Round: ballot.Round, Accept: !vote.Refuse,
-			}}
-			e.Op.Body, e.Failure = bodyOf(vote.Result, vote.Text, vote.Json)
-			shorten(&e.Op, maxOpBytes)
-			check(&e, ballot.Pair.GetLane())
-			if e.Failure != nil {
-				return nil, cause.InvalidError("vote for index %d: %s", vote.Index, e.Failure.Message)
-			}
-			entries = append(entries, e)
+		if entries, failure = g.appendVotes(entries, service.Name, ballot); failure != nil {
+			return nil, cause.Error(failure)
 		}
 		for _, s := range g.offering.of(service.Name) {
 			s.answered(ballot)
+			bids = append(bids, func(ctx context.Context) { s.holdBack(ctx, ballot) })
 		}
+	}
+	holding, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	for _, holdBack := range bids {
+		holdBack(holding)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	res := &ferryv1.VoteResponse{}
 	// Votes that found no room follow those that did. A worker can only send the whole request again, and
@@ -105,9 +132,6 @@ func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.
 			switch {
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void++
-				for _, s := range g.offering.of(entries[i].Op.Service) {
-					s.voided(&entries[i].Op)
-				}
 			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
 				left = append(left, entries[i])
 			case r.Failure != nil:

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -128,89 +126,4 @@ func awaitArrival(n *testnet.Net, bank *client.Link, lane uint32, count uint64) 
 		res, err := bank.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: pairs})
 		return err == nil && res.Pairs[0].Received == count
 	})
-}
-
-// Both copies take one call at a time. If the first took the baton back with a quick call, it would void the second's
-// work on the slow one, and the second would then do the same to it.
-func TestACopyThatLostTheBatonOverASlowCallBidsOnlyWithThatCallW2(t *testing.T) {
-	t.Parallel()
-	const quickLane, slowLane, blocksToBid = 0, 1, 20
-	n := startCopies(t)
-	bank, startCopy, send, next, vote := n.bank, n.start, n.send, n.next, n.vote
-
-	first := startCopy()
-	send(quickLane)
-	vote(next(first, quickLane))
-	send(slowLane)
-	next(first, slowLane)
-	send(quickLane)
-	next(first, quickLane)
-	send(quickLane)
-	next(first, quickLane)
-	taken := vote(next(startCopy(), quickLane))
-
-	bid := <-first
-	n.Until("the next quick call has waited", func() bool {
-		info, err := bank.Info(n.Ctx, &ferryv1.InfoRequest{})
-		return err == nil && info.Height > taken+blocksToBid
-	})
-	if bid.GetPair().GetLane() != slowLane || len(first) > 0 {
-		t.Fatalf("the first copy is offered %v, and %d runs more", bid, len(first))
-	}
-	// The second copy may be dead, and then the first takes over.
-	vote(bid)
-	vote(next(first, quickLane))
-}
-
-// The first copy leaves one call unanswered, but its late vote on another shows that this does not keep it busy.
-func TestACallThatIsLeftUnansweredPutsOffNoTakeoverW2(t *testing.T) {
-	t.Parallel()
-	const quickLane, leftLane = 0, 1
-	c := startCopies(t)
-	first := c.start()
-	c.send(quickLane)
-	c.vote(c.next(first, quickLane))
-	c.send(leftLane)
-	c.next(first, leftLane)
-	c.send(quickLane)
-	late := c.next(first, quickLane)
-	c.vote(c.next(c.start(), quickLane))
-	if c.cast(late).Void != 1 {
-		t.Fatal("the first copy's vote counts")
-	}
-
-	// The second copy answers nothing more.
-	c.send(quickLane)
-	c.vote(c.next(first, quickLane))
-	res, err := c.bank.Pairs(c.Ctx, &ferryv1.PairsRequest{
-		Pairs: []*ferryv1.Pair{{From: "port/echo", To: "bank/clerk", Lane: leftLane}},
-	})
-	if c.Must(err); res.Pairs[0].Inbound > 0 {
-		t.Error("the first copy took over only once the unanswered call had stalled")
-	}
-}
-
-// The second copy answers one of the two calls that the first has left, and then nothing more.
-func TestACopyThatHasLeftTwoCallsTakesOverW2(t *testing.T) {
-	t.Parallel()
-	const quickLane, leftLane, blocksToBid = 0, 1, 20
-	c := startCopies(t)
-	first := c.start()
-	c.send(quickLane)
-	c.vote(c.next(first, quickLane))
-	for _, lane := range []uint8{leftLane, quickLane} {
-		c.send(lane)
-		c.next(first, uint32(lane))
-	}
-	c.vote(c.next(c.start(), quickLane))
-	c.next(first, leftLane)
-	c.send(quickLane)
-	awaitArrival(c.Net, c.bank, quickLane, 3)
-	arrived := c.height()
-	c.Until("the quick call has waited", func() bool { return c.height() > arrived+blocksToBid })
-	var wrong error
-	if len(first) == 0 {
-		wrong = errors.New("the first copy is offered only the call that it has left")
-	}
-	openbug.Shows(t, "A standby that has left two calls unanswered takes over only once the older has ended", wrong)
 }

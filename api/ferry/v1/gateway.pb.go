@@ -2850,7 +2850,7 @@ func (x *Vote) GetJson() *structpb.Value {
 	return nil
 }
 
-// Ballot is a worker's votes on one run.
+// Ballot is a worker's votes on one run. With none, it says that the worker is still busy with the pair's call.
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`

@@ -179,6 +179,10 @@ type Offer struct {
 	Round uint64
 }
 
+// IsSign reports whether the offer names no call, but says that the baton's holder is at work on the pair. Its Round is
+// then that of the holder's votes.
+func (o *Offer) IsSign() bool { return o.Index == 0 }
+
 // AppendTo adds the offer to its section.
 func (o *Offer) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte { return codec.AppendUints(o.Append(out), o.Last, o.Round) })

@@ -1,5 +1,7 @@
 package txn
 
+import "time"
+
 // Shift names one unbroken line of a worker's votes, all made on one view of its state (W2).
 //
 // Its high half tells it from other shifts, and its low half is the baton's version when it began. A
@@ -12,6 +14,21 @@ func (s Shift) Round(ended uint64) uint64 { return uint64(s) + ended }
 
 // ShiftOf reverses Round.
 func ShiftOf(round, ended uint64) Shift { return Shift(round - ended) }
+
+// NameOf returns what tells a round's shift from the others.
+func NameOf(round uint64) uint32 { return uint32(round >> 32) }
+
+// A worker that is busy with a call gives a sign of life this often. From SignRules on, blocks show those of a holder.
+const (
+	SignEvery = 250 * time.Millisecond
+	SignRules = 4
+)
+
+// MakeSign turns a vote into a sign of life for its pair and round. Older rules take it for a vote on no call.
+func (op *Op) MakeSign() { op.Index, op.Accept, op.Oversized = 0, true, true }
+
+// IsSign reports whether a vote is a sign of life.
+func (op *Op) IsSign() bool { return op.Index == 0 && op.Oversized }
 
 // Baton says whose votes count for a worker's service.
 type Baton struct {
