@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
@@ -182,4 +183,32 @@ func TestACopyThatHasLeftTwoCallsTakesOverW2(t *testing.T) {
 		t.Fatal("the first copy is offered only the call that it has left")
 	}
 	c.vote(c.next(first, quickLane))
+}
+
+// No call is its pair's first for long, as after an outage that outlasted the calls' timeout.
+func TestAStandbyTakesOverFromCallsThatKeepExpiringW2(t *testing.T) {
+	c := startCopies(t)
+	first := c.holder()
+	c.send(quickLane)
+	c.next(first, quickLane)
+	c.vote(c.next(c.start(), quickLane))
+
+	// The second copy answers nothing more.
+	sender := c.port.NewSender()
+	flow := time.NewTicker(20 * time.Millisecond)
+	defer flow.Stop()
+	for {
+		select {
+		case <-flow.C:
+			_, err := sender.Send(c.Ctx, client.Call{From: "echo", To: "bank/clerk", Timeout: 500 * time.Millisecond})
+			c.Must(err)
+		case run, open := <-first:
+			if !open {
+				t.Fatal("the first copy has not taken over")
+			}
+			if c.cast(run).Void == 0 {
+				return
+			}
+		}
+	}
 }

@@ -47,6 +47,8 @@ type offerStream struct {
 	turn  []*offered
 	// blocked has those whose turn comes with the next block.
 	blocked []*offered
+	// unservedAt is the last block in which a call ended by no vote.
+	unservedAt uint64
 	// unsure says that the baton may have changed since the last read.
 	unsure bool
 	// unlisted says that pairs may be waiting which no event will announce, and relist that it is time to look.
@@ -150,6 +152,9 @@ func (s *offerStream) note(block *ledgerv1.Block) error {
 			continue
 		}
 		s.unsure = true
+		if verdict.Reason > contract.Refused {
+			s.unservedAt = block.Height
+		}
 		if o := s.pairs[callerAt(verdict.Place)]; o != nil {
 			if verdict.Reason <= contract.Refused && o.answered < verdict.Index && verdict.Index <= o.sent {
 				s.shift.unseen = true
@@ -328,8 +333,8 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 			o.restart()
 		}
 		// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
-		// that the other has not had the time to answer.
-		early := s.shift.wary() && res.Height < o.firstSince+patience(s.limits)
+		// that the other has not had the time to answer, unless it has let one end since it was last heard.
+		early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && res.Height < o.firstSince+patience(s.limits)
 		if status.AwaitsAck && !s.shift.held || early || !mayBid(o) {
 			s.count(o)
 			o.queued, s.blocked = true, append(s.blocked, o)
