@@ -1,11 +1,14 @@
 package broker_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -13,6 +16,10 @@ import (
 // allExecuted runs the ledgers for less than the stall limit, and wants so many outcomes, with no rollback.
 func (f *fixture) allExecuted(due int, ledgers ...*brokertest.Ledger) {
 	f.Helper()
+	f.equal(notAllExecuted(due, ledgers...), nil)
+}
+
+func notAllExecuted(due int, ledgers ...*brokertest.Ledger) error {
 	for range 28 {
 		for i, l := range ledgers {
 			l.Receive(slices.Concat(ledgers[:i], ledgers[i+1:])...)
@@ -23,7 +30,10 @@ func (f *fixture) allExecuted(due int, ledgers ...*brokertest.Ledger) {
 		outcomes = append(outcomes, l.Outcomes()...)
 	}
 	rolledBack := func(o event.Outcome) bool { return o.Reason != contract.Executed }
-	f.equal([]any{len(outcomes), slices.ContainsFunc(outcomes, rolledBack)}, []any{due, false})
+	if some := slices.ContainsFunc(outcomes, rolledBack); some || len(outcomes) != due {
+		return fmt.Errorf("%d of %d calls have outcomes; some are rolled back: %t", len(outcomes), due, some)
+	}
+	return nil
 }
 
 // Each run sends each peer no more than it was sent, and still takes two places for the one that it frees.
@@ -77,4 +87,26 @@ func TestR8HandlersThatCallBackDoNotDeadlockWhileTermsAreRaised(t *testing.T) {
 			f.allExecuted(sent*(1+calls), f.a, f.b)
 		}
 	}
+}
+
+// No record has the terms from before the raise.
+func TestR8HandlersThatCallBackDoNotDeadlockAfterARaiseUnderOlderRules(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.PairCalls, terms.RouteCalls = 160, 640
+	services := map[string]contract.Contract{"app": {Execute: brood{calls: []int{2}}.execute}}
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, FirstRules: true},
+		brokertest.Spec{Name: "b", Services: services, FirstRules: true})
+	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
+	for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
+		raised := *l.View().Registry().Peer(peer)
+		raised.Accept.PairCalls, raised.Accept.RouteCalls = 4*terms.PairCalls, 4*terms.RouteCalls
+		f.admin(l, registry.Change{SetPeer: &raised})
+		f.admin(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}})
+		l.Step()
+		f.equal(l.View().Registry().Versions.Rules, uint32(broker.NewestRules))
+	}
+	sent := f.fill(f.a, "b", 1) + f.fill(f.b, "a", 1)
+	f.equal(sent, 300)
+	openbug.Shows(t, "Handlers that call each other back can stall after a raise that came before rules 4",
+		notAllExecuted(3*sent, f.a, f.b))
 }

@@ -13,3 +13,11 @@ Taking the lesser of the two directions' terms needs no state, but says nothing 
 A raise made before rules 4 is not remembered, so its `--send` is still needed.
 
 `TestR8HandlersThatCallBackDoNotDeadlockWhileTermsAreRaised` fails without the change. The tester's case now ends in 2 s.
+It costs no speed.
+
+## What remains
+
+`TestR8HandlersThatCallBackDoNotDeadlockAfterARaiseUnderOlderRules` shows the raise that came before rules 4, as an expected failure.
+
+One fix was built and taken out. As a ledger takes up rules 4, it forgot the sizes of all its peers' windows, and learnt them again from what each has open. The test then passed. But every upgraded
+ledger, raised or not, would hand out the kept room and the waitlist from its first calls on, and the digests of rules 4 changed for the stories that upgrade. What that does to the reserve was not tested.
