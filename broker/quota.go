@@ -49,7 +49,7 @@ const (
 )
 
 // Pooled is a limit for EncodeLimits whose work also stops once a pool is spent. A pool holds so many such runs.
-// Before rules 4 it would be a far higher limit, so it must not be used then.
+// Zero runs here means none. Before rules 4 it would be a far higher limit, so it must not be used then.
 func Pooled(runs uint64, pool Pool, inPool uint64) uint64 {
 	cost := max(1, poolSize/max(1, inPool))
 	return (cost<<poolBits|uint64(pool))<<runBits | min(runs, 1<<runBits-1)
@@ -154,7 +154,7 @@ func (b *Block) allowance(work Work) Allowance {
 		return b.env.Allow(work)
 	}
 	switch q := b.quotaOf(work); {
-	case q == nil || q.most == 0:
+	case q == nil || q.most == 0 && q.cost == 0:
 		return Unlimited
 	case q.used < q.most && q.poolHasRun():
 		return Limited

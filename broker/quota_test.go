@@ -113,3 +113,13 @@ func TestR9OneRestedSendMayOverdrawAPoolThatAFloodHasSpent(t *testing.T) {
 		event.Saved, event.Saved, event.Full, event.Saved, event.Full, event.Full)
 	f.codes(from("x", "x", "app", "y"), event.Saved, event.Saved, event.Full, event.Saved)
 }
+
+func TestR9APooledLimitOfNoRunsAllowsNone(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	limits := make([]uint64, 2*len(f.a.View().Registry().Services))
+	for i := len(limits) / 2; i < len(limits); i++ {
+		limits[i] = broker.Pooled(0, broker.SlowSends, 2)
+	}
+	f.a.Env.Limits = broker.EncodeLimits(limits)
+	f.codes(f.a.Do(f.calls(0, "ok")...), event.Full)
+}

@@ -1,10 +1,16 @@
-# Floods through many slow Send handlers crowd out a quiet one
+# Floods through many slow Send handlers crowded out a quiet one
 
 An independent tester, a model, flooded eight services whose `Send` handlers took 28 ms. A ninth had 7 of 20 calls saved, where rules 3 saved all. With three floods it had all.
 
-This is open. The floods spend the pool before the quiet call's place in the block, so it has only [the run of a rested service](bug-slow-send-flood-starves-a-quiet-service.md), once in as many
-blocks as there are slow senders. The refusals are explicit, and a retry gets through.
+The floods spent the pool before the quiet call's place in the block, so it had only [the run of a rested service](bug-slow-send-flood-starves-a-quiet-service.md), once in as many
+blocks as there are slow senders.
 
-A shorter rest lets the floods take that run in every block. A fair turn needs a limit of no runs for a service that has just had its share, and zero means unlimited in a block's limits. I did not try a new encoding.
+A shorter rest alone lets the floods take that run in every block, since those that come late in a block look rested too. So floods now go in rounds (`internal/host/turns.go`). When one run of each fills
+a block, those that had it sit out until a block has room or all have had their turn. Each flood then runs in every round, and a service that has not run for about two rounds is rested.
+From rules 4 a pooled limit of zero says that a service sits out. A simulated ledger now also divides the pool among the busy services, as a proposer does, or the first flood would take it all.
 
-`TestManyFloodsOfSlowSendsLeaveAQuietServiceItsTurn` shows it, as an expected failure.
+The last block of a round is not full, so floods get less: eight of 50 ms have four runs a block where they had five. A lone flood whose single run fills the pool gets every other block, while another slow sender is active.
+Quiet services still share one run beyond the pool in each block.
+
+`TestManyFloodsOfSlowSendsLeaveAQuietServiceItsTurn` was an expected failure before. `TestEachFloodOfSlowSendsHasTurnsAndAQuietServiceToo` and `TestR9APooledLimitOfNoRunsAllowsNone` were written with the fix, and
+not run without it. The tester's case was not run again on real processes.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestManyFloodsOfSlowSendsLeaveAQuietServiceItsTurn(t *testing.T) {
@@ -31,9 +30,34 @@ func TestManyFloodsOfSlowSendsLeaveAQuietServiceItsTurn(t *testing.T) {
 			refused++
 		}
 	}
-	var wrong error
 	if refused > blocks/quietEvery/4 {
-		wrong = fmt.Errorf("%d of its %d calls are refused", refused, blocks/quietEvery)
+		t.Errorf("%d of its %d calls are refused", refused, blocks/quietEvery)
 	}
-	openbug.Shows(t, "Floods through many slow Send handlers crowd out a quiet one", wrong)
+}
+
+// The floods come in one order in every block, each with all its calls together.
+func TestEachFloodOfSlowSendsHasTurnsAndAQuietServiceToo(t *testing.T) {
+	const floods, blocks, quietEvery, each = 8, 80, 4, 50 * time.Millisecond
+	h, served := newTimed(t), map[int]int{}
+	for service := range floods + 1 {
+		h.ran(1, fmt.Sprint(service), "Send", 20, each)
+	}
+	for height := uint64(2); height <= blocks; height++ {
+		for service := range floods + 1 {
+			work := broker.Work{Service: fmt.Sprint(service), Send: true}
+			for (service < floods || height%quietEvery == 0 && h.timings[work].height < height) &&
+				h.allow(height, work) != broker.Spent {
+				h.ran(height, work.Service, "Send", 1, each)
+				served[service]++
+			}
+		}
+		if h.height == height && h.slowSends > h.share/2+each {
+			t.Fatalf("slow Sends take %v of block %d", h.slowSends, height)
+		}
+	}
+	for service := range floods + 1 {
+		if served[service] < blocks/quietEvery*3/4 {
+			t.Fatalf("the services have had %v runs", served)
+		}
+	}
 }

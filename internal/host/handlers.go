@@ -42,9 +42,9 @@ type handlers struct {
 	// height is the latest block, and slowQueued and slowSends what slow services have taken of it.
 	height                uint64
 	slowQueued, slowSends time.Duration
-	// overdrawn says that a Send has run in it after their share was spent. slowSenders had slow Sends as it began.
-	overdrawn   bool
-	slowSenders uint64
+	// overdrawn says that a Send has run in it after their share was spent.
+	overdrawn bool
+	turns     sendTurns
 
 	// attempt is nil unless the block in hand is undecided.
 	attempt *Attempt

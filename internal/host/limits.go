@@ -56,6 +56,18 @@ func (h *handlers) shareOf(work broker.Work) time.Duration {
 	return h.share
 }
 
+// inShare is how many runs of slow work fill that time.
+func (h *handlers) inShare(t *timing) uint64 {
+	return t.recent.count * uint64(h.shareOf(t.work)) / uint64(t.recent.took)
+}
+
+func (t *timing) runsIn(height uint64) uint64 {
+	if t.height != height {
+		return 0
+	}
+	return t.latest.count
+}
+
 // timingOfRun returns the timing of the run in hand, moved on to its block.
 func (h *handlers) timingOfRun() *timing {
 	work := h.run.Work()
@@ -101,27 +113,12 @@ func (h *handlers) charge(took time.Duration) {
 	}
 	if h.height != h.run.Height {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0
-		h.overdrawn, h.slowSenders = false, h.countSlowSenders()
+		h.overdrawn = false
 	}
 	if t.slow() {
 		h.overdrawn = h.overdrawn || t.work.Send && h.slowSends >= h.shareOf(t.work)
 		*h.slowTime(t.work) += took
 	}
-}
-
-func (h *handlers) countSlowSenders() (count uint64) {
-	for work, t := range h.timings {
-		if work.Send && t.slow() {
-			count++
-		}
-	}
-	return count
-}
-
-// rested reports whether a slow Send may have one run beyond the share in the block at height. A refused call leaves
-// no timing, so turns go by the time since the last run. All the others together leave some blocks free.
-func (h *handlers) rested(t *timing, height uint64) bool {
-	return t.work.Send && t.height+max(2, h.slowSenders) < height
 }
 
 func (h *handlers) slowTime(work broker.Work) *time.Duration {
@@ -154,7 +151,10 @@ func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
 	switch t := h.timings[work]; {
 	case t == nil || !t.slow() || h.share == 0:
 		return broker.Unlimited
-	case h.height == height && *h.slowTime(work) >= h.shareOf(work) && (h.overdrawn || !h.rested(t, height)):
+	case work.Send && t.runsIn(height) >= h.turnsIn(height).runs(t, h.inShare(t)):
+		return broker.Spent
+	case h.height == height && *h.slowTime(work) >= h.shareOf(work) &&
+		(h.overdrawn || !work.Send || !h.turnsIn(height).rested(t)):
 		return broker.Spent
 	}
 	return broker.Limited
@@ -174,16 +174,16 @@ func (h *Host) Limits() []byte {
 func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	busy := map[bool]uint64{}
+	turns, busy := h.findTurns(max(height, h.height)+1), uint64(0)
 	for work, t := range h.timings {
-		if t.slow() && t.height+1 >= height {
-			busy[work.Send]++
+		if !work.Send && t.slow() && t.height+1 >= height {
+			busy++
 		}
 	}
 	services := r.Services
 	limit := broker.Pooled
 	if !broker.PoolsLimits(r.Versions.Rules) || len(services) > mostPooledServices {
-		limit = func(runs uint64, _ broker.Pool, _ uint64) uint64 { return runs }
+		limit = func(runs uint64, _ broker.Pool, _ uint64) uint64 { return max(1, runs) }
 	}
 	most := make([]uint64, 2*len(services))
 	for i := range most {
@@ -194,13 +194,14 @@ func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) [
 		case t == nil && !work.Send:
 			most[i] = limit(trialRuns, broker.Untimed, trialRuns)
 		case t != nil && t.slow():
-			inShare, pool := t.recent.count*uint64(h.shareOf(work))/uint64(t.recent.took), broker.SlowQueued
-			if h.rested(t, height+1) {
-				pool = broker.RestedSends
-			} else if work.Send {
-				pool = broker.SlowSends
+			inShare := h.inShare(t)
+			runs, pool := max(1, inShare/max(1, busy)), broker.SlowQueued
+			if work.Send {
+				if runs, pool = turns.runs(t, inShare), broker.SlowSends; turns.rested(t) {
+					pool = broker.RestedSends
+				}
 			}
-			most[i] = limit(max(1, inShare/max(1, busy[work.Send])), pool, inShare)
+			most[i] = limit(runs, pool, inShare)
 		}
 	}
 	return broker.EncodeLimits(most, orders...)
