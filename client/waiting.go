@@ -20,6 +20,10 @@ const (
 	// the time.
 	aheadEvery = 250 * time.Millisecond
 	aheadParts = 8
+	// A run may be planned to take leastRunTime, however many pairs wait.
+	leastRunTime = time.Second
+	// maxSpeeds is where the pairs' speeds are forgotten.
+	maxSpeeds = 1 << 16
 )
 
 // waiting holds the offers of one stream that the worker has yet to vote on. Pairs take turns, so that no pair's
@@ -27,7 +31,6 @@ const (
 type waiting struct {
 	// filled is raised when there are offers, and drained when there may be room for more.
 	filled, drained wake.Signal
-	maxRun          int
 
 	mu    sync.Mutex
 	pairs map[pairName]*waitingPair
@@ -44,6 +47,7 @@ type waiting struct {
 	// turnTook is the time that the first of turns has had, and ahead says that it went ahead.
 	turnTook time.Duration
 	ahead    bool
+	speeds   map[pairName]speed
 }
 
 type waitingPair struct {
@@ -51,10 +55,10 @@ type waitingPair struct {
 	runs []*ferryv1.Run
 }
 
-func newWaiting(maxRun int) *waiting {
+func newWaiting() *waiting {
 	return &waiting{
 		filled: wake.NewSignal(), drained: wake.NewSignal(), pairs: map[pairName]*waitingPair{},
-		served: map[string]time.Time{}, maxRun: maxRun,
+		served: map[string]time.Time{}, speeds: map[pairName]speed{},
 	}
 }
 
@@ -103,14 +107,26 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 		q.turnTook, q.inHand = q.turnTook+now.Sub(q.takenAt), nil
 	}
 	for len(q.turns) > 0 {
-		p := q.turns[0]
-		if len(p.runs) > 0 && q.turnTook <= min(lapTime/time.Duration(len(q.turns)), longestTurn) {
-			return q.take(p, q.maxRun, now), q.height
+		p, share := q.turns[0], lapTime/time.Duration(len(q.turns))
+		if len(p.runs) > 0 && q.turnTook <= min(share, longestTurn) {
+			return q.take(p, q.speeds[p.name].runLength(max(share, leastRunTime)), now), q.height
 		}
 		q.endTurn(now)
 	}
 	clear(q.served)
 	return nil, q.height
+}
+
+// took notes the handler's time for a run.
+func (q *waiting) took(run *ferryv1.Run, spent time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.speeds) >= maxSpeeds {
+		clear(q.speeds)
+	}
+	if name := nameOf(run.Pair); len(run.Offers) > 0 {
+		q.speeds[name] = q.speeds[name].after(spent, len(run.Offers))
+	}
 }
 
 // busyWith returns a ballot with no votes for the run that has been in hand since this time, or nil.

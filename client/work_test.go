@@ -28,7 +28,7 @@ func TestNoHandlerRunsAfterOneHasFailedW2(t *testing.T) {
 				return w.commit(&ferryv1.VerdictsResponse{Decisions: []*ferryv1.Decision{{Index: 1}}})
 			},
 			"Vote": func() error {
-				_, err := w.vote(&ferryv1.Run{Offers: []*ferryv1.Offer{{Index: 2}}})
+				_, _, err := w.vote(&ferryv1.Run{Offers: []*ferryv1.Offer{{Index: 2}}})
 				return err
 			},
 		}

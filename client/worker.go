@@ -27,13 +27,8 @@ type Worker struct {
 	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
-	// Pairs take turns, and a run has one offer unless MaxRun allows more.
+	// Pairs take turns, and a run is short unless Vote has shown a cost for each run, such as a round trip.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
-	// MaxRun is the most offers in a run, and 1 if zero. Longer runs spread a cost that Vote has for each, such as a
-	// round trip. But no vote is sent until its run ends, so raise it only if Vote answers that many of its slowest
-	// calls, on every busy pair, within the service's stall limit.
-	// See journal/bug-calls-that-turn-slow-stall-a-worker.md.
-	MaxRun int
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
 	// copies could ever share the store, it applies only what Unapplied returns for the stored cursor.
@@ -161,7 +156,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	}
 	w.mu.Unlock()
 	// No offer outlives its stream. The next stream's runs give back what its votes reserved.
-	offers := newWaiting(max(w.MaxRun, 1))
+	offers := newWaiting()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		req := &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}
@@ -187,10 +182,11 @@ func (w *work) answer(ctx context.Context, offers *waiting) error {
 	for ctx.Err() == nil {
 		run, height := offers.next(time.Now())
 		if run != nil {
-			votes, err := w.vote(run)
+			votes, spent, err := w.vote(run)
 			if err != nil {
 				return err
 			}
+			offers.took(run, spent)
 			w.cast(run, votes)
 			continue
 		}
@@ -208,7 +204,7 @@ func (w *work) answer(ctx context.Context, offers *waiting) error {
 }
 
 // vote runs the handler on the offers that Commit has not seen decided, and leaves only those in run.
-func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
+func (w *work) vote(run *ferryv1.Run) (_ []Vote, spent time.Duration, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for run.Restart && w.cursor.GetHeight() <= run.Height {
@@ -220,11 +216,11 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 		}
 		w.mu.Lock()
 		if err := w.ctx.Err(); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	if w.failure != nil {
-		return nil, w.failure
+		return nil, 0, w.failure
 	}
 	pair := nameOf(run.Pair)
 	if run.Restart {
@@ -235,8 +231,9 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 		run.Offers = run.Offers[1:]
 	}
 	if len(run.Offers) == 0 && !run.Restart {
-		return nil, nil
+		return nil, 0, nil
 	}
+	began := time.Now()
 	votes, err := w.Vote(w.ctx, run)
 	if err == nil && len(votes) != len(run.Offers) {
 		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
@@ -252,5 +249,5 @@ func (w *work) vote(run *ferryv1.Run) ([]Vote, error) {
 			w.reserved[pair] = append(w.reserved[pair], reservation{run.Offers[i].Index, v.Release})
 		}
 	}
-	return votes, err
+	return votes, time.Since(began), err
 }
