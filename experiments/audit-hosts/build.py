@@ -7,7 +7,8 @@ from pathlib import Path
 from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
-RELEASE = "7ef977a"
+# The release that each schedule of an upgrade begins with.
+RELEASES = {"--upgrade": "f61d537", "--upgrade-second": "7ef977a"}
 
 SHIFTER = """package main
 
@@ -86,9 +87,9 @@ BUGS = {
 }
 
 
-def build_released() -> None:
-    """Builds the audit of the last release, which has its nodes, gateways and relays."""
-    sh(f"mkdir source && git -C {ROOT} archive {RELEASE} | tar -x -C source"
+def build_released(commit: str) -> None:
+    """Builds the audit of a release, which has its nodes, gateways and relays."""
+    sh(f"mkdir source && git -C {ROOT} archive {commit} | tar -x -C source"
        " && go -C source build -o $PWD/released ./harness/audit && rm -r source")
 
 

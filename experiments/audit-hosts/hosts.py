@@ -13,7 +13,7 @@ from typing import Any
 sys.dont_write_bytecode = True
 
 from bucket import URL, back_up_bucket, damage_bucket, mend_bucket, rewind_bucket, serve
-from build import MOMENTS, build, build_released
+from build import MOMENTS, RELEASES, build, build_released
 from machines import *
 
 # sim-0 is at its peak for the first 36 s, and comet-0 for the next 36.
@@ -192,18 +192,19 @@ BLOCKS = {"--large-blocks": {"sim-0": (2000, 200000), "sim-1": (2000, 200000)},
 # A run fails unless it comes to these paths of build.py.
 MUST_REACH = {"": ["forgetting-a-second", "forgetting-a-key", "ending-a-group", "cancelling-in-a-run"],
               "--overload": ["refusing-for-the-ledger"], "--uneven": ["joining"],
-              "--upgrade": ["forgetting-a-second", "cancelling-in-a-run"]}
+              **dict.fromkeys(RELEASES, ["forgetting-a-second", "cancelling-in-a-run"])}
 
 RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 150s {OVERLOAD}"), "--uneven": (UNEVEN_FAULTS, f"-for 165s {DISK_PEAK}"),
         "--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
-        "": (FAULTS, f"-for 295s {PEAKS}"), "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
+        "": (FAULTS, f"-for 295s -setback sim-1,60s,76s,100s {PEAKS}"),
+        "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),
         "--large-blocks": (LARGE_FAULTS, f"-for 70s {LARGE_PEAK}"),
         "--liars": (LIAR_FAULTS, f"-for 220s -liars {','.join(LIARS)} {LIAR_PEAK}"),
         "--snapshots": (SNAPSHOT_FAULTS, f"-for 225s {DISK_PEAK}"),
         "--aimed": (aimed(), f"-for 328s {AIMED_PEAK}"),
         "--skip-block-syncs": ([(10, aim, VALIDATORS, "storing"), (11, start, VALIDATORS)],
                                f"-for 30s {AIMED_PEAK} -settle 20s"),
-        "--upgrade": (UPGRADE_FAULTS, f"-for 215s {DISK_PEAK}"),
+        **dict.fromkeys(RELEASES, (UPGRADE_FAULTS, f"-for 215s {DISK_PEAK}")),
         "--bad-disks": (BAD_DISK_FAULTS, f"-for 205s {DISK_PEAK}"),
         "--bucket": (BUCKET_FAULTS, f"-for 230s {DISK_PEAK}")}
 
@@ -237,15 +238,15 @@ def main() -> None:
     os.chmod(".", 0o1777)  # A node that is held says so in a file here.
     print("logs are in", os.getcwd(), flush=True)
     build(mode, collect)
-    if mode == "--upgrade":
-        build_released()
+    if mode in RELEASES:
+        build_released(RELEASES[mode])
     wire()
     liars.extend(LIARS if mode == "--liars" else [])
     server = serve(minio) if minio else None
     try:
-        plan("released" if mode == "--upgrade" else "audit", BLOCKS.get(mode, {}),
+        plan("released" if mode in RELEASES else "audit", BLOCKS.get(mode, {}),
              URL if server else os.path.abspath("archive"))
-        if mode == "--upgrade":
+        if mode in RELEASES:
             outdated.update(name for host in HOSTS for _, name in processes[host])
         install(HOSTS)
         time.sleep(6)

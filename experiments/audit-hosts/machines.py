@@ -22,7 +22,7 @@ running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
 cuts: list[tuple[int, int]] = []
 stalled: set[int] = set()
 liars: list[str] = []
-# outdated has the processes that run the last release.
+# outdated has the processes that run an earlier release.
 outdated: set[str] = set()
 # complaints fail the run, but only once it has been judged.
 complaints: list[str] = []
@@ -59,7 +59,7 @@ def plan(program: str, blocks: dict[str, tuple[int, int]], archive: str) -> None
        f" -archive {archive}")
     for path in Path("net/network.toml"), Path("net/own/network.toml"):
         text = path.read_text()
-        if program == "released":  # Its plan is from before the load used this service.
+        if "'annex'" not in text:  # A release's plan is from before the load used this service.
             text = re.sub(r"\[\[ledgers\.services]]\n[^[]*\['\*']\n.*\nname = 'pulse'\n.*\n\n",
                           lambda pulse: pulse[0] + pulse[0].replace("pulse", "annex"), text)
         parts = text.split("[[ledgers]]")

@@ -87,6 +87,11 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 	flags.DurationVar(&load.RotateEvery, "rotate-every", 40*time.Second, "the mean time between a ledger's rotations")
 	flags.DurationVar(&load.MaxSilence, "max-silence", 0,
 		"fail if a ledger makes no block for this long: the longest fault, and time to recover")
+	flags.Func("setback", "a clock that is over 30 s behind for 20 s or more, as `ledger,by,from,until`",
+		func(text string) (err error) {
+			load.Setback, err = parseSetback(text)
+			return err
+		})
 	flags.DurationVar(&load.Settle, "settle", 2*time.Minute, "how long to wait for the last outcome")
 	if err := flags.Parse(args); err != nil {
 		return err
@@ -116,6 +121,20 @@ func run(ctx context.Context, flags *flag.FlagSet, args []string) error {
 		err = errors.Join(err, h.Write(*keep))
 	}
 	return err
+}
+
+func parseSetback(text string) (s history.Setback, err error) {
+	fields := strings.Split(text, ",")
+	if len(fields) != 4 {
+		return s, errors.New("it takes a ledger and three durations")
+	}
+	s.Ledger = fields[0]
+	for i, span := range []*time.Duration{&s.By, &s.From, &s.Until} {
+		if *span, err = time.ParseDuration(fields[1+i]); err != nil {
+			break
+		}
+	}
+	return s, err
 }
 
 func rejudge(_ context.Context, _ *flag.FlagSet, args []string) error {

@@ -35,8 +35,9 @@ type Load struct {
 	RotateEvery time.Duration
 	// Liars names the nodes that run the program auditliar.
 	Liars []string
-	// MaxSilence is passed on to the judge.
+	// MaxSilence and Setback are passed on to the judge.
 	MaxSilence time.Duration
+	Setback    history.Setback
 	// Settle bounds each of the set-up, the wait for the last outcome, and the last reading.
 	Settle time.Duration
 	// Progress gets a line every five seconds.
@@ -139,7 +140,7 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 }
 
 func (d *driver) connect() (err error) {
-	d.history.MaxSilence, d.history.Ledgers = d.MaxSilence, map[string]*history.Ledger{}
+	d.history.MaxSilence, d.history.Setback, d.history.Ledgers = d.MaxSilence, d.Setback, map[string]*history.Ledger{}
 	if d.amnesiac.ledger, err = d.open(d.network.Own(), d.network.Amnesiac); err != nil {
 		return err
 	}

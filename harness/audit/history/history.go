@@ -52,6 +52,7 @@ func Split(address string) (ledger, service string) {
 type History struct {
 	// MaxSilence, if set, is the longest that the faults give a ledger cause to make no block.
 	MaxSilence time.Duration
+	Setback    Setback
 	Ledgers    map[string]*Ledger
 	Attempts   []Attempt
 	Readings   []Reading
@@ -70,6 +71,12 @@ type History struct {
 	Taps       []Tap
 	// Unfinished is work that the network had not let the audit complete when its time ran out.
 	Unfinished []string
+}
+
+// Setback says that a ledger's clock was so far behind for a time. Without one, no ledger may be ahead (R24).
+type Setback struct {
+	Ledger          string
+	By, From, Until time.Duration
 }
 
 // Ledger is what was read from one ledger, once while faults went on and once more at the end.

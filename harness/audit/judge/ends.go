@@ -67,7 +67,8 @@ func (j *court) checkDestination(c *call, service string) {
 		}
 	case o.Executed() != (e != nil):
 		j.broken("P3", "the source says %+v of %v, and the destination's book has %+v", o.End, c, e)
-	case e != nil && (e.Sum != c.locked.Sum || e.Deadline != c.locked.Deadline || o.Result != e.Sum):
+	case e != nil && (e.Sum != c.locked.Sum || o.Result != e.Sum ||
+		j.byClock(e.Pair.To, e.Height, e.Deadline) != j.deadline(c)):
 		j.broken("P4", "%v changed on its way: sent %+v, executed %+v, result %q", c, *c.locked, *e, o.Result)
 	}
 }
@@ -76,9 +77,12 @@ func (j *court) checkDestination(c *call, service string) {
 func (j *court) checkReason(c *call, service string, latest int64) {
 	act, reason := c.locked.Order.Act, c.outcome.Reason
 	worker, open := slices.Contains(history.Workers, service), service != history.Vault && service != history.Missing
-	late := latest > c.locked.Deadline
-	if _, _, timed := c.decided(); timed && late && reason != ferryv1.Reason_REASON_EXPIRED {
-		j.broken("R3", "%v was decided at %d, past its deadline %d, as %v", c, latest, c.locked.Deadline, reason)
+	late := latest > j.deadline(c).least
+	if height, _, timed := c.decided(); timed {
+		var surely bool
+		if surely, late = j.overdue(c, height, latest); surely && reason != ferryv1.Reason_REASON_EXPIRED {
+			j.broken("R3", "%v was decided at %d, past its deadline %d, as %v", c, latest, c.locked.Deadline, reason)
+		}
 	}
 	promise, justified := "R3", false
 	switch reason {

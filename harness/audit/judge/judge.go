@@ -130,6 +130,7 @@ type court struct {
 	orders   map[string]*call
 	attempts map[key][]*history.Attempt
 	readings map[key][]*history.Reading
+	leads    leads
 }
 
 // Judge checks a history.
@@ -150,12 +151,13 @@ func Judge(h *history.History) *Report {
 	}
 	j.gatherCalls()
 	j.gatherEnds()
+	j.gatherLeads()
 	for _, check := range []func(){
 		j.checkViews, j.checkEnds, j.checkAccounts, j.checkOrigins, j.checkAttempts, j.checkWindows, j.checkReadings,
 		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls,
 		j.checkLongStalls,
 		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors,
-		j.checkListings, j.checkLoad,
+		j.checkListings, j.checkLoad, j.checkLeads,
 	} {
 		check()
 	}

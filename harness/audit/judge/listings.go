@@ -42,10 +42,12 @@ func (j *court) checkListings() {
 // checkReceived can time a contract's rollback, which leaves nothing in a book.
 func (j *court) checkReceived(c *call, want history.End, got *history.Event) {
 	height, time, known := c.decided()
-	switch {
-	case got == nil || got.End != want || known && (got.Height != height || got.Time != time):
+	if got == nil || got.End != want || known && (got.Height != height || got.Time != time) {
 		j.broken("listings", "%v ended as %+v, and its destination lists %+v", c, want, got)
-	case (got.Time > c.locked.Deadline) != (got.Reason == ferryv1.Reason_REASON_EXPIRED):
+		return
+	}
+	surely, possibly := j.overdue(c, got.Height, got.Time)
+	if expired := got.Reason == ferryv1.Reason_REASON_EXPIRED; expired && !possibly || !expired && surely {
 		j.broken("R3", "%v has the deadline %d, and its destination decided %+v", c, c.locked.Deadline, *got)
 	}
 }

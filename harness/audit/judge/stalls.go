@@ -16,16 +16,16 @@ func (j *court) checkShortStalls() {
 		var since, stalls, givenUpBefore int64
 		for _, c := range calls {
 			if c.outcome != nil && c.outcome.Reason == ferryv1.Reason_REASON_STALLED &&
-				c.locked.Deadline >= givenUpBefore {
+				j.deadline(c).least >= givenUpBefore {
 				stalls++
 			}
-			_, at, known := c.decided()
+			height, at, known := c.decided()
 			if !known {
 				continue
 			}
 			if c.verdict != nil && c.verdict.Reason == ferryv1.Reason_REASON_EXPIRED &&
 				slices.Contains(history.Workers, service) {
-				givenUpBefore = at + history.StallLimitMs
+				givenUpBefore = j.byClock(pair.To, height, at).most + history.StallLimitMs
 			}
 			if since > 0 && stalls > 0 {
 				if j.Seen["stalls timed"]++; at-since < stalls*history.StallLimitMs {
@@ -60,7 +60,8 @@ func (j *court) checkLongStalls() {
 		if !seen.Waiting || c == nil || seen.Height <= tried || began == 0 {
 			continue
 		}
-		if j.Seen["stalls watched"]++; last-began > history.StallLimitMs || last > c.locked.Deadline {
+		overdue, _ := j.overdue(c, seen.Height-1, last)
+		if j.Seen["stalls watched"]++; last-began > history.StallLimitMs || overdue {
 			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
 				c, seen.Height, last-began, c.locked.Deadline-last)
 		}

@@ -13,7 +13,7 @@ func (j *court) checkWorkers() {
 	for _, o := range j.Offers {
 		c := j.at(o.Pair, o.Index)
 		switch {
-		case c == nil || c.locked.Sum != o.Sum || c.locked.Deadline != o.Deadline:
+		case c == nil || c.locked.Sum != o.Sum || j.deadline(c) != bounds{o.Deadline, o.Deadline}:
 			j.broken("P4", "a worker was offered %+v, and the call there is %v", o, c)
 		case c.verdict != nil && c.verdict.Height <= o.Height:
 			j.broken("workers", "%v was decided in block %d, and offered as %+v", c, c.verdict.Height, o)
@@ -125,7 +125,7 @@ func (j *court) skipsLiveCall(o history.Offer) bool {
 			break
 		}
 		starved := c.verdict.Reason == ferryv1.Reason_REASON_STALLED &&
-			c.locked.Deadline > c.verdict.Time+history.StallLimitMs
+			j.deadline(c).least > c.verdict.Time+history.StallLimitMs
 		if starved || c.verdict.Executed() || c.verdict.Reason == ferryv1.Reason_REASON_REFUSED {
 			return true
 		}
