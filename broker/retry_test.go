@@ -95,3 +95,22 @@ func TestR5HeldPairsGetTheRunsThatOthersLeave(t *testing.T) {
 		}
 	}
 }
+
+func TestR5NewCallsThatFillEveryBlockStarveNoHeldPairOfALimitedService(t *testing.T) {
+	for name, budget := range budgets {
+		f := newFixture(t, brokertest.Terms())
+		f.stall(f.a, 4)
+		budget(f, 1)
+		f.a.Do(f.calls(0, slices.Repeat([]string{"ok"}, 100)...)...)
+		f.b.Receive(f.a)
+		f.b.Env.Steps, f.stalling = 200, false
+		var last broker.Stats
+		for range 4 * (4 + 1) {
+			withdrawal := txn.Op{Kind: txn.Withdraw, Service: "app", Key: "spare"}
+			last = f.b.Step(f.b.Sign("gateway", slices.Repeat([]txn.Op{withdrawal}, f.room())...)).Stats
+		}
+		if last.Held > 0 {
+			t.Errorf("with a %s, %d pairs are still held", name, last.Held)
+		}
+	}
+}

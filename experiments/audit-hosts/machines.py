@@ -2,6 +2,7 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -9,6 +10,7 @@ import time
 import tomllib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 Hosts = Sequence[int]
@@ -87,10 +89,17 @@ def wire() -> None:
            f" && ip route add local 127.0.0.0/8 dev lo src {address(host)} table {100 + host}")
 
 
+def copy_if_there(source: str, target: str) -> None:
+    """The audit's admin commands write files and rename them meanwhile."""
+    with suppress(FileNotFoundError):
+        shutil.copy(source, target)
+
+
 def install(hosts: Hosts) -> None:
     for h in hosts:
-        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}"
-           f" && cp -r net {h}/net && chown -R {user(h)} {h} && sync -f {h}")
+        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}")
+        shutil.copytree("net", f"{h}/net", copy_function=copy_if_there)
+        sh(f"chown -R {user(h)} {h} && sync -f {h}")
     start(hosts)
 
 

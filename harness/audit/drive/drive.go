@@ -176,7 +176,7 @@ func (d *driver) open(dir *network.Network, entry network.Ledger) (*ledger, erro
 	if err := errors.Join(tokenErr, rogueErr); err != nil {
 		return nil, err
 	}
-	l := &ledger{driver: d, Ledger: entry, record: &history.Ledger{Terms: entry.Terms}}
+	l := &ledger{driver: d, Ledger: entry, record: &history.Ledger{Terms: entry.Terms, BlockSteps: entry.BlockSteps}}
 	for _, process := range entry.Gateways {
 		l.gateways = append(l.gateways, d.dial(process, token))
 	}

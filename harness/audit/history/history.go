@@ -82,6 +82,8 @@ type Setback struct {
 // Ledger is what was read from one ledger, once while faults went on and once more at the end.
 type Ledger struct {
 	Terms
+	// BlockSteps is what one block can do, if it is known.
+	BlockSteps  int
 	Live, Final View
 	// Followed is the till's outcomes, as the Go client yielded them.
 	Followed Stream

@@ -103,6 +103,15 @@ func (s sample) errand(fate ferryv1.Fate) *history.Errand {
 	return find(s, s.Errands, func(e *history.Errand) bool { return e.Fate == fate })
 }
 
+// holdThroughFullBlocks has a waiting call still wait so many blocks later, on a ledger whose blocks are all full.
+func (s sample) holdThroughFullBlocks(blocks uint64) {
+	later := *find(s, s.Counters, func(c *history.Counters) bool { return c.Waiting })
+	later.Height += blocks
+	s.Counters = append(s.Counters, later)
+	to, _ := history.Split(later.Pair.To)
+	s.Ledgers[to].BlockSteps = 1
+}
+
 const (
 	executed = ferryv1.Reason_REASON_UNSPECIFIED
 	refused  = ferryv1.Reason_REASON_REFUSED
@@ -112,6 +121,14 @@ const (
 func TestASoundHistoryPasses(t *testing.T) {
 	if report := Judge(load(t).History); report.Err() != nil {
 		t.Fatal(report, report.Err())
+	}
+}
+
+func TestAFewFullBlocksMayPassAHeldPairOverR5(t *testing.T) {
+	s := load(t)
+	s.holdThroughFullBlocks(8)
+	if breaches := Judge(s.History).Violations["R5"]; breaches != nil {
+		t.Fatal(breaches)
 	}
 }
 
@@ -258,6 +275,7 @@ func TestBrokenHistories(t *testing.T) {
 			later.Height += 8
 			s.Counters = append(s.Counters, later)
 		}},
+		{"full blocks starve a held pair", "R5", "still held", func(s sample) { s.holdThroughFullBlocks(26) }},
 		{"a handler is skipped", "R6", "never succeeded", func(s sample) { s.entry(escrow.Refunded).Step = "" }},
 		{"a handler is waived by nobody", "R6", "no admin", func(s sample) { s.Waivers = nil }},
 		{"other content passes for a duplicate", "R7", "other content", func(s sample) {

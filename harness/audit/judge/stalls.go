@@ -37,10 +37,15 @@ func (j *court) checkShortStalls() {
 	}
 }
 
+// mostPassedOver is how many full blocks in a row may give a pair no turn. Held pairs claim twice the steps that they
+// last took, so that is enough for a hundred that come free at once.
+const mostPassedOver = 9
+
 // checkLongStalls wants no call at the head of its pair past the stall limit or its deadline, by the
-// destination's own block times. It allows a block for the first try, and one for the last.
+// destination's own block times. It allows a block for the first try, and one for the last. Pairs take turns in a
+// full block (R5), so it looks past a few of those.
 func (j *court) checkLongStalls() {
-	times := map[string]map[uint64]int64{}
+	times, full := map[string]map[uint64]int64{}, j.fullBlocks()
 	for name, ledger := range j.Ledgers {
 		times[name] = map[uint64]int64{}
 		for _, b := range slices.Concat(ledger.Live.Outcomes.Blocks, ledger.Final.Outcomes.Blocks) {
@@ -55,15 +60,58 @@ func (j *court) checkLongStalls() {
 	}
 	for _, seen := range j.Counters {
 		to, _ := history.Split(seen.Pair.To)
-		c, tried := j.at(seen.Pair, seen.Inbound+1), first[slot{seen.Pair, seen.Inbound + 1}]+1
-		began, last := times[to][tried], times[to][seen.Height-1]
-		if !seen.Waiting || c == nil || seen.Height <= tried || began == 0 {
+		c := j.at(seen.Pair, seen.Inbound+1)
+		tried, retried := first[slot{seen.Pair, seen.Inbound + 1}]+1, seen.Height-1
+		for n := 0; n < mostPassedOver && full[block{to, tried}]; n++ {
+			tried++
+		}
+		// The block in which it was seen gave it a turn too, unless that was full.
+		for n := 0; n < mostPassedOver && full[block{to, retried}] && full[block{to, retried + 1}]; n++ {
+			retried--
+		}
+		began, last := times[to][tried], times[to][retried]
+		if !seen.Waiting || c == nil || retried < tried || began == 0 {
 			continue
 		}
-		overdue, _ := j.overdue(c, seen.Height-1, last)
+		overdue, _ := j.overdue(c, retried, last)
 		if j.Seen["stalls watched"]++; last-began > history.StallLimitMs || overdue {
 			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
 				c, seen.Height, last-began, c.locked.Deadline-last)
 		}
 	}
+}
+
+type block struct {
+	ledger string
+	height uint64
+}
+
+// fullBlocks counts the steps that the audit can see: saved calls, verdicts, outcomes and refusals. Votes, cancels
+// and answers that were lost take steps too, so three quarters of a block count as all.
+func (j *court) fullBlocks() map[block]bool {
+	steps, full := map[block]int{}, map[block]bool{}
+	for name, ledger := range j.Ledgers {
+		for _, listing := range [][]history.Event{ledger.Sent, ledger.Received} {
+			for i := range listing {
+				steps[block{name, listing[i].Height}]++
+			}
+		}
+	}
+	for pair, calls := range j.pairs {
+		from, _ := history.Split(pair.From)
+		for _, c := range calls {
+			steps[block{from, c.locked.Height}]++
+		}
+	}
+	for i := range j.Attempts {
+		if a := &j.Attempts[i]; a.Duplicate || a.Fate == ferryv1.Fate_FATE_REFUSED {
+			from, _ := history.Split(a.Pair.From)
+			steps[block{from, a.Height}]++
+		}
+	}
+	for b, taken := range steps {
+		ledger := j.Ledgers[b.ledger]
+		full[b] = ledger != nil && ledger.BlockSteps > 0 && 4*taken >= 3*ledger.BlockSteps
+	}
+	return full
 }

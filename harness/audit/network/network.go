@@ -40,6 +40,7 @@ type Ledger struct {
 	Name, Engine    string
 	Nodes, Gateways []Process
 	Terms           history.Terms
+	BlockSteps      int `toml:"block_steps"`
 }
 
 // Process is a node, gateway or relay. Its key is in hex.
