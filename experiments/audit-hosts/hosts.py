@@ -165,14 +165,16 @@ UPGRADE_FAULTS: list[tuple[Any, ...]] = [
 ]
 
 # For 40 s each, sim-0 sends sim-1 more than its blocks take, and comet-0 is offered more than its own take, also while
-# pauses leave it one in four. Then all is quiet, and no call may be refused for load.
+# pauses leave it one in four. That may be only an outage, so comet-1 is then offered three times what its blocks take,
+# with no pause. Then all is quiet, and no call may be refused for load.
 OVERLOAD_FAULTS: list[tuple[Any, ...]] = [
     (26, unplug, [1]), (28, start, [1]),
     *((at + late, fault, VALIDATORS) for at in range(42, 58, 2) for late, fault in ((0, pause), (1.7, resume))),
     (60, unplug, [3]), (62, start, [3]), (68, restart, [7]),
     (74, unplug, VALIDATORS), (76, start, VALIDATORS),
+    (112, unplug, [4]), (114, start, [4]),
 ]
-OVERLOAD = "-peaks sim-0,comet-0 -peak-for 40s -hot 4000 -spread 200 -stories 20 -settle 3m"
+OVERLOAD = "-peaks sim-0,comet-0,comet-1 -peak-for 40s -hot 4000 -spread 200 -stories 20 -settle 3m"
 
 # Several blocks of the simulated ledgers fall in one of the others', whose nodes then join deliveries and lose them.
 UNEVEN_FAULTS: list[tuple[Any, ...]] = [
@@ -186,7 +188,7 @@ UNEVEN_FAULTS: list[tuple[Any, ...]] = [
 
 # The interval and the steps of a block, where a schedule changes them.
 BLOCKS = {"--large-blocks": {"sim-0": (2000, 200000), "sim-1": (2000, 200000)},
-          "--overload": {"sim-1": (500, 1200), "comet-0": (500, 4000)},
+          "--overload": {"sim-1": (500, 1200), "comet-0": (500, 4000), "comet-1": (500, 1200)},
           "--uneven": {"sim-0": (100, 20000), "sim-1": (200, 20000), "comet-1": (1500, 20000)}}
 
 # A run fails unless it comes to these paths of build.py.
@@ -194,7 +196,7 @@ MUST_REACH = {"": ["forgetting-a-second", "forgetting-a-key", "ending-a-group", 
               "--overload": ["refusing-for-the-ledger"], "--uneven": ["joining"],
               **dict.fromkeys(RELEASES, ["forgetting-a-second", "cancelling-in-a-run"])}
 
-RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 150s {OVERLOAD}"), "--uneven": (UNEVEN_FAULTS, f"-for 165s {DISK_PEAK}"),
+RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 190s {OVERLOAD}"), "--uneven": (UNEVEN_FAULTS, f"-for 165s {DISK_PEAK}"),
         "--disks": (DISK_FAULTS, f"-for 290s {DISK_PEAK}"), "--storm": (storm(), f"-for 240s {DISK_PEAK}"),
         "": (FAULTS, f"-for 295s -setback sim-1,60s,76s,100s {PEAKS}"),
         "--skip-syncs": (FAULTS[:2], f"-for 36s {PEAKS}"),

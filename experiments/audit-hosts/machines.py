@@ -98,7 +98,7 @@ def copy_if_there(source: str, target: str) -> None:
 def install(hosts: Hosts) -> None:
     for h in hosts:
         sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}")
-        shutil.copytree("net", f"{h}/net", copy_function=copy_if_there)
+        shutil.copytree("net", f"{h}/net", ignore=shutil.ignore_patterns("own"), copy_function=copy_if_there)
         sh(f"chown -R {user(h)} {h} && sync -f {h}")
     start(hosts)
 
