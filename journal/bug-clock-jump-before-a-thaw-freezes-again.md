@@ -9,4 +9,9 @@ Dropping the clock from the rule was tried, so that only the ack of a later segm
 again can take no later segment, so it is never frozen, and calls to it go on being saved. A seal could only prove that it is new by holding something made after the thaw, and a ledger that has been put back and has heard from
 nobody has nothing of the kind. One of the two mistakes must stay. This one only refuses, and the other would hide a contradiction.
 
+A new field in the seals of rules 4 was considered, and not built. A random name for each start of the ledger would let a thaw pardon the evidence's name at any date. But a clock mostly jumps at a boot, which
+changes the name. A list of earlier names would cover that, and would then pardon a ledger that is later put back to a backup of the false history, which must freeze. Whatever a seal holds, the false history could
+have made it before the thaw, or a copy of that history after it.
+
 Nothing of the seal takes effect, and a second thaw pardons it. New validators, with `peer trust`, void the false history altogether. `TestR15NoSealFromBeforeAThawFreezesAgain` shows it.
+No code changed, so nothing is slower.
