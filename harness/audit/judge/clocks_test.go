@@ -52,7 +52,7 @@ func TestALeadExcusesOnlyWhatASetbackExplainsR24(t *testing.T) {
 			j.checkDestination(one, history.Till)
 			j.checkReason(one, history.Till, one.executed.Time)
 		}
-		if report := j.Report.String(); !strings.Contains(report, c.phrase) || c.phrase == "" && len(j.Violations) > 0 {
+		if report := j.String(); !strings.Contains(report, c.phrase) || c.phrase == "" && len(j.Violations) > 0 {
 			t.Errorf("%s: want %q in\n%s", name, c.phrase, report)
 		}
 	}
