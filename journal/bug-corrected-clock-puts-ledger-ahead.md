@@ -12,6 +12,7 @@ Following the clock only once it has caught up would not have covered those. A c
 **Cost:** while a ledger is ahead, an outage or an idle spell adds one interval to its block time, where it added up to a minute. Stall limits and key windows that span one last that much longer.
 
 `TestR24AClockThatGoesBackAndForthPushesNoLedgerAhead` now accepts no lead, and `TestR24BlockTimeOfALedgerThatIsAheadRisesInLateBlocks` is new. Both were seen to fail without the fix.
+`TestALedgerThatWasLeftAheadExecutesCallsAndMovesOn` wanted a gap of 16 s followed, which is the cause. It now wants one interval for that, and a gap of 4 s followed.
 
 ## The judge
 

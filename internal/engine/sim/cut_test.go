@@ -260,8 +260,14 @@ func TestALedgerThatWasLeftAheadExecutesCallsAndMovesOn(t *testing.T) {
 		must(t, err)
 		reasons = append(reasons, verdict.Reason)
 	}
+	// So late a block may be a clock that was put right, and counts as one interval.
+	intervalMs := f.Schedule.Interval.Milliseconds()
 	if rise := record.GetTimeUnixMs() - ahead; !slices.Equal(reasons, []contract.Reason{contract.Executed}) ||
-		rise != 15_000 {
+		rise != intervalMs-intervalMs/16 {
 		t.Errorf("16 s later the verdicts are %v, and block time has risen by %d ms", reasons, rise)
+	}
+	c.cut(now.Add(20 * time.Second))
+	if rise := finalize(t, c).GetTimeUnixMs() - record.GetTimeUnixMs(); rise != 3750 {
+		t.Errorf("in 4 s more, block time has risen by %d ms", rise)
 	}
 }
