@@ -2,6 +2,7 @@
 import fcntl
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -9,6 +10,7 @@ import time
 import tomllib
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 Hosts = Sequence[int]
@@ -22,7 +24,7 @@ running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
 cuts: list[tuple[int, int]] = []
 stalled: set[int] = set()
 liars: list[str] = []
-# outdated has the processes that run the last release.
+# outdated has the processes that run an earlier release.
 outdated: set[str] = set()
 # complaints fail the run, but only once it has been judged.
 complaints: list[str] = []
@@ -59,7 +61,7 @@ def plan(program: str, blocks: dict[str, tuple[int, int]], archive: str) -> None
        f" -archive {archive}")
     for path in Path("net/network.toml"), Path("net/own/network.toml"):
         text = path.read_text()
-        if program == "released":  # Its plan is from before the load used this service.
+        if "'annex'" not in text:  # A release's plan is from before the load used this service.
             text = re.sub(r"\[\[ledgers\.services]]\n[^[]*\['\*']\n.*\nname = 'pulse'\n.*\n\n",
                           lambda pulse: pulse[0] + pulse[0].replace("pulse", "annex"), text)
         parts = text.split("[[ledgers]]")
@@ -87,10 +89,17 @@ def wire() -> None:
            f" && ip route add local 127.0.0.0/8 dev lo src {address(host)} table {100 + host}")
 
 
+def copy_if_there(source: str, target: str) -> None:
+    """The audit's admin commands write files and rename them meanwhile."""
+    with suppress(FileNotFoundError):
+        shutil.copy(source, target)
+
+
 def install(hosts: Hosts) -> None:
     for h in hosts:
-        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}"
-           f" && cp -r net {h}/net && chown -R {user(h)} {h} && sync -f {h}")
+        sh(f"mkdir -p {h} && truncate -s 4G {h}.img && mkfs.ext4 -q {h}.img && mount -o loop {h}.img {h}")
+        shutil.copytree("net", f"{h}/net", ignore=shutil.ignore_patterns("own"), copy_function=copy_if_there)
+        sh(f"chown -R {user(h)} {h} && sync -f {h}")
     start(hosts)
 
 
