@@ -26,7 +26,8 @@ func (n *Node) Backfill(ctx context.Context) error {
 			ErrBehind, first, last)
 	}
 	n.config.Logger.Info("copying the history from the other nodes", "from", first, "to", last)
-	return n.persist(ctx, "copy the history", func(s *session) error {
+	var foreign uint64
+	err := n.persist(ctx, "copy the history", func(s *session) error {
 		for first, last, found := n.store.Gap(); found; first, last, found = n.store.Gap() {
 			records, err := s.history(ctx, first, min(last, first+batchBlocks-1))
 			if err != nil {
@@ -35,6 +36,10 @@ func (n *Node) Backfill(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			if !n.ownLeadsTo(records[0]) {
+				foreign = first - 1
+				return nil
+			}
 			if err := n.store.Backfill(records); err != nil {
 				return err
 			}
@@ -42,6 +47,18 @@ func (n *Node) Backfill(ctx context.Context) error {
 		n.config.Logger.Info("copied the history")
 		return nil
 	})
+	if foreign > 0 {
+		return fmt.Errorf("its block %d is of another history than the other nodes': move its data directory and its "+
+			"watermark aside, keep them, and start it again", foreign)
+	}
+	return err
+}
+
+// ownLeadsTo is false if the block before one that the peers agree on is of another history. A copy of the state
+// leaves the node's own blocks as they were.
+func (n *Node) ownLeadsTo(agreed *ledgerv1.Block) bool {
+	own, _ := n.store.Block(agreed.GetHeight() - 1) // It may be damaged, or in the archive.
+	return own == nil || Follows(own, agreed) == nil
 }
 
 // history returns one or more attested records from first on, which enough peers agree on.

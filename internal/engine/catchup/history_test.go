@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,5 +144,23 @@ func TestSparesThatAreOffAreNotAwaitedForADamagedBlock(t *testing.T) {
 		if _, err := nodes[0].store.Block(damaged); !errors.Is(err, store.ErrCorrupt) {
 			t.Errorf("of %d nodes, the block gives %v", size, err)
 		}
+	}
+}
+
+func TestANodeDoesNotJoinItsFalseBlocksToTheTrueHistory(t *testing.T) {
+	c := newChain()
+	forged := *c
+	forged.flavour, forged.forkAfter = 1, 5
+	nodes := newLedger(t, c, 4)
+	nodes[0].chain = &forged
+	advance(12, nodes[0])
+	advance(150, nodes[1:]...)
+	must(t, nodes[0].Level(t.Context(), 150))
+	for range 2 {
+		err := nodes[0].Backfill(t.Context())
+		if err == nil || !strings.Contains(err.Error(), "block 12 is of another") {
+			t.Errorf("got %v", err)
+		}
+		nodes[0].restart()
 	}
 }

@@ -22,6 +22,8 @@ type tending struct {
 	// passed counts those that were tried, and lost are those of them that are whole in no place.
 	passed uint64
 	lost   []uint64
+	// stalled says that the last copy got no answer. A former place may be gone, so the node's own blocks serve.
+	stalled bool
 }
 
 func (h *History) resumeTending() error {
@@ -109,7 +111,11 @@ func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
 		wake.Raise(a.published)
 	}
 	if err == nil && len(a.tending.Formers) > 0 {
+		if a.tending.stalled && a.holdsWhole(span) {
+			return a.store(ctx, span)
+		}
 		err = a.archive.Bring(ctx, manifest, a.tending.Formers)
+		a.tending.stalled = err != nil && !archive.IsLoss(err)
 	}
 	switch {
 	case err == nil:

@@ -76,3 +76,19 @@ func TestABlockThatIsYetToMoveIsReadFromTheFormerPlace(t *testing.T) {
 	must(t, os.Symlink("absent", filepath.Join(next, "port")))
 	checkReads(t, start(t, config, d), d.blocks)
 }
+
+// hoarding is a disk that frees nothing.
+type hoarding struct{ *disk }
+
+func (hoarding) Cover(uint64) (uint64, error) { return 0, nil }
+
+func TestAMoveFromAPlaceThatIsGoneEndsIfTheNodeHasEveryBlock(t *testing.T) {
+	old, next := t.TempDir(), t.TempDir()
+	config, d := archivedIn(t, old)
+	must(t, os.RemoveAll(old))
+	config.Archive = openArchive(t, next)
+	n := startOn(t, config, hoarding{&disk{blocks: d.blocks}}, d.blocks[chainBlocks])
+	n.awaitLog(t, "the archive has moved")
+	n.stop()
+	checkReads(t, start(t, Config{Archive: config.Archive}, d), d.blocks)
+}
