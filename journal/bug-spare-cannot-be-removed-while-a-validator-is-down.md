@@ -2,10 +2,17 @@
 
 The project's journal listed it. A node counts as a spare only if other nodes prove every validator key, since it may deny its own. One that is down proves nothing.
 
-But a proof of possession names its holder and no time. So each admin command that checks proofs now notes them, in `seats/` beside the admin's key, and a silent node keeps the seat that it once proved.
-So does one whose key file is on the admin's machine. Adding a spare and rotating both check proofs, so a ledger that has a spare has the notes. `--replace` uses them too.
+But a proof of possession names its holder and no time, and nodes give each other theirs on every link. So each node keeps the last ones of every other, beside its watermark, and
+passes them on to an admin, who checks them. A silent node keeps the seat that it so proved, or whose key file is on the admin's machine. `--replace` goes by that too.
 
-Taking the spare's word when as many nodes are silent as keys are unclaimed was simpler. But a validator that hides its key could then be removed with its seat, while a spare is down.
-Having the other nodes pass on the proofs that they have heard would need no file, but they forget those when they restart, as every change of nodes makes them.
+| Tried or weighed | Against |
+|---|---|
+| The admin notes each proof that it has checked | Built first, and removed. An admin's new machine had no notes. |
+| Nodes keep the proofs in memory | Every change of nodes restarts them. |
+| Take the spare's word when as many nodes are silent as keys are unclaimed | A validator that hides its key could be removed with its seat, while a spare is down. |
 
-On an admin's machine that has neither notes nor keys, the validator must still answer. `TestASpareIsRemovedWhileAValidatorIsDown` fails without the change.
+A validator that has been down since before every running node got this release must still answer, or be replaced.
+
+**Cost:** a node reads a small file at each new link, and writes it without a sync if the peer's keys have changed.
+
+`TestASpareIsRemovedWhileAValidatorIsDown` restarts the other nodes first. It was seen to fail without the change.

@@ -92,7 +92,8 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 	distance := &prober{link: link, near: &p.near}
 	distance.probe()
 	defer p.near.Store(false)
-	reported, queued := reports{holder: n.cfg.others()[link.Peer].Key}, make(chan struct{}, maxQueued)
+	reported := reports{holder: n.cfg.others()[link.Peer].Key, keep: n.cfg.keepProofs}
+	queued := make(chan struct{}, maxQueued)
 	for {
 		raw, err := link.Receive()
 		if err != nil {

@@ -14,6 +14,8 @@ import (
 // reports reads those of one link, on its goroutine, so that a peer's signatures cost the driver nothing.
 type reports struct {
 	holder identity.PublicKey
+	// keep is given the sound proofs whenever they change.
+	keep func(holder identity.PublicKey, proofs [][]byte)
 	// proofs are the last that were checked, and proven the addresses of the keys that they show the holder to have.
 	proofs, proven [][]byte
 }
@@ -26,6 +28,7 @@ func (r *reports) read(body []byte) (_ *decide.Report, proven [][]byte) {
 	}
 	if !slices.EqualFunc(heard.Proofs, r.proofs, slices.Equal) {
 		r.proofs, r.proven = heard.Proofs, nil
+		var sound [][]byte
 		for _, proof := range heard.Proofs {
 			if len(proof) < ed25519.PublicKeySize {
 				continue
@@ -33,8 +36,10 @@ func (r *reports) read(body []byte) (_ *decide.Report, proven [][]byte) {
 			key := proof[:ed25519.PublicKeySize]
 			if identity.Possesses(r.holder, identity.PublicKey(key), [][]byte{proof}) {
 				r.proven = append(r.proven, []byte(bft.AddressOf(key)))
+				sound = append(sound, proof)
 			}
 		}
+		r.keep(r.holder, sound)
 	}
 	return heard, r.proven
 }

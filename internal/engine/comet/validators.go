@@ -64,6 +64,7 @@ func (k *validatorKeys) prove(own ed25519.PrivateKey) [][]byte {
 }
 
 // heldValidators proves that a node has the key with which it signs, and those that it can now read in its directory.
+// After its own proofs come those that the other nodes have given it.
 func (s *shared) heldValidators() (*memberv1.ValidatorsResponse, error) {
 	c := s.cfg
 	held := newValidatorKeys(c.ValidatorKeys)
@@ -71,7 +72,9 @@ func (s *shared) heldValidators() (*memberv1.ValidatorsResponse, error) {
 	if key := s.seatKey.Load(); key != nil {
 		held.add(*key)
 	}
-	response := &memberv1.ValidatorsResponse{Proofs: held.prove(c.Key), ConsensusAddress: c.self().ConsensusAddress}
+	response := &memberv1.ValidatorsResponse{
+		Proofs: append(held.prove(c.Key), c.keptProofs()...), ConsensusAddress: c.self().ConsensusAddress,
+	}
 	for _, key := range held.keys {
 		response.Keys = append(response.Keys, key.Public().(ed25519.PublicKey))
 	}

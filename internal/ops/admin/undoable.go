@@ -91,9 +91,6 @@ func (a *Admin) mayHaveKey(node netfile.Node, key identity.PublicKey) bool {
 // would leave the ledger with no validator to spare.
 func (a *Admin) checkValidators(ctx context.Context, current *registry.Registry, next []identity.PublicKey) error {
 	seats := a.seats(ctx, current, a.Ledger.Nodes)
-	if current.InForce().Rules >= registry.PossessionRules {
-		a.noteProven(seats, next)
-	}
 	seated := map[string]bool{}
 	for _, key := range next {
 		holders := seats.holders(key)

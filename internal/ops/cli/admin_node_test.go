@@ -3,7 +3,6 @@ package cli_test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -65,14 +64,12 @@ func TestASpareIsRemovedWhileAValidatorIsDown(t *testing.T) {
 	o.Start("port.node4")
 	awaitNodes(o)
 	o.Stop("port.node3")
-	// Its keys are on its own machine, so only what it once proved tells it from a spare.
+	// Its keys are on its own machine, so only what it once proved to the others tells it from a spare.
 	l := o.Network().Ledger("port")
 	o.Must(os.RemoveAll(o.Layout.SigningKeys(l, 3)))
-	notes := filepath.Join(o.Layout.LedgerKeys("port"), "seats")
-	o.Must(os.Rename(notes, notes+".away"))
-	o.Eventually("admin node remove port port.node4 --wait 3s", "nothing shows which validator key is whose")
-	o.Must(os.RemoveAll(notes))
-	o.Must(os.Rename(notes+".away", notes))
+	running := []string{"port.node0", "port.node1", "port.node2", "port.node4"}
+	o.Stop(running...)
+	o.Start(running...)
 	o.Expect("admin node remove port port.node3", 1, "is a validator")
 	o.Expect("admin node remove port port.node4", 0, "record: 2")
 }
