@@ -483,7 +483,7 @@ func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
 type ValidatorsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Each shows that this node holds one of the keys.
+	// The first show that this node holds each of the keys. The rest are those that other nodes have given it.
 	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// The one that it runs with, which may not yet be that in the latest record.
 	ConsensusAddress string `protobuf:"bytes,3,opt,name=consensus_address,json=consensusAddress,proto3" json:"consensus_address,omitempty"`
