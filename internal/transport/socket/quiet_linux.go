@@ -20,6 +20,8 @@ type quietConn struct {
 	net.Conn
 	in, out direction
 	window  windowWatch
+	// pacer, unless nil, takes the place of window.
+	pacer *pacer
 }
 
 // quieten returns a connection whose reads and writes are raw system calls, if it has a socket.
@@ -33,6 +35,9 @@ func quieten(conn net.Conn) net.Conn {
 		return conn
 	}
 	c := &quietConn{Conn: conn, window: windowWatch{socket: raw, room: firstWindowBytes}}
+	if needsPacer(raw) {
+		c.pacer = &pacer{socket: raw}
+	}
 	c.in = direction{name: "read", trap: syscall.SYS_READ, wait: raw.Read, try: c.in.call}
 	c.out = direction{name: "write", trap: syscall.SYS_WRITE, wait: raw.Write, try: c.out.call}
 	return c
@@ -94,12 +99,18 @@ func (c *quietConn) Read(buffer []byte) (int, error) {
 func (c *quietConn) Write(buffer []byte) (written int, err error) {
 	for written < len(buffer) && err == nil {
 		var count int
-		count, err = c.transfer(&c.out, buffer[written:])
+		if c.pacer != nil {
+			count, err = c.pacer.write(buffer[written:], c.writeOnce)
+		} else {
+			count, err = c.writeOnce(buffer[written:])
+			c.window.wrote(count)
+		}
 		written += count
-		c.window.wrote(count)
 	}
 	return written, err
 }
+
+func (c *quietConn) writeOnce(buffer []byte) (int, error) { return c.transfer(&c.out, buffer) }
 
 // LowWaterOf returns a function that sets how many bytes must wait before the kernel wakes conn's reader.
 // It is quiet too, and fails only once the connection is closed.

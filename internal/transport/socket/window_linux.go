@@ -11,7 +11,7 @@ import (
 // Linux counts the time for which a peer's window is shut against the timeout of BoundSilence, though the peer answers
 // every probe. A proxy before a slow link shuts it for longer than that. So while data waits for the window, the
 // timeout is lifted, the kernel probes every second, and a windowWatch finds a cut by their answers. Before
-// Linux 6.15 the probes cannot be kept from backing off, so there the timeout stays.
+// Linux 6.15 the probes cannot be kept from backing off, so there a pacer does this job.
 const (
 	usualRTOMax = 2 * time.Minute
 	lookEvery   = time.Second
@@ -63,8 +63,7 @@ func (w *windowWatch) look() {
 		}
 		switch {
 		case w.lifted && silence >= CutTimeout:
-			_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-			_ = unix.Shutdown(fd, unix.SHUT_RDWR)
+			abort(fd)
 		case w.lifted && info.Notsent_bytes+info.Unacked > 0:
 			time.AfterFunc(min(lookEvery, CutTimeout-silence), w.look)
 		case info.Notsent_bytes > 0:
@@ -74,4 +73,10 @@ func (w *windowWatch) look() {
 			w.planned, w.room = false, int(info.Snd_wnd/2)
 		}
 	})
+}
+
+// abort wakes a socket's reader and writer with an error, and has its closing drop what is unsent.
+func abort(fd int) {
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	_ = unix.Shutdown(fd, unix.SHUT_RDWR)
 }

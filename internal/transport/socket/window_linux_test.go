@@ -1,7 +1,10 @@
 package socket
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -14,16 +17,35 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// slowProxy returns a link to a proxy that drains its buffer slowly, which keeps its window shut for over CutTimeout,
-// and the socket beneath the link. probed says that this kernel can tell that from a cut.
-func slowProxy(t *testing.T) (link, socket net.Conn, probed bool) {
+// onEachKernel runs a test as this kernel has it, and as one before Linux 6.15 does.
+func onEachKernel(t *testing.T, test func(t *testing.T, link, socket net.Conn)) {
+	t.Parallel()
+	t.Run("this one", func(t *testing.T) {
+		socket := slowProxy(t)
+		test(t, Tune(socket), socket)
+	})
+	t.Run("an older one", func(t *testing.T) {
+		socket := slowProxy(t)
+		test(t, gather(paced(socket)), socket)
+	})
+}
+
+func paced(socket net.Conn) net.Conn {
+	c := quieten(socket).(*quietConn)
+	c.pacer = &pacer{socket: c.window.socket}
+	return c
+}
+
+// slowProxy returns a socket to a proxy that drains its buffer slowly, which keeps its window shut for over CutTimeout.
+func slowProxy(t *testing.T) net.Conn {
 	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	conn, err := (&net.Dialer{Control: BoundSilence}).DialContext(t.Context(), "tcp", listener.Addr().String())
+	dialer := net.Dialer{Control: BoundSilence, KeepAliveConfig: KeepAlive}
+	conn, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -42,11 +64,11 @@ func slowProxy(t *testing.T) (link, socket net.Conn, probed bool) {
 			_, _ = accepted.Read(piece)
 		}
 	})
-	probed = control(conn, func(fd int) error {
-		_, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
-		return err
-	}) == nil
-	return Tune(conn), conn, probed
+	// Some links have this off, and must find a cut all the same.
+	if err := conn.(*net.TCPConn).SetKeepAlive(false); err != nil {
+		t.Fatal(err)
+	}
+	return conn
 }
 
 func control(conn net.Conn, use func(fd int) error) (err error) {
@@ -64,22 +86,38 @@ func lasts(link net.Conn, length time.Duration) bool {
 }
 
 func TestALinkLastsWhileAProxyKeepsReading(t *testing.T) {
-	link, _, probed := slowProxy(t)
-	if lasted := lasts(link, time.Minute); lasted != probed {
-		t.Errorf("the link lasted: %v; the kernel has TCP_RTO_MAX_MS: %v", lasted, probed)
-	}
+	onEachKernel(t, func(t *testing.T, link, _ net.Conn) {
+		if !lasts(link, time.Minute) {
+			t.Error("the link has ended")
+		}
+	})
 }
 
 func TestACutEndsALinkWhoseWindowIsShut(t *testing.T) {
-	link, socket, _ := slowProxy(t)
-	time.AfterFunc(2*CutTimeout, func() {
-		dropAll := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
-		_ = control(socket, func(fd int) error { // If this fails, the link lasts.
-			return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
-				&unix.SockFprog{Len: 1, Filter: &dropAll[0]})
+	onEachKernel(t, func(t *testing.T, link, socket net.Conn) {
+		time.AfterFunc(2*CutTimeout, func() {
+			dropAll := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
+			_ = control(socket, func(fd int) error { // If this fails, the link lasts.
+				return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+					&unix.SockFprog{Len: 1, Filter: &dropAll[0]})
+			})
 		})
+		if lasts(link, 4*CutTimeout) {
+			t.Error("the link outlived the cut")
+		}
 	})
-	if lasts(link, 4*CutTimeout) {
-		t.Error("the link outlived the cut")
+}
+
+func TestAPacedLinkCarriesEveryByte(t *testing.T) {
+	from, to := connect(t)
+	from = paced(from.(*gatheringConn).Conn.(*quietConn).Conn)
+	sent := make([]byte, 32<<20)
+	_, _ = rand.Read(sent) // It never fails.
+	go func() {
+		_, _ = from.Write(sent) // The reader would miss what is lost.
+		_ = from.Close()
+	}()
+	if got, err := io.ReadAll(to); !bytes.Equal(got, sent) {
+		t.Errorf("%d of %d bytes arrived, or other ones: %v", len(got), len(sent), err)
 	}
 }
