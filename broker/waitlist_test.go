@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -95,6 +97,23 @@ func TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestR8CallsThatMultiplyForGenerationsAllSettle(t *testing.T) {
+	f := brood{calls: []int{4, 4, 4}}.ledgers(t)
+	due := (f.fill(f.a, "b", 1) + f.fill(f.b, "a", 1)) * (1 + 4 + 16 + 64)
+	settled := func() int { return len(f.a.Outcomes()) + len(f.b.Outcomes()) }
+	var wrong error
+	for before := 0; wrong == nil && before < due; before = settled() {
+		for range 20 {
+			f.roundTrip()
+		}
+		if settled() == before {
+			wrong = fmt.Errorf("after %d of %d outcomes, each ledger's handlers wait for the other's", before, due)
+		}
+	}
+	openbug.Shows(t, "Calls that multiply for several generations between two ledgers can outgrow any bounded queue",
+		wrong)
 }
 
 func TestR8AWaitlistIsBoundedAndKeepsOnlyItsPairWaiting(t *testing.T) {

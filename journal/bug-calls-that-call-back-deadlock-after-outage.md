@@ -32,5 +32,6 @@ So the bound is the route's window times the greatest gain that a run has shown 
 **Cost:** behind a stuck callee such a handler saves that many more calls before it waits, and the ledger makes blocks for as long as they are listed.
 
 **What no rule can give:** calls that multiply for generations outgrow any bound, as pairs are first in, first out. Past the list's bound they wait and stall as before.
+`TestR8CallsThatMultiplyForGenerationsAllSettle` shows that, with three generations of four.
 
 `TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock` fails without the change.

@@ -17,6 +17,15 @@ endless one was killed. It made new ones, for programs that had done nothing wro
 The old bugs need a faulty contract, and are bounded. The new ones needed none, so the change was undone. Isolating only a service whose query has already ended a node or
 run over might keep both gains, and was not tried.
 
+Within one process, one endless input already costs only itself and a core, and one that overflows costs a restart and is then refused. These were weighed for the rest, and none was built:
+
+| Idea | Against |
+|---|---|
+| Count only the overdue runs that use CPU | A contract does no I/O, so its endless runs are loops. |
+| Give an overdue run's thread the lowest priority, and its place to another | Every collection waits for that thread to stop, so blocks would wait on a busy machine. And any number of places can be filled. |
+| Measure the stack at each read | A run already ends at its first read after a second, and one that overflows sooner hardly reads. |
+| Restart the node once a service's places are full | A caller could then stop blocks, where now it stops one service's queries. |
+
 The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
 
 ## Handlers in blocks: open

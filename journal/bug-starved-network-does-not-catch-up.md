@@ -18,3 +18,7 @@ would help, and are a change to the API. The first run did find a sound [query](
 A guess that the nodes ran 32 threads on their two cores was wrong: the launcher gives them two. The reports of silence under disk pressure, and of an exit with status 2, were not met, since these runs kept their data in memory.
 
 `TestAStarvedNetworkCatchesUp` runs a small network on one core. It guards this, and never failed.
+
+`TestAStarvedLedgersGatewayTakesNoMoreThanItsClientsWaitFor` shows how the fall begins, on a clock of its own. Offered five times its rate, with blocks 4 s apart, a gateway refuses nothing for 12 s,
+and by then holds 36 s of work. It does not show the CPU that resends and withdrawals then take. Refusing sooner is no safe fix: until late blocks have come, an overload looks like
+[a falter](bug-faltering-ledger-is-refused-as-overload.md) or [an outage](bug-two-short-outages-are-refused-as-overload.md), and refusing for those were bugs. Nothing was changed, so it costs nothing.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // roomy is a disk that takes blocks back.
@@ -70,6 +72,28 @@ func TestBlocksThatAnEarlierReleaseDroppedSurviveAFaultyNode(t *testing.T) {
 	for n := range nodes {
 		checkReads(t, n, g.blocks)
 	}
+}
+
+// cramped is a disk that has no room for old blocks.
+type cramped struct{ roomy }
+
+func (*cramped) Refill([]*ledgerv1.Block) error { return store.ErrNoRoom }
+
+func TestDroppedBlocksThatNoDiskHasRoomForSurviveAFaultyNode(t *testing.T) {
+	g := afterDropping(t)
+	start := func(rank int) *node {
+		return g.startOn(rank, &cramped{roomy{disk: &disk{blocks: g.blocks, forgotten: forgettable}}})
+	}
+	must(t, g.listeners[3].Close())
+	for _, n := range []*node{start(0), start(1), start(2)} {
+		n.awaitLog(t, "only in the archive")
+	}
+	for _, object := range objects(g.dir, "blocks") {
+		must(t, os.WriteFile(object, []byte("junk"), 0o600))
+	}
+	// The others still have the blocks in memory.
+	_, err := start(3).Block(t.Context(), 1)
+	openbug.Shows(t, "A faulty node can overwrite old blocks that no disk has room to take back", err)
 }
 
 func TestALostObjectKeepsOnlyItsOwnBlocksFromComingBack(t *testing.T) {
