@@ -30,9 +30,9 @@ type release struct {
 // Port and bank run on CometBFT, and carrier is simulated.
 var members = []string{"port", "bank", "carrier"}
 
-func TestTheSecondReleaseUpgradesUnderLoad(t *testing.T) {
-	upgradeUnderLoad(t, release{"7ef977a92d4b4e1dbc50234ec592dce9f3891460", 2})
-}
+var secondRelease = release{"7ef977a92d4b4e1dbc50234ec592dce9f3891460", 2}
+
+func TestTheSecondReleaseUpgradesUnderLoad(t *testing.T) { upgradeUnderLoad(t, secondRelease) }
 
 func TestTheThirdReleaseUpgradesUnderLoad(t *testing.T) {
 	upgradeUnderLoad(t, release{"f61d5370c8f66113e5779cbcfd3181d82a78082b", 3})

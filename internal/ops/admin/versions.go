@@ -12,6 +12,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -81,7 +82,8 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	if err != nil {
 		return registry.Upgrade{}, 0, err
 	}
-	reports, err := a.reportsWithout(ctx, current, request.Without)
+	all := a.Reports(ctx)
+	reports, err := a.reportsWithout(current, all, request.Without)
 	if err != nil {
 		return registry.Upgrade{}, 0, err
 	}
@@ -103,6 +105,9 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	}
 	if wanted == inForce.String() {
 		return registry.Upgrade{Versions: inForce}, 0, nil
+	}
+	if err := a.checkLeftOut(inForce, all, request); err != nil {
+		return plan, 0, err
 	}
 	// A node that lacks the versions would refuse the transaction.
 	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
@@ -155,19 +160,38 @@ func (a *Admin) AddContract(ctx context.Context, name string) error {
 }
 
 // reportsWithout leaves out fewer nodes than it would take to halt the ledger.
-func (a *Admin) reportsWithout(ctx context.Context, current *registry.Registry, without []string) ([]Report, error) {
+func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without []string) ([]Report, error) {
 	for _, name := range without {
 		if a.Ledger.Node(name) == nil {
 			return nil, fmt.Errorf("ledger %s has no node %.80q", a.Ledger.Name, name)
 		}
 	}
-	reports := slices.DeleteFunc(a.Reports(ctx), func(r Report) bool { return slices.Contains(without, r.Node) })
+	reports := slices.DeleteFunc(slices.Clone(all), func(r Report) bool { return slices.Contains(without, r.Node) })
 	left := len(a.config.Nodes) - len(reports)
 	if voters := min(len(a.config.Nodes), len(quorum.Validators(current.Root.Data))); left > quorum.Faulty(voters) {
 		return nil, fmt.Errorf("ledger %s would halt without %d of its %d validating nodes", a.Ledger.Name,
 			left, voters)
 	}
 	return reports, nil
+}
+
+// checkLeftOut keeps a node of the second release from missing the upgrade's block. That program stops there and says
+// why. But if it starts later, it copies a state that it cannot run, and crashes. It has only the first rules.
+func (a *Admin) checkLeftOut(inForce registry.Versions, all []Report, request UpgradeRequest) error {
+	for _, report := range all {
+		switch node := report.Node; {
+		case inForce.Rules > registry.FirstRules || !slices.Contains(request.Without, node):
+		case report.Build == nil:
+			return hint.Next(fmt.Errorf("%s does not answer, and under rules %d it may have a program that would "+
+				"crash if it started after the upgrade", node, inForce.Rules),
+				"nothing was sent: start it, or use `ferry admin node add %s ... --replace %s` or `node remove`",
+				a.Ledger.Name, node)
+		case report.Build.Newest().Rules == registry.FirstRules && request.Height != 0:
+			return hint.Next(fmt.Errorf("%s has a program that would crash if it were down at block %d and started "+
+				"later", node, request.Height), "nothing was sent: install the new build on it, or leave out --at")
+		}
+	}
+	return nil
 }
 
 func newest(reports []Report) (all registry.Versions) {
