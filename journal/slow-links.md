@@ -77,6 +77,7 @@ Most of the copies were adopters': each node lets three rivals in and has a rati
 | Tried or weighed | Result |
 |---|---|
 | A standby puts its read off by what its own last read and delivery took | Built, and dropped: 64 and 68 s with three relays, 226 and 230 s with twenty. Standbys that are carrying do not hesitate, and adopters are not touched. |
+| Standbys and adopters put a large read off, for up to a minute, while their links' last echoes queued for over 50 ms | Built, and dropped: 209 and 229 s with twenty relays, against 221 and 240 s without, on a very busy machine. The link into the ledger carried 52 to 60 MB either way, for about 3 MB of calls in all. |
 | An adopter whose copy was wasted stays out for a minute | Not built. The last relay alive would wait that long after one failed read. |
 | The nodes divide the ration and the free rivals | Not built. One faulty relay would again hold an honest one to the ration. |
 
