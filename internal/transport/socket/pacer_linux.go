@@ -15,8 +15,12 @@ const (
 	latestLook  = 100 * time.Millisecond
 )
 
-// A pacer does a windowWatch's job before Linux 6.15. It gives the kernel no more than the peer's window takes. So
-// the socket is idle while that is shut, no timeout runs, and keep-alive probes find a cut.
+// shutTimeout ends the link to a process that is paused.
+const shutTimeout = 50 * time.Second
+
+// Linux counts the time for which data waits for a peer's window against the timeout of BoundSilence, though the peer
+// answers every probe. A proxy before a slow link shuts its window for longer than that. So a pacer gives the kernel
+// no more than the window takes. The socket is then idle, no timeout runs, and keep-alive probes find a cut.
 type pacer struct {
 	socket syscall.RawConn
 
@@ -25,15 +29,13 @@ type pacer struct {
 	room int
 }
 
-// needsPacer reports whether the kernel's probes of a shut window back off, and it tells the window's size.
-func needsPacer(socket syscall.RawConn) (needs bool) {
-	_ = socket.Control(func(fd uintptr) { // A closed socket needs none.
-		if _, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			needs = err == nil && info.Snd_wnd > 0
-		}
+// tellsWindow is true of a TCP socket from Linux 5.4.
+func tellsWindow(socket syscall.RawConn) (tells bool) {
+	_ = socket.Control(func(fd uintptr) { // A closed socket tells nothing.
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		tells = err == nil && info.Snd_wnd > 0
 	})
-	return needs
+	return tells
 }
 
 // write sends as much of a buffer as the window takes, once it takes any.
@@ -94,4 +96,10 @@ func (p *pacer) keepAlive(value int) (was int) {
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_KEEPALIVE, value)
 	})
 	return was
+}
+
+// abort wakes a socket's reader and writer with an error, and has its closing drop what is unsent.
+func abort(fd int) {
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+	_ = unix.Shutdown(fd, unix.SHUT_RDWR)
 }

@@ -19,8 +19,7 @@ import (
 type quietConn struct {
 	net.Conn
 	in, out direction
-	window  windowWatch
-	// pacer, unless nil, takes the place of window.
+	// pacer is nil if the kernel does not tell the peer's window.
 	pacer *pacer
 }
 
@@ -34,8 +33,8 @@ func quieten(conn net.Conn) net.Conn {
 	if err != nil {
 		return conn
 	}
-	c := &quietConn{Conn: conn, window: windowWatch{socket: raw, room: firstWindowBytes}}
-	if needsPacer(raw) {
+	c := &quietConn{Conn: conn}
+	if tellsWindow(raw) {
 		c.pacer = &pacer{socket: raw}
 	}
 	c.in = direction{name: "read", trap: syscall.SYS_READ, wait: raw.Read, try: c.in.call}
@@ -103,7 +102,6 @@ func (c *quietConn) Write(buffer []byte) (written int, err error) {
 			count, err = c.pacer.write(buffer[written:], c.writeOnce)
 		} else {
 			count, err = c.writeOnce(buffer[written:])
-			c.window.wrote(count)
 		}
 		written += count
 	}

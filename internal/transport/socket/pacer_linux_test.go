@@ -17,25 +17,6 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// onEachKernel runs a test as this kernel has it, and as one before Linux 6.15 does.
-func onEachKernel(t *testing.T, test func(t *testing.T, link, socket net.Conn)) {
-	t.Parallel()
-	t.Run("this one", func(t *testing.T) {
-		socket := slowProxy(t)
-		test(t, Tune(socket), socket)
-	})
-	t.Run("an older one", func(t *testing.T) {
-		socket := slowProxy(t)
-		test(t, gather(paced(socket)), socket)
-	})
-}
-
-func paced(socket net.Conn) net.Conn {
-	c := quieten(socket).(*quietConn)
-	c.pacer = &pacer{socket: c.window.socket}
-	return c
-}
-
 // slowProxy returns a socket to a proxy that drains its buffer slowly, which keeps its window shut for over CutTimeout.
 func slowProxy(t *testing.T) net.Conn {
 	t.Parallel()
@@ -86,31 +67,28 @@ func lasts(link net.Conn, length time.Duration) bool {
 }
 
 func TestALinkLastsWhileAProxyKeepsReading(t *testing.T) {
-	onEachKernel(t, func(t *testing.T, link, _ net.Conn) {
-		if !lasts(link, time.Minute) {
-			t.Error("the link has ended")
-		}
-	})
+	if !lasts(Tune(slowProxy(t)), time.Minute) {
+		t.Error("the link has ended")
+	}
 }
 
 func TestACutEndsALinkWhoseWindowIsShut(t *testing.T) {
-	onEachKernel(t, func(t *testing.T, link, socket net.Conn) {
-		time.AfterFunc(2*CutTimeout, func() {
-			dropAll := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
-			_ = control(socket, func(fd int) error { // If this fails, the link lasts.
-				return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
-					&unix.SockFprog{Len: 1, Filter: &dropAll[0]})
-			})
+	socket := slowProxy(t)
+	time.AfterFunc(2*CutTimeout, func() {
+		dropAll := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}}
+		_ = control(socket, func(fd int) error { // If this fails, the link lasts.
+			return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER,
+				&unix.SockFprog{Len: 1, Filter: &dropAll[0]})
 		})
-		if lasts(link, 4*CutTimeout) {
-			t.Error("the link outlived the cut")
-		}
 	})
+	if lasts(Tune(socket), 4*CutTimeout) {
+		t.Error("the link outlived the cut")
+	}
 }
 
 func TestAPacedLinkCarriesEveryByte(t *testing.T) {
 	from, to := connect(t)
-	from = paced(from.(*gatheringConn).Conn.(*quietConn).Conn)
+	from = from.(*gatheringConn).Conn
 	sent := make([]byte, 32<<20)
 	_, _ = rand.Read(sent) // It never fails.
 	go func() {
