@@ -21,6 +21,7 @@ func Edits(goRoot, module string) []overlay.Edit {
 		return overlay.Edit{File: filepath.Join(goRoot, "src", file), Old: old, New: with}
 	}
 	after := func(file, old, more string) overlay.Edit { return replace(file, old, old+"\n"+more+"\n") }
+	thread := filepath.Join(module, "internal", "host", "thread_linux.go")
 	return []overlay.Edit{
 		{File: filepath.Join(module, "harness", "enginesim", "seeded", "link.go"), New: linkSource},
 		replace("runtime/seeded.go", "", runtimeSource),
@@ -62,6 +63,10 @@ func Edits(goRoot, module string) []overlay.Edit {
 		after("runtime/time.go", "func time_runtimeNow() (sec int64, nsec int32, mono int64) {",
 			"if getg().bubble != nil { return seededNow() }"),
 		after("runtime/sema.go", "func internal_sync_nanotime() int64 {", "return time_runtimeNano()"),
+
+		// A handler takes simulated time by sleeping, whatever its real thread does meanwhile.
+		{File: thread, Old: "return time.Duration(used.Nano())", New: "return 0"},
+		{File: thread, Old: "func (t thread) runnable() bool {", New: "func (t thread) runnable() bool { return false;"},
 
 		// Processes.
 		after("runtime/runtime2.go", "bubble  *synctestBubble", "process int32"),
