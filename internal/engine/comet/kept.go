@@ -15,7 +15,11 @@ import (
 // A validator that is down cannot prove its seat, and to an admin it then looks like a dead spare beside a validator
 // that denies its own. So each node keeps the last proofs of every other, beside its watermark, and passes them on.
 
-const proofBytes = ed25519.PublicKeySize + ed25519.SignatureSize
+const (
+	proofBytes = ed25519.PublicKeySize + ed25519.SignatureSize
+	// mostKeptProofs keeps a peer that makes keys without end from swelling every node's answer.
+	mostKeptProofs = 128
+)
 
 func (c *Config) proofsFile(holder identity.PublicKey) string {
 	return c.Disk.PathJoin(c.Disk.PathDir(c.Watermark), "proven-"+holder.String())
@@ -25,7 +29,7 @@ func (c *Config) proofsFile(holder identity.PublicKey) string {
 // and the next link mends a file that is damaged.
 func (c *Config) keepProofs(holder identity.PublicKey, proofs [][]byte) {
 	slices.SortFunc(proofs, bytes.Compare)
-	path, content := c.proofsFile(holder), slices.Concat(proofs...)
+	path, content := c.proofsFile(holder), slices.Concat(proofs[:min(len(proofs), mostKeptProofs)]...)
 	if kept, _ := files.Read(c.Disk, path); bytes.Equal(kept, content) {
 		return
 	}

@@ -37,7 +37,7 @@ type shared struct {
 	forwarder *forwarder
 	// injector is nil unless the node allows faults.
 	injector *fault.Injector
-	// seatKey is the last key with which the node has had a seat.
+	// seatKey is the key of the node's seat, or nil.
 	seatKey atomic.Pointer[ed25519.PrivateKey]
 	// events are run by the driver, and the rest belongs to it.
 	events chan func() error

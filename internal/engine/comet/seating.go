@@ -37,6 +37,9 @@ func (s *seating) seat() {
 			s.doubleSigners = nil
 		}
 		s.epoch, s.signer = e, nil
+		if at < 0 {
+			s.seatKey.Store(nil)
+		}
 		s.cfg.Logger.Info("validator set", "from_height", s.chain.height()+1, "validators", len(e.Turns),
 			"member", at >= 0)
 		if at >= 0 {

@@ -17,8 +17,9 @@ func ProvePossession(key ed25519.PrivateKey, holder PublicKey) []byte {
 
 // Possesses reports whether the proofs show that holder has a key. It checks one signature at most.
 func Possesses(holder, key PublicKey, proofs [][]byte) bool {
-	at := slices.IndexFunc(proofs, func(proof []byte) bool { return bytes.HasPrefix(proof, key[:]) })
-	return at >= 0 && ed25519.Verify(key[:], possession(holder), proofs[at][len(key):])
+	return slices.ContainsFunc(proofs, func(proof []byte) bool {
+		return bytes.HasPrefix(proof, key[:]) && ed25519.Verify(key[:], possession(holder), proof[len(key):])
+	})
 }
 
 func possession(holder PublicKey) []byte { return append([]byte(possessionDomain), holder[:]...) }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -30,8 +29,10 @@ type Seats struct {
 	nodes []netfile.Node
 	// elsewhere names those that run with another consensus address than their entry has.
 	elsewhere []string
-	// away names the silent node that is known to have a key.
-	away map[identity.PublicKey]string
+	// away names the silent nodes that are known to have had a key.
+	away map[identity.PublicKey][]string
+	// used has the keys that the network file knows to have had a seat. Any of them may have leaked.
+	used []identity.PublicKey
 }
 
 // Seats asks every node.
@@ -46,6 +47,10 @@ func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
 func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []netfile.Node) *Seats {
 	seats := &Seats{
 		Validators: ValidatorsOf(current), Registry: current, held: map[string][]identity.PublicKey{}, nodes: nodes,
+	}
+	seats.used = slices.Clone(a.Ledger.Validators)
+	for _, rotation := range a.Ledger.Rotations {
+		seats.used = append(seats.used, rotation.Validators...)
 	}
 	// A node that fails has no entry.
 	answers, _ := directory.AskEach(ctx, nodes, a.config.Key, askForKeys)
@@ -75,8 +80,8 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 
 // awayWith finds the keys that a silent node keeps on this machine, or has proved to a node that answered. A proof
 // names its holder and no time, so it is as good from any node.
-func (a *Admin) awayWith(seats *Seats, answers []*memberv1.ValidatorsResponse) map[identity.PublicKey]string {
-	away := map[identity.PublicKey]string{}
+func (a *Admin) awayWith(seats *Seats, answers []*memberv1.ValidatorsResponse) map[identity.PublicKey][]string {
+	away := map[identity.PublicKey][]string{}
 	for _, key := range seats.Validators {
 		if len(seats.holders(key)) > 0 {
 			continue
@@ -88,7 +93,7 @@ func (a *Admin) awayWith(seats *Seats, answers []*memberv1.ValidatorsResponse) m
 			}
 			_, answered := seats.held[node.Name]
 			if !answered && (at >= 0 && a.Ledger.Nodes[at].Name == node.Name || slices.ContainsFunc(answers, proves)) {
-				away[key] = node.Name
+				away[key] = append(away[key], node.Name)
 			}
 		}
 	}
@@ -121,7 +126,8 @@ func (s *Seats) Of(node string) (int, error) {
 		if own {
 			claimed = append(claimed, seat)
 		}
-		if len(holders) == 0 && cmp.Or(s.away[key], node) == node || own && len(holders) == 1 {
+		anothers := len(s.away[key]) > 0 && !slices.Contains(s.away[key], node)
+		if len(holders) == 0 && !anothers || own && len(holders) == 1 {
 			open = append(open, seat)
 		}
 	}
@@ -154,8 +160,13 @@ func (s *Seats) Passing(from, to string) ([]identity.PublicKey, error) {
 	if err != nil || seat < 0 {
 		return nil, err
 	}
-	if seatOf(keys, s.Validators) >= 0 || len(keys) == 0 {
-		return nil, fmt.Errorf("%s is a validator already, or has no validator key", to)
+	if seatOf(keys, s.Validators) >= 0 {
+		return nil, fmt.Errorf("%s is a validator already", to)
+	}
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key identity.PublicKey) bool { return slices.Contains(s.used, key) })
+	if len(keys) != 1 {
+		return nil, fmt.Errorf("%s must have one validator key that never had a seat, as `ferry member key %[1]s` makes, "+
+			"and has %d", to, len(keys))
 	}
 	if holders := s.holders(keys[0]); slices.Contains(holders, from) {
 		return nil, fmt.Errorf("%s has the validator key of %s too", from, to)
