@@ -5,10 +5,10 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// An Execute that sends more than it was sent takes more room than its receipt frees. Where such handlers call one
-// another, each ends up waiting for a window that only another can empty, however much room they began with. So while
-// its own caller may be waiting for room, such a handler's call is saved without a place, and sealed once it has one.
-// The peer never gets more than its terms allow (R8).
+// An Execute that sends may take more room than its receipt frees, or take it in other windows. Where such handlers
+// call one another, each ends up waiting for a window that only another can empty, however much room they began with.
+// So while its own caller may be waiting for room, such a handler's call is saved without a place, and sealed once it
+// has one. The peer never gets more than its terms allow (R8).
 // See journal/bug-calls-that-call-back-deadlock-after-outage.md.
 
 // waitlist is a route's saved calls that have no place in their windows yet.
@@ -23,8 +23,7 @@ type waitlist struct {
 	tried, placedBytes uint64
 }
 
-// gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers. It is zero for
-// a run that takes no more room than it frees.
+// gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers.
 type gain struct{ calls, bytes uint64 }
 
 func (g gain) max(other gain) gain { return gain{max(g.calls, other.calls), max(g.bytes, other.bytes)} }
@@ -55,10 +54,7 @@ func (h *handlerContext) sentWith(size uint64) (sent usage, shown gain) {
 	for i := range h.sends {
 		sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(h.sends[i].message.Body))
 	}
-	if sent.calls > 1 || sent.bytes > h.callBytes {
-		shown = gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
-	}
-	return sent, shown
+	return sent, gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
 }
 
 // mayWaitlist reports whether the run may save a call for which there is no room.
