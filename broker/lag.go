@@ -85,6 +85,9 @@ func (b *Block) slowMs(l *lag) uint64 { return l.usualMs + max(3*b.lagBlockMs(),
 
 func (b *Block) lateMs(l *lag) uint64 { return max(leastLateBlocks*b.lagBlockMs(), 2*l.usualMs) }
 
+// holdMs is how long a sign of lateness counts.
+func (b *Block) holdMs(l *lag) int64 { return int64(2 * b.lateMs(l)) }
+
 // grew reports whether the queue has grown by more than chance moves it: the square root of the calls that passed.
 func (s *lagSurvey) grew(openCalls uint64) bool {
 	growth := openCalls - min(openCalls, s.openCalls)
@@ -126,6 +129,18 @@ func (b *Block) timeReceipt(p *pair, call *callRecord, reason contract.Reason) {
 	default:
 		p.allowed = 0
 	}
+	p.allowedMs = 0
+	if p.allowed > 0 && b.settings.versions.Rules >= distanceRules {
+		p.allowedMs = b.nowMs
+	}
+}
+
+// endOldHold comes with a call that has none ahead of it. A pair's pace of long ago says nothing of why its peer is
+// behind now.
+func (b *Block) endOldHold(p *pair) {
+	if b.settings.versions.Rules >= distanceRules && b.nowMs >= p.allowedMs+b.holdMs(&p.routes.lag) {
+		p.allowed, p.allowedMs = 0, 0
+	}
 }
 
 // surveyLag ends a route's survey if it is complete. It comes after the block's calls and receipts.
@@ -139,7 +154,7 @@ func (b *Block) surveyLag(r *peerRoutes) {
 		l.losing = 0
 	}
 	if l.losing >= losingSurveys || l.behind(b.nowMs) && s.refused > 0 && slowParts*s.slow >= s.receipts {
-		l.behindUntilMs = b.nowMs + int64(2*b.lateMs(l))
+		l.behindUntilMs = b.nowMs + b.holdMs(l)
 	}
 	switch meanMs := s.timedMs / max(1, s.timed); {
 	case l.isDistance():

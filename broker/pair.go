@@ -36,6 +36,8 @@ type pair struct {
 	settled           settledLog
 	// allowed, if not zero, bounds a source's open calls while the peer is behind.
 	allowed uint64
+	// allowedMs is when a receipt last set that, from distanceRules on.
+	allowedMs int64
 	// A source may carry the records of its first open calls, and a destination what acks will release.
 	carried [pairSlots][]byte
 	unacked [pairSlots]unacked
@@ -54,15 +56,15 @@ type pair struct {
 }
 
 // pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each, above its hold.
-// Above those it counts the settled calls of its oldest run.
-const pairSlots, holdBits = 2, 4
+// Above those it counts the settled calls of its oldest run, and above that is allowedMs.
+const pairSlots, holdBits, settledBits = 2, 4, 8
 
 // usesSlots reports whether the block may fill a pair's slots.
 func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= slotRules }
 
 func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
-	used := uint64(p.runs.settled) << pairSlots
+	used := (uint64(p.allowedMs)<<settledBits | uint64(p.runs.settled)) << pairSlots
 	for i := range pairSlots {
 		if p.carried[i] != nil || p.unacked[i].segment > 0 {
 			used |= 1 << i
@@ -91,6 +93,7 @@ func (p *pair) read(r *codec.Reader) {
 	packed := r.Uint()
 	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(packed%(1<<holdBits)), r.Int(), r.Text()
 	p.runs.settled = uint8(packed >> (holdBits + pairSlots))
+	p.allowedMs = int64(packed >> (holdBits + pairSlots + settledBits))
 	for i := range pairSlots {
 		switch used := packed>>(holdBits+i)&1 == 1; {
 		case used && p.source:

@@ -206,6 +206,9 @@ func (b *Block) save(s *send) {
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
 		ahead: index - 1 - p.received,
 	}
+	if record.ahead == 0 {
+		b.endOldHold(p)
+	}
 	b.addCall(p, index, &record)
 	b.setKey(&s.id, p, index, &record, s.after)
 	b.noteKey(&s.id)
