@@ -23,7 +23,7 @@ func workOff(q *waiting, perOffer time.Duration, visit func(run *ferryv1.Run, el
 	began, elapsed := time.Now(), time.Duration(0)
 	for run, _ := q.next(began); run != nil; run, _ = q.next(began.Add(elapsed)) {
 		spent := perOffer * time.Duration(len(run.Offers))
-		q.took(spent, len(run.Offers))
+		q.took(run, spent)
 		elapsed += spent
 		visit(run, elapsed)
 	}
@@ -48,6 +48,22 @@ func TestASlowHandlerComesBackToEachPairWithinTheStallLimit(t *testing.T) {
 	if slices.Min(answered[:]) != depth {
 		t.Errorf("the lanes have %v answers", answered)
 	}
+}
+
+func TestALapOfSlowCallsTakesLittleMoreThanOneOfEachPair(t *testing.T) {
+	const lanes, depth, slowCall = 7, 8, 3 * time.Second
+	q := newWaiting()
+	for lane := range uint32(lanes) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+	}
+	q.add(t.Context(), []*ferryv1.Run{runOf("bank/b", 0, 1, lanes*depth)})
+	last := map[pairName]time.Duration{}
+	workOff(q, slowCall, func(run *ferryv1.Run, elapsed time.Duration) {
+		if waited := elapsed - last[nameOf(run.Pair)]; waited > (lanes+2)*slowCall {
+			t.Fatalf("%v has waited for %v", run.Pair, waited)
+		}
+		last[nameOf(run.Pair)] = elapsed
+	})
 }
 
 func TestACallerOfOneLaneDoesNotWaitForEachLaneOfAnother(t *testing.T) {
@@ -91,7 +107,8 @@ func TestOnePairsQuickCallsDoNotLengthenAnothersTurn(t *testing.T) {
 			spent = slowCall * time.Duration(len(run.Offers))
 			q.add(t.Context(), []*ferryv1.Run{runOf("port/quick", 0, 1, 1)})
 		}
-		if q.took(spent, len(run.Offers)); spent > lapTime {
+		q.took(run, spent)
+		if now = now.Add(spent); spent > lapTime {
 			t.Fatalf("a turn of %d slow calls takes %v", len(run.Offers), spent)
 		}
 	}
@@ -110,15 +127,16 @@ func TestOneQuickCallAmongSlowOnesEarnsItsPairNoLongTurn(t *testing.T) {
 				spent += 2 * time.Second
 			}
 		}
-		if q.took(spent, len(run.Offers)); spent > lapTime {
+		q.took(run, spent)
+		if now = now.Add(spent); spent > lapTime {
 			t.Fatalf("a turn of %d calls from index %d takes %v", len(run.Offers), run.Offers[0].Index, spent)
 		}
 	}
 }
 
-// turnSlow plays a handler whose calls go from quick to 2 s, and returns an error for a run near the stall limit.
+// turnSlow plays a handler whose calls go from quick to 9 s, and returns an error for a run near the stall limit.
 func turnSlow(t *testing.T, perRun, quickCall time.Duration) error {
-	const quick, slow, slowCall = 3000, 300, 2 * time.Second
+	const quick, slow, slowCall = 3000, 300, 9 * time.Second
 	q, now := newWaiting(), time.Now()
 	q.add(t.Context(), []*ferryv1.Run{runOf("port/a", 0, 1, quick+slow)})
 	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
@@ -128,7 +146,7 @@ func turnSlow(t *testing.T, perRun, quickCall time.Duration) error {
 				spent += slowCall
 			}
 		}
-		q.took(spent, len(run.Offers))
+		q.took(run, spent)
 		if now = now.Add(spent); spent > 20*time.Second {
 			return fmt.Errorf("after calls of %v, a turn of %d takes %v", quickCall, len(run.Offers), spent)
 		}
@@ -155,7 +173,7 @@ func TestAHandlerThatPaysForEachRunGetsLongOnes(t *testing.T) {
 	now := began
 	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
 		spent := perRun + perOffer*time.Duration(len(run.Offers))
-		q.took(spent, len(run.Offers))
+		q.took(run, spent)
 		now = now.Add(spent)
 	}
 	if took := now.Sub(began); took > 2*depth*perOffer {

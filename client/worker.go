@@ -27,8 +27,7 @@ type Worker struct {
 	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
-	// Pairs take turns, and a run is cut to what Vote has lately answered of its pair in a few seconds.
-	// It has over eight offers only if Vote has shown a cost for each run, such as a round trip.
+	// Pairs take turns, and a run is short unless Vote has shown a cost for each run, such as a round trip.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
@@ -166,6 +165,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 			return nil
 		})
 	})
+	group.Go(func() error { giveSigns(ctx, a, offers); return nil })
 	var failure error
 	group.Go(func() error {
 		failure = w.answer(ctx, offers)
@@ -186,7 +186,7 @@ func (w *work) answer(ctx context.Context, offers *waiting) error {
 			if err != nil {
 				return err
 			}
-			offers.took(spent, len(votes))
+			offers.took(run, spent)
 			w.cast(run, votes)
 			continue
 		}
