@@ -91,6 +91,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [interfaces](interfaces.md): what a lone request and a large payload cost.
 - [sender-order](sender-order.md): a Sender's order, when a key has a call already.
 - [offer-window](offer-window.md): pacing a worker that has many pairs.
+- [standby](standby.md): when a second copy of a worker takes over.
 
 ## Operating
 
@@ -148,15 +149,18 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-to-two-ledgers-deadlock](bug-calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
+- [change-of-nodes-restarts-them-all](bug-change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [cold-start-with-empty-nodes-deadlocks](bug-cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
+- [corrected-clock-puts-ledger-ahead](bug-corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [cut-off-gateway-calls-a-valid-token-bad](bug-cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
 - [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
+- [damaged-block-waits-for-spares](bug-damaged-block-waits-for-spares.md): A damaged block kept a new node waiting for spares that were off.
 - [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
 - [damaged-rotation](bug-damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
 - [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
@@ -177,6 +181,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [failed-commit-oversells-stock](bug-failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
 - [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
+- [false-blocks-outlive-a-copy-of-the-state](bug-false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
 - [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
@@ -189,6 +194,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
 - [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
+- [handlers-that-send-one-call-deadlock](bug-handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
 - [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
 - [hole-fails-later-listings](bug-hole-fails-later-listings.md): A hole failed listings that began long after it.
@@ -212,6 +218,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
 - [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](bug-liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
+- [liar-spoils-attestations-after-a-lost-rotation](bug-liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
 - [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
@@ -220,12 +227,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
-- [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowd out a quiet one.
+- [made-key-reorders-a-sender-before-rules-4](bug-made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
+- [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](bug-members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](bug-members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
 - [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
+- [move-from-an-archive-that-is-gone](bug-move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
 - [move-passes-over-bad-objects](bug-move-passes-over-bad-objects.md): A move took a truncated object for a copy.
 - [moved-node-strands-its-gateway](bug-moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [new-chain-id-voids-proofs-of-outcomes](bug-new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
@@ -233,6 +242,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [old-outage-holds-a-prompt-pair](bug-old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](bug-old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-watermark-waits-for-every-peer](bug-old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [one-apps-reads-stop-every-app](bug-one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
@@ -274,6 +284,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-member-add-revives-a-replaced-relay-key](bug-repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](bug-repeated-removals-fail.md): Repeating a removal failed.
 - [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
+- [replace-seats-a-retired-key](bug-replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
@@ -282,6 +293,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
 - [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
+- [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
 - [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
@@ -290,13 +302,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
-- [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalls calls that one copy answers in time.
+- [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
-- [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashes if it starts after its ledger has left rules 2.
+- [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
+- [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
 - [skip-with-a-high-height-is-denied](bug-skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
@@ -306,6 +319,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-worker-gets-healthy-pair-refused](bug-slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [spare-cannot-be-removed-while-a-validator-is-down](bug-spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
+- [standby-never-takes-over-from-expiring-calls](bug-standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](bug-standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
 - [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](bug-starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
@@ -316,6 +330,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
 - [thaw-needs-the-archive](bug-thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
+- [three-of-ten-vouch-for-a-false-span](bug-three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [true-copy-with-no-summary-is-called-wrong](bug-true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [two-senders-of-one-key](bug-two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
