@@ -1,9 +1,12 @@
 package catchup
 
 import (
+	"bytes"
 	"context"
+	"maps"
 	"slices"
 
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -49,7 +52,7 @@ func (s *session) amongStocked(ctx context.Context) *session {
 }
 
 // amongValidators returns a session in which over a third of the validators are enough, or nil. It is for a ledger
-// whose spares are away: too few nodes answer, and they all name the same validators.
+// whose spares are away or behind: all the nodes that can tell name the same validators.
 // See journal/bug-absent-spares-keep-ledger-halted.md.
 func (s *session) amongValidators(ctx context.Context) *session {
 	seats := s.seats()
@@ -62,9 +65,19 @@ func (s *session) amongValidators(ctx context.Context) *session {
 		return nil
 	}
 	tips, err := askAll(ctx, s.links, enough, askTip)
-	if err != nil || len(tips) >= s.witnesses {
+	if err != nil {
 		return nil
 	}
+	own, err := s.tip()
+	if err != nil {
+		return nil
+	}
+	// A peer that is no further than this node can neither confirm nor contradict anything. But once this node has
+	// copied a rotation, its seats are retired, and every peer that has that rotation too must be heard.
+	retired := !bytes.Equal(own.GetRoot(), seats.Root.Encode())
+	maps.DeleteFunc(tips, func(_ *link, tip *catchupv1.TipResponse) bool {
+		return tip.GetCommitted() <= own.GetCommitted() && (!retired || !bytes.Equal(tip.GetRoot(), own.GetRoot()))
+	})
 	var seated, answering []*link
 	named, answeringSeats := map[string]bool{}, 0
 	for _, peer := range s.links {
@@ -82,7 +95,7 @@ func (s *session) amongValidators(ctx context.Context) *session {
 	switch {
 	case len(named) > 1:
 		return nil
-	case named[string(seats.Root.Encode())]:
+	case named[string(seats.Root.Encode())], len(named) == 0 && !retired:
 		return s.takingTheWordOf(enough, seated)
 	case answeringSeats < enough:
 		return nil

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 func TestAValidatorAndASpareSupplyNoFalseState(t *testing.T) {
@@ -114,4 +115,54 @@ func TestTwoEmptyNodesCopyTheHistoryBesideFiveSparesThatAreOff(t *testing.T) {
 	seats.Level = true
 	nodes[0].catchUp(150)
 	nodes[0].check(150)
+}
+
+// Node 3 is a spare that missed as much as node 0, or more.
+func TestASpareThatIsBehindKeepsNoValidatorFromCatchingUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		size, set      int
+		own, spare, to uint64
+	}{
+		"a missed rotation":       {7, 0, rotationHeight - 1, rotationHeight - 1, rotationHeight + 1},
+		"an empty spare":          {7, 0, rotationHeight - 1, 0, rotationHeight + 1},
+		"a copy of the state":     {5, 1, rotationHeight + 5, rotationHeight + 5, 150},
+		"a spare with older keys": {5, 1, rotationHeight + 5, 2, 150},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes, _ := withSparesOff(t, newChain(), c.size, 4, c.set, 2)
+			advance(c.own, nodes[0])
+			advance(c.spare, nodes[3])
+			advance(c.to, nodes[1:3]...)
+			must(t, nodes[0].attempt(c.to))
+			nodes[0].catchUp(c.to)
+			nodes[0].check(c.to)
+		})
+	}
+}
+
+func TestOneDamagedCopyKeepsNoNodeFromTheHistoryWhileSparesAreOff(t *testing.T) {
+	nodes, seats := withSparesOff(t, newChain(), 7, 4, 1, 3)
+	advance(150, nodes[1:4]...)
+	nodes[1].scratch(12)
+	must(t, nodes[0].Level(t.Context(), 150))
+	seats.Level = true
+	nodes[0].catchUp(150)
+	nodes[0].check(150)
+}
+
+// Node 0 has copied its way past the rotation, and its seats are still those from before. Nodes 1 and 2 hold retired
+// keys, and name the true validators for a false history. Node 3 is sound, and as far as node 0.
+func TestRetiredKeysAreNotBelievedBesideASoundNodeThatKnowsOfTheRotation(t *testing.T) {
+	const known = rotationHeight + 5
+	c := newChain()
+	nodes, _ := withSparesOff(t, c, 7, 4, 0, 2)
+	advance(known, nodes[:4]...)
+	forged := *c
+	forged.load = func(state kv.Store, _ *ledgerv1.Block) { state.Set(scriptKey(0), []byte("made up")) }
+	nodes[1].chain, nodes[2].chain = &forged, &forged
+	advance(150, nodes[1:3]...)
+	if nodes[0].attempt(150) == nil {
+		t.Error("the holders of retired keys were believed")
+	}
+	nodes[0].check(known)
 }
