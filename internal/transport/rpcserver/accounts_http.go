@@ -1,8 +1,11 @@
 package rpcserver
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"sync"
+	"sync/atomic"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpc"
@@ -34,10 +37,12 @@ func (a *accounts) over(
 			return
 		}
 		if claim.Bytes > 0 {
-			release = onceWritten(w, release)
+			refund := sync.OnceFunc(release)
+			release = onceWritten(w, refund)
 			if body := r.Body; claim.Bytes < rpc.StreamWindowBytes {
 				defer body.Close()
-				w = lastWord{w, body}
+				owed := &toll{refund: refund}
+				w, r = lastWord{w, body, owed}, r.WithContext(context.WithValue(r.Context(), tollKey{}, owed))
 			}
 		}
 		defer release()
@@ -61,14 +66,32 @@ func onceWritten(w http.ResponseWriter, release func()) func() {
 	}
 }
 
-// lastWord drops the rest of a request's body when its answer begins, so that none gathers while that waits.
+// A toll is what a request owes for as long as its caller is not known.
+type toll struct {
+	refund func()
+	waived atomic.Bool
+}
+
+type tollKey struct{}
+
+func waiveToll(ctx context.Context) {
+	if owed, charged := ctx.Value(tollKey{}).(*toll); charged {
+		owed.waived.Store(true)
+		owed.refund()
+	}
+}
+
+// lastWord drops the rest of a stranger's body when its answer begins, so that none gathers while that waits.
 type lastWord struct {
 	http.ResponseWriter
 	body io.Closer
+	owed *toll
 }
 
 func (w lastWord) Write(answer []byte) (int, error) {
-	_ = w.body.Close() // It never fails.
+	if !w.owed.waived.Load() {
+		_ = w.body.Close() // It never fails.
+	}
 	return w.ResponseWriter.Write(answer)
 }
 

@@ -48,7 +48,7 @@ type ServerConfig struct {
 	// Claim, if set, says what each request may cost. The key is zero if the caller showed none. It must not block.
 	Claim func(caller identity.PublicKey, procedure string) Claim
 	// Toll, if set, is an anonymous server's charge for a request, which is zero if it knows the caller. It must not
-	// block. Below rpc.StreamWindowBytes, the request's body ends when its answer begins.
+	// block. Below rpc.StreamWindowBytes, the request's body ends when its answer begins, unless Hold comes first.
 	Toll func(*http.Request) (bytes int)
 	// Options are for HTTP. They follow the standard ones, which allow binary protobuf alone, and so override them.
 	Options []connecthttp.Option
@@ -83,8 +83,9 @@ func (l socketListener) Accept() (net.Conn, error) {
 }
 
 // Hold keeps a request's connection from being closed to make room for another, until release. An
-// anonymous server calls it once it knows the caller. Other servers go by the request's Claim.
+// anonymous server calls it once it knows the caller, who then owes no Toll. Other servers go by the request's Claim.
 func Hold(ctx context.Context) (release func()) {
+	waiveToll(ctx)
 	conn := dozerOf(ctx)
 	if conn == nil {
 		return func() {}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -149,5 +150,47 @@ func TestAStrangersOneLargeRequestOutlastsAnothersManySmallOnes(t *testing.T) {
 		if honest.evicted {
 			t.Errorf("connections with %d requests each closed the honest one", requests)
 		}
+	}
+}
+
+// A gateway may learn of a token only after the request has come.
+func TestAStrangerThatBecomesKnownKeepsItsBodyAndOwesNothing(t *testing.T) {
+	const charge = rpc.StreamWindowBytes / 2
+	f := &fixture{t: t}
+	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	f.must(err)
+	echo := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer Hold(r.Context())()
+		_, _ = w.Write([]byte("first, "))
+		_ = http.NewResponseController(w).Flush()
+		_, _ = io.Copy(w, r.Body)
+	})
+	config := ServerConfig{
+		Key: identity.NewKey(), Anonymous: true, Logger: slog.New(slog.DiscardHandler),
+		Toll: func(*http.Request) int { return charge }, Wrap: func(http.Handler) http.Handler { return echo },
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	serving.Go(func() { _ = Serve(t.Context(), listener, connect.NewServer(), config) })
+	pinned, err := identity.ClientTLS(nil, identity.Public(config.Key))
+	f.must(err)
+	web := &http2.Transport{TLSClientConfig: pinned}
+	defer web.CloseIdleConnections()
+
+	// The streams are all open at once, and are more than the strangers' account holds.
+	for range AccountBytes/charge + 1 {
+		body, more := io.Pipe()
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+listener.Addr().String(), body)
+		f.must(err)
+		response, err := web.RoundTrip(request)
+		f.must(err)
+		defer func() {
+			defer response.Body.Close()
+			_, _ = more.Write([]byte("second")) // The answer shows whether it arrived.
+			_ = more.Close()
+			if got, err := io.ReadAll(response.Body); string(got) != "first, second" {
+				t.Errorf("status %d, answer %q: %v", response.StatusCode, got, err)
+			}
+		}()
 	}
 }
