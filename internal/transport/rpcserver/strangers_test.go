@@ -174,13 +174,14 @@ func TestAStrangerThatBecomesKnownKeepsItsBodyAndOwesNothing(t *testing.T) {
 	serving.Go(func() { _ = Serve(t.Context(), listener, connect.NewServer(), config) })
 	pinned, err := identity.ClientTLS(nil, identity.Public(config.Key))
 	f.must(err)
-	web := &http2.Transport{TLSClientConfig: pinned}
+	web := &http.Transport{TLSClientConfig: pinned, ForceAttemptHTTP2: true}
+	address := "https://" + listener.Addr().String()
 	defer web.CloseIdleConnections()
 
 	// The streams are all open at once, and are more than the strangers' account holds.
 	for range AccountBytes/charge + 1 {
 		body, more := io.Pipe()
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+listener.Addr().String(), body)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, address, body)
 		f.must(err)
 		response, err := web.RoundTrip(request)
 		f.must(err)
