@@ -191,6 +191,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [former-pin-is-published-last](bug-former-pin-is-published-last.md): A span's former manifest could be published after its new one.
 - [full-disk-is-taken-for-damage](bug-full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
 - [full-share-refuses-cancels](bug-full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
+- [gateway-does-not-learn-that-the-set-shrank](bug-gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
 - [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
@@ -211,6 +212,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lagging-spare-keeps-ledger-halted](bug-lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
 - [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
 - [large-certificates-exhaust-node-memory](bug-large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
@@ -325,6 +327,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-network-does-not-catch-up](bug-starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stranger-keeps-member-fetch-out](bug-stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
+- [stream-with-a-new-token-is-cut](bug-stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
 - [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
 - [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
