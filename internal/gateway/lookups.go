@@ -55,7 +55,8 @@ func (g *gateway) lookup(
 	if !alone {
 		r, place = g.share(ref)
 	}
-	if alone || r.archived {
+	// A read is refused whole, perhaps for another's call, such as one whose block is lost.
+	if alone || r.archived || len(r.req.Calls) > 1 && r.failure.GetRetry() == ferryv1.Retry_RETRY_NEVER {
 		r, place = &sharedRead{}, 0
 		r.req.Calls = append(r.req.Calls, ref)
 		r.res, r.failure = readInTurn(ctx, g, minHeight, g.ledger.Lookup, &r.req)
