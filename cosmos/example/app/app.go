@@ -106,7 +106,7 @@ func New(config Config, logger log.Logger, db dbm.DB, options ...func(*baseapp.B
 		operatorCodec, address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
 	a.Ferry = ferry.NewKeeper(ferry.Config{
 		Store: keys[ferry.ModuleName], Transient: transient, Staking: a.Staking, Authority: authority,
-		Contracts: config.Contracts,
+		Mempool: a.Mempool, Contracts: config.Contracts,
 	})
 	payments := payment.NewKeeper(a.Ferry, a.Bank, sdk.Bech32PrefixAccAddr)
 	a.SetParamStore(parameters.ParamsStore)

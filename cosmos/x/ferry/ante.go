@@ -20,24 +20,27 @@ import (
 func (k *Keeper) WrapAnteHandler(inner sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		ctx, err := inner(ctx, tx, simulate)
+		if err != nil {
+			return ctx, err
+		}
 		// The SDK's proposer may leave out a transaction that another needs, or put it later. The block then turns
 		// the other down, and it is offered again. A vote against the block would be repeated in every round, and a
 		// proposer that refused it would leave it in CometBFT's mempool alone, where it keeps its copies out.
 		admit := k.admit
 		switch ctx.ExecMode() {
 		case sdk.ExecModeProcessProposal:
-			return ctx, err
+			return ctx, nil
 		case sdk.ExecModePrepareProposal:
 			admit = k.refuseSpent
 		default:
 		}
 		for _, msg := range tx.GetMsgs() {
-			if err != nil {
-				break
+			if err := admit(ctx, msg); err != nil {
+				k.turnedDown.note(ctx, tx)
+				return ctx, err
 			}
-			err = admit(ctx, msg)
 		}
-		return ctx, err
+		return ctx, nil
 	}
 }
 

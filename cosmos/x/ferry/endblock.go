@@ -16,6 +16,7 @@ var errRotate = errors.New("this ledger's validators change through staking, and
 
 // EndBlock runs one block of the broker, unless there is nothing for it to do.
 func (k *Keeper) EndBlock(ctx sdk.Context) error {
+	k.turnedDown.evict(ctx)
 	deleted, err := k.endBlock(ctx)
 	k.queue(ctx).Set([]byte(endedKey), []byte{1})
 	k.deleted.Store(&deletions{ctx.BlockHeight(), deleted})

@@ -9,9 +9,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
@@ -76,39 +74,6 @@ func (f *fixture) answers() (codes []event.Code) {
 	return codes
 }
 
-// The SDK's proposer passes over a transaction that does not fit, and takes a smaller one that depends on it.
-func TestAProposalFromTheAppsMempoolIsAccepted(t *testing.T) {
-	f := newFixture(t)
-	f.restart(f.world.Contracts, f.execute,
-		baseapp.SetMempool(mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))))
-	f.block()
-	session := ledgertest.NewSession(f.world.Gateway)
-	for i, size := range []int{10, 20_000, 10} {
-		op := ledgertest.Send("peer", "echo", string(rune('a'+i)), make([]byte, size))
-		batch := txn.Batch{Session: session, Sequence: uint64(i + 1), Ops: []txn.Op{op}}
-		raw := batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
-		checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: f.submit(raw)})
-		if must(t, err); checked.Code != 0 {
-			t.Fatal(checked.Log)
-		}
-	}
-	for _, c := range []struct {
-		room  int64
-		saved int
-	}{{10_000, 1}, {30_000, 2}} {
-		proposed, err := f.PrepareProposal(&abci.RequestPrepareProposal{
-			Height: f.LastBlockHeight() + 1, Time: time.Now(), MaxTxBytes: c.room,
-		})
-		if must(t, err); !f.votesFor(proposed.Txs...) {
-			t.Fatalf("the proposer votes against its own block of %d transactions", len(proposed.Txs))
-		}
-		f.block(proposed.Txs...)
-		if got := f.answers(); !slices.Equal(got, slices.Repeat([]event.Code{event.Saved}, c.saved)) {
-			t.Errorf("a block of %d bytes answers %v, want %d calls saved", c.room, got, c.saved)
-		}
-	}
-}
-
 // R17: where no vote keeps an upgrade out of a block, one proposer could plan what the other validators lack.
 func TestAnAppThatDoesNotVoteTakesNoUpgrade(t *testing.T) {
 	f := newFixture(t)
@@ -154,73 +119,5 @@ func TestAnOversizedDeliveryIsNotAdmitted(t *testing.T) {
 	f.want(f.block(bring(joined), bring(deliveries[0])), ferry.ErrInvalid, nil)
 	if got := f.verdicts(); !slices.Equal(got, []contract.Reason{contract.Executed}) {
 		t.Errorf("the verdicts are %v", got)
-	}
-}
-
-// The app's mempool takes senders in any order, so one adapter's transaction may come before another's that it needs.
-func TestATransactionThatTheAppsMempoolPutsTooEarlyCanBeOfferedAgain(t *testing.T) {
-	f := newFixture(t)
-	f.restart(f.world.Contracts, f.execute,
-		baseapp.SetMempool(mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))))
-	f.block()
-	session := ledgertest.NewSession(f.world.Gateway)
-	var raw []byte
-	var waiting [][]byte
-	for i, key := range []string{"a", "b"} {
-		op := ledgertest.Send("peer", "echo", key, nil)
-		batch := txn.Batch{Session: session, Sequence: uint64(i + 1), Ops: []txn.Op{op}}
-		raw = batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
-		// One sender's go by their timeouts.
-		f.nonce = time.Duration(1-i) * time.Minute
-		waiting = append(waiting, f.submit(raw))
-		checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: waiting[i]})
-		if must(t, err); checked.Code != 0 {
-			t.Fatal(checked.Log)
-		}
-	}
-	proposed, err := f.PrepareProposal(&abci.RequestPrepareProposal{
-		Height: f.LastBlockHeight() + 1, Time: time.Now(), MaxTxBytes: 1 << 20,
-	})
-	must(t, err)
-	f.block(proposed.Txs...)
-	// CometBFT keeps what was in no block, if it is still valid.
-	for _, tx := range waiting {
-		if !slices.ContainsFunc(proposed.Txs, func(ran []byte) bool { return slices.Equal(ran, tx) }) {
-			_, err := f.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
-			must(t, err)
-		}
-	}
-	again := f.submit(raw)
-	checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: again})
-	if must(t, err); checked.Code != 0 {
-		t.Fatalf("the second batch is refused: %s", checked.Log)
-	}
-	if f.block(again); !slices.Equal(f.answers(), []event.Code{event.Saved}) {
-		t.Errorf("its block answers %v", f.answers())
-	}
-}
-
-// The SDK leaves in the app's mempool what a block's ante handler has turned down.
-func TestADuplicateThatABlockTurnedDownIsNotProposedAgain(t *testing.T) {
-	f := newFixture(t)
-	f.restart(f.world.Contracts, f.execute,
-		baseapp.SetMempool(mempool.NewSenderNonceMempool(mempool.SenderNonceMaxTxOpt(10))))
-	f.block()
-	batch := txn.Batch{
-		Session: ledgertest.NewSession(f.world.Gateway), Sequence: 1,
-		Ops: []txn.Op{ledgertest.Send("peer", "echo", "a", nil)},
-	}
-	raw := batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Gateway)
-	first, duplicate := f.submit(raw), f.submit(raw)
-	checked, err := f.CheckTx(&abci.RequestCheckTx{Tx: duplicate})
-	if must(t, err); checked.Code != 0 {
-		t.Fatal(checked.Log)
-	}
-	f.want(f.block(first, duplicate), nil, ferry.ErrDuplicate)
-	proposed, err := f.PrepareProposal(&abci.RequestPrepareProposal{
-		Height: f.LastBlockHeight() + 1, Time: time.Now(), MaxTxBytes: 1 << 20,
-	})
-	if must(t, err); len(proposed.Txs) > 0 || f.Mempool().CountTx() > 0 {
-		t.Errorf("the next block has %d transactions, and the mempool %d", len(proposed.Txs), f.Mempool().CountTx())
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 
 	storetypes "github.com/cosmos/cosmos-sdk/store/v2/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"tidewater.example/ferry/broker"
@@ -38,6 +40,8 @@ type Config struct {
 	Staking   Staking
 	// Authority is the account that may join a network and change the parameters, usually that of governance.
 	Authority string
+	// Mempool is the app's method of that name. The module takes out of that what a block has turned down.
+	Mempool func() mempool.Mempool
 	// Contracts are those written for any Ferry ledger. Other modules add theirs with [Keeper.Register].
 	Contracts map[string]contract.Contract
 }
@@ -51,6 +55,8 @@ type Keeper struct {
 	votes bool
 	// parsed saves hashing a transaction again at each step from the mempool to the end of its block.
 	parsed *lru.Cache[parsedKey, *broker.Tx]
+
+	turnedDown turnedDown
 
 	mu      sync.Mutex
 	brokers map[target]*broker.Broker
@@ -81,6 +87,7 @@ func NewKeeper(config Config) *Keeper {
 	k := &Keeper{
 		config: config, verifiers: chain.NewVerifiers(nil), parsed: parsed,
 		contracts: map[string]contract.Contract{}, brokers: map[target]*broker.Broker{},
+		turnedDown: turnedDown{pool: config.Mempool, byHeight: map[int64][]sdk.Tx{}},
 	}
 	k.deleted.Store(&deletions{})
 	for name, handlers := range config.Contracts {
