@@ -11,3 +11,13 @@ holds up a lone relay for about ten blocks, where it was under a second. A stand
 nothing into a block for that long is still left, even if the chain's queue is to blame, since a relay cannot tell that from a lie.
 
 `TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock` failed without the fix, and `TestR16ARelayLeavesAnAdapterThatClaimsWhatItDrops` holds the other side.
+
+## Leaving without shunning
+
+Such an adapter was still shunned, so for five minutes the relay would not use it even if the others failed. No longer wait mends that, since a chain's queue has no bound.
+
+The relay now only moves on from an adapter whose one fault is a delivery that the others lack. It comes back when the next fails or is left in its turn, and no true liar is
+pardoned. For five minutes it does not come back merely because the adapter is near, or a near liar would cost it ten blocks every half minute. The cost is that a relay which
+leaves the sound adapters for some other reason meets the liar again, and loses those blocks once more.
+
+`TestR16ARelayComesBackToAnAdapterWhoseChainWasBusy` failed without this. No test holds the part about nearness.

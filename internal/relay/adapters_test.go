@@ -3,10 +3,14 @@ package relay_test
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
@@ -60,4 +64,37 @@ func TestR16ARelayLeavesAnAdapterThatClaimsWhatItDrops(t *testing.T) {
 		}
 	})
 	n.send("a", "b")
+}
+
+// A sole ledger takes relays' streams at one adapter alone, once that is named.
+type sole struct {
+	*mockLedger
+	adapter *atomic.Pointer[mockNode]
+}
+
+func (l sole) Carry(ctx context.Context, stream ledgerv1connect.LedgerServiceCarryServerStream) error {
+	if only := l.adapter.Load(); only != nil && only != nodeOf(ctx) {
+		return connect.NewError(connect.CodeUnavailable, "its node is behind")
+	}
+	return l.mockLedger.Carry(ctx, stream)
+}
+
+// While a chain keeps a delivery out of its blocks, a sound adapter looks like one that has dropped it.
+func TestR16ARelayComesBackToAnAdapterWhoseChainWasBusy(t *testing.T) {
+	n := newNetwork(t, 1, "a")
+	var only atomic.Pointer[mockNode]
+	attach(t, n, 50, func(b *mockLedger) { b.addServer(t, sole{b, &only}) })
+	a, b := n.ledgers["a"], n.ledgers["b"]
+	var first *mockStream
+	n.do(func() {
+		for first = range b.streams {
+			first.node.drops = true
+			only.Store(first.node)
+		}
+		a.seal("b", []byte("call"))
+		a.push("b")
+	})
+	n.await("the relay has tried another adapter", func() bool { return !b.streams[first] })
+	n.do(func() { first.node.drops = false })
+	n.arrive("a", "b")
 }

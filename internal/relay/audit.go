@@ -153,24 +153,38 @@ func (l *link) audit() bool {
 	l.relay.workers.Go(func() {
 		defer l.auditing.Store(false)
 		// Only a destination holds, so a false source is found without waiting for a release.
-		fault, ofSource := l.findFault(s, hold.Timetable{}, 0)
+		found := l.findFault(s, hold.Timetable{}, 0)
 		timetable, apart := s.timetable(), l.client.Node().Apart
-		if fault != "" && (apart > 0 || !ofSource && timetable.Interval > 0) {
-			fault, _ = l.findFault(s, timetable, apart)
+		if found.words != "" && (apart > 0 || !found.ofSource && timetable.Interval > 0) {
+			found = l.findFault(s, timetable, apart)
 		}
-		if fault != "" && l.stream.Load() == s {
-			l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
-				"node", l.client.Node().Name, "fault", fault)
+		if found.words == "" || l.stream.Load() != s {
+			return
+		}
+		l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
+			"node", l.client.Node().Name, "fault", found.words)
+		// Other adapters hear of a delivery only from a block, and a busy chain may keep it out of any number.
+		if apart > 0 && found.unshared {
+			l.client.Doubt()
+		} else {
 			l.client.Shun()
-			l.relay.inquiries.reward()
 		}
+		l.relay.inquiries.reward()
 	})
 	return true
 }
 
+// A fault is what an audit has found in the node in use. It has no words if there is none.
+type fault struct {
+	words    string
+	ofSource bool
+	// unshared says that the node has a delivery which the others lack.
+	unshared bool
+}
+
 // findFault surveys the nodes between two accounts of each route. What the node in use said before, others must
 // have by then, and what others have then, it must have said after.
-func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duration) (fault string, ofSource bool) {
+func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duration) (found fault) {
 	settle := func(skew time.Duration) bool {
 		now := l.relay.now()
 		return wake.Sleep(s.ctx, decide.Due(timetable, now, skew, 1)-now+apart)
@@ -182,7 +196,7 @@ func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duratio
 		}
 	}
 	if len(before) == 0 || !settle(l.skew()) {
-		return "", false
+		return fault{}
 	}
 	asked := time.Now()
 	panel := panel{witnesses: l.client.Witnesses()}
@@ -192,18 +206,18 @@ func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duratio
 		}
 	}
 	if len(panel.surveys) <= panel.witnesses || !settle(l.skew()+time.Since(asked)) {
-		return "", false
+		return fault{}
 	}
 	for t, first := range before {
 		if last := t.account(); first.from == s && last.from == s && !last.closed {
-			if found := panel.ofSource(t.destination.name, first, last); found != "" {
-				return found, true
+			if words := panel.ofSource(t.destination.name, first, last); words != "" {
+				return fault{words: words, ofSource: true}
 			}
 		} else if first.to == s && last.to == s && !last.closed {
-			fault = cmp.Or(fault, panel.ofDestination(t.source.name, first, last))
+			found = cmp.Or(found, panel.ofDestination(t.source.name, first, last))
 		}
 	}
-	return fault, false
+	return found
 }
 
 // A panel is the surveys of a ledger's nodes, of which so many include a sound one.
@@ -232,19 +246,19 @@ func (p panel) ofSource(peer string, first, last account) string {
 	return ""
 }
 
-func (p panel) ofDestination(peer string, first, last account) string {
+func (p panel) ofDestination(peer string, first, last account) fault {
 	switch {
 	case first.Leaning || last.Leaning:
 	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor >= min(first.cursor, last.cursor) }):
-		return "it claims a delivery from " + peer + " that they lack"
+		return fault{words: "it claims a delivery from " + peer + " that they lack", unshared: true}
 	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor > last.cursor }):
-		return "it has not told of a delivery from " + peer
+		return fault{words: "it has not told of a delivery from " + peer}
 	case first.blocked && last.blocked && !p.bearsOut(peer, func(e sweep.Ends) bool { return !e.Open }):
-		return "it takes nothing from " + peer + ", and they do"
+		return fault{words: "it takes nothing from " + peer + ", and they do"}
 	case first.settled && first.offeredAt != 0 && last.offeredAt == first.offeredAt:
-		return "it ignores a delivery from " + peer
+		return fault{words: "it ignores a delivery from " + peer}
 	case first.settled && first.watchedAt != 0 && last.watchedAt == first.watchedAt:
-		return "it does not tell its cursor for " + peer
+		return fault{words: "it does not tell its cursor for " + peer}
 	}
-	return ""
+	return fault{}
 }

@@ -121,8 +121,8 @@ type node struct {
 	Node
 	link    *rpc.Client
 	service ledgerv1connect.LedgerServiceClient
-	// left is when the client last moved away from it, if it has.
-	left *atomic.Pointer[time.Time]
+	// left is when the client last moved away from it, if it has, and doubted when Doubt last did so.
+	left, doubted *atomic.Pointer[time.Time]
 }
 
 // faultShunnedFor bounds how often one faulty node can cost a client a block.
@@ -152,8 +152,10 @@ func Dial(config Config) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
 		}
-		c.nodes = append(c.nodes,
-			node{n, link, ledgerv1connect.NewLedgerServiceClient(link.Client), new(atomic.Pointer[time.Time])})
+		c.nodes = append(c.nodes, node{
+			Node: n, link: link, service: ledgerv1connect.NewLedgerServiceClient(link.Client),
+			left: new(atomic.Pointer[time.Time]), doubted: new(atomic.Pointer[time.Time]),
+		})
 	}
 	c.prompt.Store(new(rand.Perm(c.witnesses)))
 	c.shunned.Store(new([]int))
@@ -218,6 +220,14 @@ func (c *Client) Shun() {
 	c.shun(from, from.index+1, "the caller found it at fault")
 }
 
+// Doubt is Move for a caller that cannot tell whether the node is at fault. For as long as it would be shunned, the
+// client comes back to it only from a node that fails, and not because it is near.
+func (c *Client) Doubt() {
+	from := c.stay.Load()
+	c.nodes[from.index].doubted.Store(new(time.Now()))
+	c.leave(from, errors.New("the caller doubts it"))
+}
+
 func (c *Client) newStay(index int) *stay {
 	ctx, end := context.WithCancel(c.life)
 	return &stay{index, ctx, end}
@@ -235,8 +245,12 @@ func (c *Client) shun(from *stay, to int, why string) {
 }
 
 func (c *Client) shuns(index int) bool {
-	left := c.nodes[index].left.Load()
-	return slices.Contains(*c.shunned.Load(), index) && left != nil && time.Since(*left) < faultShunnedFor
+	return slices.Contains(*c.shunned.Load(), index) && inLast(faultShunnedFor, c.nodes[index].left)
+}
+
+func inLast(span time.Duration, moment *atomic.Pointer[time.Time]) bool {
+	at := moment.Load()
+	return at != nil && time.Since(*at) < span
 }
 
 // moveTo does nothing if the client has already moved on, so many calls that fail together move it once.

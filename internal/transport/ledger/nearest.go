@@ -59,9 +59,8 @@ func (c *Client) approach() {
 		}
 		heights := c.probe(c.life, len(c.nodes))
 		sound := func(index int) bool {
-			left := c.nodes[index].left.Load()
 			return heights[index] >= max(0, c.believed(heights)-maxLagBlocks) && !c.shuns(index) &&
-				(left == nil || time.Since(*left) > shunnedFor)
+				!inLast(shunnedFor, c.nodes[index].left) && !inLast(faultShunnedFor, c.nodes[index].doubted)
 		}
 		c.moveTo(from, nearest(from.index, distances, sound), fmt.Errorf("round trips to the nodes are %v", distances))
 		again = time.After(approachEvery)
