@@ -126,6 +126,9 @@ func (n *Network) Share(layout Layout) *Network {
 			share.Relays = append(share.Relays, relay)
 		}
 	}
+	for _, m := range share.Members {
+		share.StandFor(n.Record(m.Name))
+	}
 	return share
 }
 

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ type Member struct {
 	// Key signs its records.
 	Key    identity.PublicKey `toml:"key"`
 	Joined int                `toml:"joined,omitempty"`
+	// FirstRecord is the description in its first record, if the file has later validators than that.
+	FirstRecord string `toml:"first_record,omitempty"`
 }
 
 // Member returns the named member, or nil.
@@ -51,7 +54,18 @@ func (n *Network) Record(name string) *member.Record {
 	}
 	record := n.Written().Part(name).Describe(name)
 	record.Key = listed.Key
+	if listed.FirstRecord != "" {
+		record.Description = []byte(listed.FirstRecord)
+	}
 	return record
+}
+
+// StandFor makes a new file stand for the record that other ledgers have of one of its members, unless that has
+// published one since. Its ledgers' fingerprints would otherwise differ from theirs.
+func (n *Network) StandFor(record *member.Record) {
+	if record.Number == 0 && !bytes.Equal(n.Record(record.Name).Description, record.Description) {
+		n.Member(record.Name).FirstRecord = string(record.Description)
+	}
 }
 
 // Part is what a member publishes: its ledger and its relays, without what concerns no other member.
@@ -159,8 +173,10 @@ func (n *Network) lay(record *member.Record) {
 			n.Ledgers = append(n.Ledgers, published)
 		}
 		l := n.Ledger(record.Name)
+		// An earlier record may have hidden the file's entry for a new adapter.
+		written := cmp.Or(n.Written().Ledger(record.Name), l)
 		for i, node := range published.Nodes {
-			if old := l.Node(node.Name); old != nil {
+			if old := written.Node(node.Name); old != nil {
 				published.Nodes[i].Chain = old.Chain
 			}
 		}
@@ -186,6 +202,10 @@ func (c *checker) members(n *Network) {
 		c.within(at+"joined", int64(m.Joined), 0, maxEdition)
 		c.add(at+"name", n.Part(m.Name).CheckPart(m.Name))
 		c.add(at+"name", n.CheckMemberName(m.Name))
+		if m.FirstRecord != "" {
+			_, err := PartOf(n.Record(m.Name))
+			c.add(at+"first_record", err)
+		}
 	}
 }
 

@@ -55,6 +55,9 @@ unless you trust that one to name the rest. To edit your terms or services first
 		if len(unfit) > 0 {
 			return hint.Next(errors.Join(unfit...), "leave that member out with --without")
 		}
+		for _, record := range roll.Records() {
+			network.StandFor(record)
+		}
 		if !netfile.Has(a.memberFile(name)) {
 			if err := a.initMember(&flags, name, []string{name}); err != nil {
 				return err

@@ -120,10 +120,11 @@ func (e Entry) Part() (*netfile.Network, error) {
 	part.Members = []netfile.Member{{Name: e.Record.Name, Key: e.Record.Key}}
 	for i := range part.Ledgers {
 		l := &part.Ledgers[i]
-		l.Validators, part.Members[0].Joined = nil, l.Joined
+		part.Members[0].Joined = l.Joined
 		if l.TrustRoot != nil {
 			l.TrustRoot.Data = e.Root.Data
-		} else {
+		} else if !part.TrustRoot(l, l.Validators).Equal(e.Root) { // A root lacks the record's order.
+			l.Validators = nil
 			for _, key := range quorum.Validators(e.Root.Data) {
 				l.Validators = append(l.Validators, identity.PublicKey(key))
 			}

@@ -1,0 +1,49 @@
+package cli_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// compareWithANewcomer has one join through port, and wants both to show one fingerprint.
+func compareWithANewcomer(port *testnet.Operator) {
+	customs := testnet.New(port.TB)
+	approve := approveIn(customs.OK(append(strings.Fields("member join customs "+rollOf(port)), testnet.Quick...)...))
+	customs.Start()
+	port.Expect(approve, 0, "approve customs final")
+	if ours, theirs := strings.Fields(rollOf(port))[1], strings.Fields(rollOf(customs))[1]; ours != theirs {
+		port.Errorf("the network's fingerprint is %s at port, and %s at the newcomer", ours, theirs)
+	}
+}
+
+// R20: a founder's first record lists its validators in its own order, which its trust root does not keep.
+func TestANewcomerHasTheFoundersFingerprint(t *testing.T) {
+	port, bank := founded(t, func(part *netfile.Network) {
+		slices.SortFunc(part.Ledgers[0].Validators, func(a, b identity.PublicKey) int {
+			return bytes.Compare(b[:], a[:])
+		})
+	})
+	port.Start()
+	bank.Start()
+	compareWithANewcomer(port)
+}
+
+func TestANewcomerHasTheFingerprintOfAFounderThatRotated(t *testing.T) {
+	port, _ := twoMembers(t)
+	port.Expect("admin rotate port", 0)
+	compareWithANewcomer(port)
+
+	exported := filepath.Join(t.TempDir(), "port.member.toml")
+	port.OK("member", "export", exported)
+	share, err := netfile.Load(exported)
+	if port.Must(err); share.Record("port").ID() != port.Network().Record("port").ID() {
+		t.Errorf("the file for a newcomer stands for another record:\n%s", share.Record("port").Description)
+	}
+}
