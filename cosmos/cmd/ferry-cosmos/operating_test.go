@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/base64"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,8 +18,11 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -124,4 +129,57 @@ func TestABacklogFitsTheChainWhateverThePeersTerms(t *testing.T) {
 	n.restart("relay-0")
 	_, err = port.Await(n.ctx, "echo", last)
 	must(t, err)
+}
+
+// R22: to a peer whose root names another chain ID, a chain looks as it does after a restart under a new one.
+func TestEachMembersDoctorSaysHowAChainIsTrustedAgain(t *testing.T) {
+	n := echoes(t, 1)
+	root, err := attestation.DecodeRoot(n.Ledger("bank").TrustRoot.Data)
+	must(t, err)
+	root.ChainID = "bank-0"
+	n.ferry("admin", "peer", "trust", "port", "bank", "--root",
+		base64.StdEncoding.EncodeToString(root.TrustRoot().Data))
+	for own, peer := range map[string]string{"bank": "port", "port": "bank"} {
+		alone := netfile.In(t.TempDir())
+		key, err := os.ReadFile(n.layout.AdminKey(own))
+		must(t, err)
+		must(t, identity.WriteSecret(alone.AdminKey(own), key))
+		n.ferry("call", own+"/echo", peer+"/echo", "--detach")
+		var said string
+		n.await("the doctor of "+own, func() bool {
+			said = n.complaint("doctor", "--keys", alone.Keys)
+			return strings.Contains(said, "unanswered route")
+		})
+		if !strings.Contains(said, "`ferry admin peer trust port bank --root DATA`") {
+			t.Errorf("the doctor of %s says %q", own, said)
+		}
+	}
+}
+
+func TestAChainWithARecordGainsAnAdapter(t *testing.T) {
+	n := echoes(t, 1)
+	n.ferry("member", "publish", "bank")
+	key := n.ferry("member", "key", "bank.node1", "--node")
+	spare := generate(t, netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{testnet.Ledger("spare")}})
+	added := netfile.Node{Name: "bank.node1", Address: spare.Ledgers[0].Nodes[0].Address}
+	must(t, added.Key.UnmarshalText([]byte(key)))
+	n.ferry("admin", "node", "add", "bank", added.Name, added.Address, "--key", key)
+
+	written, err := netfile.Load(n.layout.File)
+	must(t, err)
+	bank := written.Written().Ledger("bank")
+	added.Chain = maps.Clone(bank.Nodes[0].Chain)
+	delete(added.Chain, local.SettingP2P)
+	bank.Nodes = append(bank.Nodes, added)
+	must(t, written.Written().Write(n.layout.File))
+	isOld := func(p netfile.Process) bool { return p.Name != added.Name }
+	must(t, n.group.StartAll(n.ctx, launch.Specs(n.layout, slices.DeleteFunc(written.Written().Processes(), isOld))))
+	// Only an adapter that follows its chain can know this.
+	n.await("doctor to ask for its coins", func() bool {
+		return strings.HasPrefix(n.complaint("doctor"), "blocked adapter: "+added.Name)
+	})
+	if shown := n.ferry("admin", "show", "bank"); !strings.Contains(shown, added.Name) ||
+		strings.Contains(shown, "validator") {
+		t.Errorf("want the new adapter, and no piece of the root as a validator:\n%s", shown)
+	}
 }

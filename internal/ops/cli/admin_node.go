@@ -18,13 +18,16 @@ import (
 
 func (a *app) nodeAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "add LEDGER NAME HOST:PORT --consensus HOST:PORT",
-		Short: "Add a node to a CometBFT ledger, as a spare or in place of another",
+		Use:   "add LEDGER NAME HOST:PORT [--consensus HOST:PORT]",
+		Short: "Add a CometBFT node, as a spare or in place of another, or an attached ledger's adapter",
 		Long: `Add a node to a CometBFT ledger.
 On its machine, first run "ferry member fetch" and "ferry member key NAME --node", and start it.
 
 With --replace this waits until it has caught up, gives it the other node's seat among the validators, and removes
-that node, which need not be running. If it is cut short, run it again.`,
+that node, which need not be running. If it is cut short, run it again.
+
+An attached ledger's adapter takes neither --consensus nor --replace. Its record does not say how it reaches its
+chain, so list it with its "chain" table in the network file of its own machine.`,
 		Args: Arguments(3, 3),
 	}
 	key := keyFlag(cmd, newKeyHelp)
@@ -36,12 +39,15 @@ that node, which need not be running. If it is cut short, run it again.`,
 			return err
 		}
 		node := netfile.Node{Name: args[1], Address: args[2], ConsensusAddress: *consensus}
-		switch {
-		case !l.Traits().Consensus:
-			return hint.Next(errors.New("only a CometBFT ledger can be given nodes"),
-				"move one with `ferry admin node move`")
-		case !member.Owns(l.Name, node.Name) || *old == node.Name || *consensus == "":
-			return usageError{fmt.Errorf("give --consensus, and a new name that starts with %q", l.Name+".")}
+		switch traits := l.Traits(); {
+		case traits.Simulated:
+			return hint.Next(errors.New("a simulated ledger has only one node"), "move it with `ferry admin node move`")
+		case traits.Attached && (*consensus != "" || *old != ""):
+			return usageError{errors.New("an adapter takes neither --consensus nor --replace")}
+		case traits.Consensus && *consensus == "":
+			return usageError{errors.New("give --consensus")}
+		case !member.Owns(l.Name, node.Name) || *old == node.Name:
+			return usageError{fmt.Errorf("give a new name that starts with %q", l.Name+".")}
 		case *old != "" && l.Node(*old) == nil && l.Node(node.Name) == nil:
 			return noNode(l, *old)
 		}
@@ -140,7 +146,8 @@ A new --key or --consensus is refused if the ledger could not go on without the 
 
 func (a *app) nodeRemoveCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "remove LEDGER NAME", Short: "Remove a CometBFT node that is not a validator", Args: Arguments(2, 2),
+		Use: "remove LEDGER NAME", Short: "Remove an adapter, or a node that is not a validator",
+		Args: Arguments(2, 2),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		l, err := s.nodesOf(ctx, args[0])
@@ -208,10 +215,10 @@ func noNode(l *netfile.Ledger, name string) error {
 	return hint.Next(fmt.Errorf("%s has no node %.80q", l.Name, name), "`ferry admin show %s` lists its nodes", l.Name)
 }
 
-// nodeKeys makes the keys of a new CometBFT node on this machine, unless they are here, and returns its TLS key.
+// nodeKeys makes the keys of a new node on this machine, unless they are here, and returns its TLS key.
 func (a *app) nodeKeys(l *netfile.Ledger, name string) (identity.PublicKey, error) {
 	key, err := a.processKey(name, identity.PublicKey{})
-	if err != nil {
+	if err != nil || l.Traits().Attached {
 		return key, err
 	}
 	return key, a.layout().FirstValidator(l, name)

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -31,7 +33,7 @@ func (a *app) showCommand() *cobra.Command {
 			Nodes []admin.Report `json:"nodes"`
 		}{current, client.Reports(ctx)}
 		return Print(cmd, shown, func(w io.Writer) {
-			writeRegistry(w, current)
+			writeRegistry(w, current, client.Ledger.Traits())
 			writeVersions(w, current, shown.Nodes)
 		})
 	})
@@ -52,11 +54,15 @@ func writeVersions(w io.Writer, r *registry.Registry, reports []admin.Report) {
 	}
 }
 
-func writeRegistry(w io.Writer, r *registry.Registry) {
+func writeRegistry(w io.Writer, r *registry.Registry, traits netfile.Traits) {
 	fmt.Fprintf(w, "admin\t%s\n", r.Admin)
 	fmt.Fprintf(w, "key window\t%v\n", r.KeyWindow())
-	for _, key := range quorum.Validators(r.Root.Data) {
-		fmt.Fprintf(w, "validator\t%x\n", []byte(key))
+	if traits.Attached {
+		fmt.Fprintf(w, "trust root\t%s\n", base64.StdEncoding.EncodeToString(r.Root.Data))
+	} else {
+		for _, key := range quorum.Validators(r.Root.Data) {
+			fmt.Fprintf(w, "validator\t%x\n", []byte(key))
+		}
 	}
 	fmt.Fprintln(w, "\nSERVICE\tCONTRACT\tSTALL LIMIT\tCALLERS")
 	for _, s := range r.Services {

@@ -208,7 +208,7 @@ func (v *visit) route(r *Route) {
 		if w.late {
 			v.add(routeFinding(NeglectedRoute, r,
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
-					r.Destination.Pending, w.waited), relayAdvice(r)))
+					r.Destination.Pending, w.waited), relayAdvice(r)+v.trustAdvice(r.From, r.To)))
 		}
 	case r.Destination == nil && r.Source.Unanswered() > 0 && !v.takesNothing(r.From, r.To):
 		v.unanswered(r)
@@ -242,6 +242,7 @@ func (v *visit) unanswered(r *Route) {
 	if r.Source.Acked < r.Source.Head {
 		next += "; and " + relayAdvice(r)
 	}
+	next += v.trustAdvice(r.From, r.To) + v.trustAdvice(r.To, r.From)
 	v.add(routeFinding(UnansweredRoute, r, problem, next))
 }
 

@@ -15,10 +15,24 @@ var remedies = map[Kind]string{
 	BlockedAdapter: "send coins to the account that it names, or compare the chain's limits with those in " +
 		"docs/cosmos.md",
 	LowFunds: "send coins to that account",
-	ExpiredRoot: "get the present root from the admin of PEER, run `ferry admin peer trust LEDGER PEER --root DATA`, " +
-		"and have that admin run `ferry admin peer reseal PEER LEDGER`",
+	ExpiredRoot: "get the present root from the admin of PEER, have the admin of LEDGER run `ferry admin peer trust " +
+		"LEDGER PEER --root DATA`, and that of PEER `ferry admin peer reseal PEER LEDGER`",
 	ExpiringRoot: "make sure that PEER runs and that a relay carries this route, which renews the root",
 	OutdatedNode: "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
+}
+
+func remedy(kind Kind, ledger, peer string) string {
+	return strings.NewReplacer("LEDGER", ledger, "PEER", peer).Replace(remedies[kind])
+}
+
+// trustAdvice is for a route that does not move. An attached ledger can change so that its peer's root attests nothing.
+// Relays then carry none of its segments, and neither ledger hears why.
+func (v *visit) trustAdvice(source, destination string) string {
+	if !v.network.Ledger(source).Traits().Attached {
+		return ""
+	}
+	return fmt.Sprintf("; if relays log that %s fails verification, as after a restart under a new chain ID, %s",
+		source, remedy(ExpiredRoot, destination, source))
 }
 
 // noteTroubles records what a process says of itself. Each node reports a route's trouble, which is recorded once.
@@ -36,7 +50,7 @@ func (l *Ledger) noteTroubles(answer probed) {
 			f = routeFinding(f.Kind, &Route{From: report.Peer, To: l.Name}, "", "")
 		}
 		f.Problem = fmt.Sprintf("%s says: %.600q", answer.Name, report.Detail)
-		f.Next = strings.NewReplacer("LEDGER", l.Name, "PEER", f.From).Replace(remedies[f.Kind])
+		f.Next = remedy(f.Kind, l.Name, f.From)
 		same := func(other Finding) bool { return other.Kind == f.Kind && other.Subject == f.Subject }
 		if f.Next != "" && !slices.ContainsFunc(l.Troubles, same) {
 			l.Troubles = append(l.Troubles, f)
