@@ -128,12 +128,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [admin-change-on-a-full-disk](bug-admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
 - [admin-command-under-sudo](bug-admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
 - [app-mempool-and-full-block-halt-the-chain](bug-app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
+- [app-mempool-fills-full-nodes](bug-app-mempool-fills-full-nodes.md): With the SDK's app-side mempool, full nodes filled up.
 - [app-mempool-strands-calls-of-several-adapters](bug-app-mempool-strands-calls-of-several-adapters.md): With the SDK's app-side mempool and three adapters, calls stalled for minutes.
 - [app-without-the-vote-can-be-stopped](bug-app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](bug-approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [archive-refuses-true-data](bug-archive-refuses-true-data.md): A false history kept the true data from starting.
 - [attach-step-fails-with-three-adapters](bug-attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
 - [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
+- [attached-ledger-cannot-gain-an-adapter](bug-attached-ledger-cannot-gain-an-adapter.md): An attached ledger could not gain an adapter.
 - [audit-misses-a-full-half](bug-audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
@@ -158,6 +160,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [cut-off-gateway-calls-a-valid-token-bad](bug-cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
+- [damaged-block-fails-other-look-ups](bug-damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
 - [damaged-block-waits-for-spares](bug-damaged-block-waits-for-spares.md): A damaged block kept a new node waiting for spares that were off.
@@ -173,6 +176,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [doctor-misses-a-new-chain-id](bug-doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
 - [duplicate-is-proposed-in-every-block](bug-duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
@@ -242,6 +246,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-chain-id-voids-proofs-of-outcomes](bug-new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-node-key-and-no-index-lose-history](bug-new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
 - [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
+- [newcomer-has-other-fingerprints](bug-newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [old-outage-holds-a-prompt-pair](bug-old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.

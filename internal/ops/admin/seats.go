@@ -163,10 +163,10 @@ func (s *Seats) Passing(from, to string) ([]identity.PublicKey, error) {
 	if seatOf(keys, s.Validators) >= 0 {
 		return nil, fmt.Errorf("%s is a validator already", to)
 	}
-	keys = slices.DeleteFunc(slices.Clone(keys), func(key identity.PublicKey) bool { return slices.Contains(s.used, key) })
-	if len(keys) != 1 {
-		return nil, fmt.Errorf("%s must have one validator key that never had a seat, as `ferry member key %[1]s` makes, "+
-			"and has %d", to, len(keys))
+	isUsed := func(key identity.PublicKey) bool { return slices.Contains(s.used, key) }
+	if keys = slices.DeleteFunc(slices.Clone(keys), isUsed); len(keys) != 1 {
+		return nil, fmt.Errorf("%s must have one validator key that never had a seat, as `ferry member key %[1]s` "+
+			"makes, and has %d", to, len(keys))
 	}
 	if holders := s.holders(keys[0]); slices.Contains(holders, from) {
 		return nil, fmt.Errorf("%s has the validator key of %s too", from, to)
