@@ -271,6 +271,12 @@ func (s *standing) isPast(p *peer) bool {
 	return p.connected && p.Height > s.height && p.Oldest > s.height+1
 }
 
+// offersNext reports whether a peer that is not past has the next block. One that has lost its data still reports its
+// watermark as decided, which is then far beyond its height.
+func (s *standing) offersNext(p *peer) bool {
+	return p.connected && (p.Height > s.height || p.Height == s.height && p.Decided == s.height+1)
+}
+
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
 // its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
 // validators, or of the nodes, whose keys may all have changed since this node's last block. As many spares may
@@ -283,7 +289,7 @@ func (s *standing) tooFarBehind() bool {
 		}
 		if s.isPast(p) {
 			past++
-		} else if p.connected && max(p.Height, p.Decided) > s.height {
+		} else if s.offersNext(p) {
 			offered = true
 		}
 	}

@@ -273,3 +273,27 @@ func TestOverAThirdOfTheNodesMakeAWorkingNodeCopyTheState(t *testing.T) {
 		}
 	}
 }
+
+// Nodes b and c have lost their data too, and report their watermarks.
+func TestPeersThatHaveLostTheirBlocksKeepNoNodeFromCopying(t *testing.T) {
+	s := newStanding(len(peerNames), 40, 2)
+	s.advance(0, fourValidators, []Address{"a"})
+	for _, peer := range []string{"b", "c"} {
+		empty := from(peer, 0, false)
+		empty.Decided = 40
+		s.hear(peer, empty)
+	}
+	for _, peer := range []string{"d", "spare"} {
+		whole := from(peer, 40, true)
+		whole.Decided, whole.Oldest = 40, 37
+		s.hear(peer, whole)
+	}
+	if !s.tooFarBehind() || s.canFollow() {
+		t.Error("it waits for block 1 from peers that lack it")
+	}
+	ahead := from("b", 0, false)
+	ahead.Decided = 1
+	if s.hear("b", ahead); s.tooFarBehind() {
+		t.Error("it copies the state, though a peer has run its next block")
+	}
+}
