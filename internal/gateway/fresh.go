@@ -32,10 +32,18 @@ func (g *gateway) catchUp(ctx context.Context) *ferryv1.Failure {
 // read asks the ledger, and takes no answer older than minHeight or than the floor.
 func read[Request any, Response interface{ GetHeight() uint64 }](ctx context.Context, g *gateway, minHeight uint64,
 	method func(context.Context, Request) (Response, error), req Request,
-) (res Response, failure *ferryv1.Failure) {
-	minHeight = max(minHeight, g.floor())
+) (Response, *ferryv1.Failure) {
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
+	return readUntilDone(ctx, g, minHeight, method, req)
+}
+
+// readUntilDone is read for as long as the context lasts.
+func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
+	ctx context.Context, g *gateway, minHeight uint64,
+	method func(context.Context, Request) (Response, error), req Request,
+) (res Response, failure *ferryv1.Failure) {
+	minHeight = max(minHeight, g.floor())
 	failure = g.unreachable()
 	for pause := firstRetry; ctx.Err() == nil; pause = min(2*pause, lastRetry) {
 		res, err := method(ctx, req)

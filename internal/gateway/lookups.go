@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"connectrpc.com/connect/v2"
@@ -24,9 +25,9 @@ const (
 // the records in it. A look-up that comes alone waits for nothing.
 type lookups struct {
 	slots chan struct{}
-	// alone has a value for each read in turn.
-	alone chan struct{}
-	mu    sync.Mutex
+	// alone has a value for each read in turn, and archived for those of them that wait for the archive.
+	alone, archived chan struct{}
+	mu              sync.Mutex
 	// next is the read that has not begun, if there is one with room.
 	next *sharedRead
 }
@@ -41,7 +42,10 @@ type sharedRead struct {
 }
 
 func newLookups() *lookups {
-	return &lookups{slots: make(chan struct{}, lookupReads), alone: make(chan struct{}, maxReads)}
+	return &lookups{
+		slots: make(chan struct{}, lookupReads), alone: make(chan struct{}, maxReads),
+		archived: make(chan struct{}, maxReads/2),
+	}
 }
 
 // lookup returns a call's record, and the height that it was read at.
@@ -58,7 +62,10 @@ func (g *gateway) lookup(
 	if alone || r.archived {
 		r, place = &sharedRead{}, 0
 		r.req.Calls = append(r.req.Calls, ref)
-		r.res, r.failure = readInTurn(ctx, g, minHeight, g.ledger.Lookup, &r.req)
+		r.res, r.failure = readInTurn(ctx, g, minHeight, g.lookupOnNodes(r), &r.req)
+		if r.archived {
+			r.res, r.failure = g.lookupInArchive(ctx, ref, minHeight)
+		}
 	}
 	if r.failure != nil {
 		return nil, 0, r.failure
@@ -67,6 +74,44 @@ func (g *gateway) lookup(
 		return nil, 0, cause.Unavailable("the ledger gave no record")
 	}
 	return r.res.Calls[place], r.res.Height, nil
+}
+
+// lookupOnNodes is the ledger's Lookup for a read that waits for no archive, and notes whether it would have to.
+func (g *gateway) lookupOnNodes(
+	r *sharedRead,
+) func(context.Context, *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	r.req.WithoutArchive = true
+	return func(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+		res, err := g.ledger.Lookup(ctx, req)
+		r.archived = connect.CodeOf(err) == connect.CodeOutOfRange
+		return res, err
+	}
+}
+
+// lookupInArchive waits as long as a proof does, while the ledger is in reach. An archive may always need longer than
+// readWait for an object, and a node gives up its download with the request.
+func (g *gateway) lookupInArchive(
+	ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64,
+) (*ledgerv1.LookupResponse, *ferryv1.Failure) {
+	done, failure := g.takeTurns(ctx, grantOf(ctx).reads, g.lookups.archived, "reads of the archive", "the token")
+	if failure != nil {
+		return nil, failure
+	}
+	defer done()
+	allDone, failure := g.takeTurn(ctx, g.lookups.alone, "too many reads are in progress")
+	if failure != nil {
+		return nil, failure
+	}
+	defer allDone()
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	defer context.AfterFunc(g.feed.whileReached(), cancel)()
+	req := &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}}
+	res, failure := readUntilDone(ctx, g, minHeight, g.ledger.Lookup, req)
+	if failure != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		failure = cause.Unavailable("the archive of ledger " + g.name + " has not given the call's block in time")
+	}
+	return res, failure
 }
 
 // mayBeSearchedFor reports whether a key is dated so long ago that the ledger may read many old blocks for it.
@@ -104,12 +149,6 @@ func (g *gateway) share(ref *ledgerv1.CallRef) (r *sharedRead, place int) {
 		l.next = nil
 	}
 	l.mu.Unlock()
-	r.req.WithoutArchive = true
-	r.res, r.failure = read(ctx, g, 0,
-		func(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
-			res, err := g.ledger.Lookup(ctx, req)
-			r.archived = connect.CodeOf(err) == connect.CodeOutOfRange
-			return res, err
-		}, &r.req)
+	r.res, r.failure = read(ctx, g, 0, g.lookupOnNodes(r), &r.req)
 	return r, 0
 }
