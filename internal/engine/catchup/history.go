@@ -48,10 +48,14 @@ func (n *Node) Backfill(ctx context.Context) error {
 		return nil
 	})
 	if foreign > 0 {
-		return fmt.Errorf("its block %d is of another history than the other nodes': move its data directory and its "+
-			"watermark aside, keep them, and start it again", foreign)
+		return foreignError(foreign)
 	}
 	return err
+}
+
+func foreignError(height uint64) error {
+	return fmt.Errorf("its block %d is of another history than the other nodes': if theirs is the true one, move its "+
+		"data directory and its watermark aside, keep them, and start it again", height)
 }
 
 // ownLeadsTo is false if the block before one that the peers agree on is of another history. A copy of the state

@@ -28,7 +28,29 @@ func (n *Node) Level(ctx context.Context, atLeast uint64) error {
 		}
 		return nil
 	}
-	return n.persist(ctx, "catch up", func(s *session) error { return s.level(ctx, atLeast) })
+	parted := false
+	err := n.persist(ctx, "catch up", func(s *session) error {
+		err := s.level(ctx, atLeast)
+		if parted = err != nil && s.hasAnotherHistory(ctx); parted {
+			return nil // No other attempt would end otherwise.
+		}
+		return err
+	})
+	if parted {
+		return foreignError(n.store.Attested())
+	}
+	return err
+}
+
+// hasAnotherHistory is true if this node's last block does not lead to the next one that enough peers agree on. Their
+// writes would then never fit.
+func (s *session) hasAnotherHistory(ctx context.Context) bool {
+	height := s.store.Attested()
+	if height == 0 {
+		return false
+	}
+	next, err := s.history(ctx, height+1, height+1)
+	return err == nil && !s.ownLeadsTo(next[0])
 }
 
 // survey is what the peers say of their tips.

@@ -15,13 +15,16 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// disputeWithin is how long a node that over a third contradict waits to be shown a quorum's attestation.
+// disputeWithin is how long a node that is contradicted waits to be shown a quorum's attestation.
 const disputeWithin = 3 * time.Second
 
 var (
 	// errOutvoted means that this node's state is wrong, and that a quorum has the right one.
 	errOutvoted = errors.New("this node executed it differently from the quorum that attested it: " +
 		"give it the same program as they have, move its data aside, and start it")
+	// errRivalled means that a quorum has attested a later block at this height, and none this node's.
+	errRivalled = errors.New("a quorum has attested another block in its place, so the ledger has two histories: " +
+		"keep every node's data, and see \"Frozen peer\" in docs/runbook.md")
 	// errDisputed means that any validator's data may be among the last sound copies.
 	errDisputed = errors.New("over a third of the validators executed it differently from this node, and no quorum " +
 		"has attested it: keep every node's data, and see \"Validators that disagree\" in docs/cometbft.md")
@@ -39,8 +42,9 @@ type unattested struct {
 	agreeing    map[int][]byte
 	dissenting  map[int]bool
 	attestation []byte
-	// disputed is when over a third had dissented, or zero.
+	// disputed is when the block was first contradicted, or zero, and dispute says how.
 	disputed time.Time
+	dispute  error
 	// own is this node's signature as a message, once it is made.
 	own []byte
 	// barred says that this node has signed another block at this height.
@@ -85,10 +89,16 @@ func (u *unattested) takeSignature(message []byte) (agrees bool) {
 		return true
 	}
 	u.dissenting[position] = true
-	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) && u.disputed.IsZero() {
-		u.disputed = time.Now()
+	if 3*len(u.dissenting) > len(quorum.Validators(u.root.Data)) {
+		u.contradict(errDisputed)
 	}
 	return false
+}
+
+func (u *unattested) contradict(how error) {
+	if u.disputed.IsZero() {
+		u.disputed, u.dispute = time.Now(), how
+	}
 }
 
 // checkDispute fails once an honest validator has signed another block, and no quorum has settled which is right.
@@ -96,7 +106,7 @@ func (u *unattested) checkDispute() error {
 	if u.disputed.IsZero() || time.Since(u.disputed) < disputeWithin {
 		return nil
 	}
-	return fmt.Errorf("block %d: %w", u.header.Height, errDisputed)
+	return fmt.Errorf("block %d: %w", u.header.Height, u.dispute)
 }
 
 func (u *unattested) agree(position int, signature []byte) {
@@ -106,7 +116,10 @@ func (u *unattested) agree(position int, signature []byte) {
 	}
 }
 
-// takeAttestation ignores one that is not valid. It fails if a quorum has attested another block.
+// takeAttestation ignores one that is not valid. It fails if a quorum has attested another result of this block.
+//
+// A block with another time is of another history, and says nothing of how this node executes. If it is the older, the
+// quorum that decided this node's block has since gone on without it.
 func (u *unattested) takeAttestation(attestation []byte) error {
 	if u.attestation != nil {
 		return nil
@@ -115,9 +128,13 @@ func (u *unattested) takeAttestation(attestation []byte) error {
 	if valid := invalid == nil && attested.Height == u.header.Height; !valid {
 		return nil
 	}
-	if attested.Commitment != u.header.Commitment {
+	switch {
+	case attested.Commitment == u.header.Commitment:
+		u.attestation = attestation
+	case attested.TimeMs == u.header.TimeMs:
 		return fmt.Errorf("block %d: %w", u.header.Height, errOutvoted)
+	case attested.TimeMs > u.header.TimeMs:
+		u.contradict(errRivalled)
 	}
-	u.attestation = attestation
 	return nil
 }

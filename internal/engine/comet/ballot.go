@@ -37,6 +37,8 @@ type ballot struct {
 	decision *candidate
 	// decidedBy is the peer that sent the decision, or -1.
 	decidedBy int
+	// warned says that a block of another history has been logged.
+	warned bool
 
 	// trying is held to give the trial a content. watched is the trial that the core was last told of.
 	trying  sync.Mutex
@@ -121,7 +123,8 @@ func (n *node) takeVote(vote decide.Vote) {
 // takeProposal keeps the first valid proposal of each round that is not far off. It returns nil for any other.
 func (b *ballot) takeProposal(m message) *candidate {
 	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
-	if err != nil || !b.core.WantsOffer(p.Round) || b.chain.epoch.CheckProposal(p.Block) != nil {
+	if err != nil || !b.core.WantsOffer(p.Round) || b.chain.epoch.CheckProposal(p.Block) != nil ||
+		!b.continues(p, m.peer) {
 		return nil
 	}
 	if b.keys.keys[b.chain.epoch.Proposer(b.height, p.Round)] != nil {
@@ -161,8 +164,25 @@ func (b *ballot) takeDecision(m message) error {
 	if forParent {
 		return b.disk.recent.decide(d)
 	}
-	b.decision, b.decidedBy = d, m.peer
+	if b.continues(d, m.peer) {
+		b.decision, b.decidedBy = d, m.peer
+	}
 	return nil
+}
+
+// continues is false for a block that follows another than this node's last. After a ledger was put back, its
+// validators have decided two blocks at one height, and a node that was away may bring the other.
+func (b *ballot) continues(d *candidate, peer int) bool {
+	parent := b.disk.recent.decision(b.height - 1)
+	if b.beginsEpoch || parent == nil || d.Parent == parent.ID {
+		return true
+	}
+	if !b.warned {
+		b.warned = true
+		b.cfg.Logger.Warn("a node has another history than this one: see \"Frozen peer\" in docs/runbook.md",
+			"peer", b.cfg.others()[peer].Name, "height", b.height)
+	}
+	return false
 }
 
 // lacksParent reports whether the node cannot take part for want of the last block's precommits.

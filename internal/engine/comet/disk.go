@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/storage/store"
@@ -63,11 +64,34 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
-	if d.lastSigned, err = bft.OpenLastSigned(cfg.Disk, filepath.Dir(cfg.Watermark)); err != nil {
+	if d.lastSigned, err = d.openLastSigned(cfg); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.lastSigned.Close)
 	return d, nil
+}
+
+// openLastSigned forgets the votes of a history that an operator has disowned, since they would keep the node from
+// signing until the true one had outgrown it. No vote on this data is more than two heights past it.
+func (d *disk) openLastSigned(cfg *Config) (*bft.LastSigned, error) {
+	dir := filepath.Dir(cfg.Watermark)
+	last, err := bft.OpenLastSigned(cfg.Disk, dir)
+	if err != nil {
+		return nil, err
+	}
+	voted, marked := decide.StepNumbered(last.Number()).Height, d.watermark.Mark().Height
+	if voted <= int64(max(marked, d.store.Signed()))+2 {
+		return last, nil
+	}
+	if word := d.hindsight.Word(); word.TimeMs == 0 || word.Marked != marked {
+		cfg.Logger.Warn("this node has voted on a later block than its data and its watermark have, and signs nothing "+
+			"before that; if that block was of a false history, use `ferry vouch`", "height", voted)
+		return last, nil
+	}
+	if err := errors.Join(last.Close(), bft.ForgetLastSigned(cfg.Disk, dir)); err != nil {
+		return nil, fmt.Errorf("forget the votes of a false history: %w", err)
+	}
+	return bft.OpenLastSigned(cfg.Disk, dir)
 }
 
 // removeFirstFormat deletes the files that only a node of rules version 1 reads.

@@ -17,6 +17,8 @@ type Block struct {
 	Manifest decide.Hash
 	// Round is the one in which it was proposed or decided.
 	Round int32
+	// Parent is the block that it follows, if it was read and does not begin an epoch.
+	Parent decide.BlockID
 
 	part     *types.Part
 	proposal *types.Proposal
@@ -78,7 +80,7 @@ func (b *Block) fill(encoded []byte, named types.BlockID) error {
 	if !isNamed || parts.Total() != 1 || !holdsOneHash {
 		return errors.New("it does not hold the block that it names")
 	}
-	b.Manifest, b.part = decide.Hash(block.Txs[0]), parts.GetPart(0)
+	b.Manifest, b.Parent, b.part = decide.Hash(block.Txs[0]), blockID(block.LastBlockID), parts.GetPart(0)
 	return nil
 }
 

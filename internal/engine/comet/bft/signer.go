@@ -22,6 +22,9 @@ import (
 // errWithheld refuses a signature that might contradict an earlier one.
 var errWithheld = errors.New("this validator has signed here before")
 
+// The files of a LastSigned.
+const signedFile, passedFile = "last-signed", "last-passed"
+
 // LastSigned guards a node's validator keys against contradicting themselves. It has two memories: files
 // beside the keys with the last signature and the last round passed, and the signatures of its own that peers have
 // shown it. Either may fall short after a start, which the node's standing allows for.
@@ -37,15 +40,20 @@ type LastSigned struct {
 
 // OpenLastSigned opens the files in a directory, or makes them.
 func OpenLastSigned(disk vfs.FS, dir string) (*LastSigned, error) {
-	file, err := watermark.Open(disk, disk.PathJoin(dir, "last-signed"), true)
+	file, err := watermark.Open(disk, disk.PathJoin(dir, signedFile), true)
 	if err != nil {
 		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
 	}
-	passed, err := watermark.Open(disk, disk.PathJoin(dir, "last-passed"), true)
+	passed, err := watermark.Open(disk, disk.PathJoin(dir, passedFile), true)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w; if so, delete that file", err), file.Close())
 	}
 	return &LastSigned{file: file, passed: passed, recalled: map[decide.Step]bool{}}, nil
+}
+
+// ForgetLastSigned deletes the files in a directory, which must be closed.
+func ForgetLastSigned(disk vfs.FS, dir string) error {
+	return errors.Join(disk.Remove(disk.PathJoin(dir, signedFile)), disk.Remove(disk.PathJoin(dir, passedFile)))
 }
 
 // Close follows the last machine's Stop.

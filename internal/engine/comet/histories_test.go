@@ -1,0 +1,108 @@
+package comet_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/watermark"
+)
+
+// vouch does for a stopped node what `ferry vouch` does.
+func (c *cluster) vouch(node int) {
+	signed, err := watermark.Open(vfs.Default, c.watermark(node), false)
+	c.check(err)
+	c.check(hindsight.Vouch(vfs.Default, filepath.Dir(c.watermark(node)), signed.Mark().Height))
+	c.check(signed.Close())
+}
+
+// runFalseHistory leaves every node stopped on a second history, which is some blocks longer than the true one and
+// lacks its last call. Each node's copy of the true one is put back by its function.
+func (c *cluster) runFalseHistory(longer uint64, backUp func(node int) func()) (top uint64, putBack []func()) {
+	c.settle()
+	c.stop(c.all()...)
+	var goBack []func()
+	for _, node := range c.all() {
+		goBack = append(goBack, c.snapshot(node))
+	}
+	c.start(c.all()...)
+	top = c.save(0) + longer
+	c.stop(c.all()...)
+	for _, node := range c.all() {
+		putBack = append(putBack, backUp(node))
+		goBack[node]()
+		c.vouch(node)
+	}
+	c.start(c.all()...)
+	c.blocks(0, top, top)
+	c.stop(c.all()...)
+	return top, putBack
+}
+
+// wantParted waits for a node to end because the others have another history.
+func (c *cluster) wantParted(node int) {
+	c.until("the node ends", c.ended[node].Load)
+	if err := c.tryStop(node); err == nil || !strings.Contains(err.Error(), "of another history") {
+		c.t.Errorf("node %d ended with: %v", node, err)
+	}
+}
+
+func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
+	t.Parallel()
+	// It still offers the very next block of a short history, and only the last blocks of a long one.
+	for name, longer := range map[string]uint64{"short": 3, "long": 50} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, nil)
+			c.twins = true
+			top, putBack := c.runFalseHistory(longer, c.snapshot)
+			for node := 1; node < 4; node++ {
+				putBack[node]()
+				c.vouch(node)
+			}
+			c.start(c.all()...)
+			client := c.gateway(1)
+			c.until("the true history has passed the false", func() bool {
+				for node := 1; node < 4; node++ {
+					if c.ended[node].Load() {
+						t.Fatalf("node %d ended: %v", node, c.tryStop(node))
+					}
+				}
+				info, _ := client.Info(c.ctx, &ledgerv1.InfoRequest{})
+				return info.GetHeight() > top+2
+			})
+			c.audit(1, c.save(1))
+			c.wantParted(0)
+		})
+	}
+}
+
+// The runbook has the data and the watermark put back, and nothing else.
+func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
+	c := newCluster(t, 4, nil)
+	c.twins = true
+	_, putBack := c.runFalseHistory(20, func(node int) func() {
+		putDataBack := c.backUp(node)
+		mark, err := os.ReadFile(c.watermark(node))
+		c.check(err)
+		return func() {
+			putDataBack()
+			c.check(os.WriteFile(c.watermark(node), mark, 0o600))
+		}
+	})
+	for _, node := range c.all() {
+		putBack[node]()
+	}
+	c.start(0)
+	c.until("it names the remedy", func() bool { return strings.Contains(c.log.String(), "use `ferry vouch`") })
+	c.stop(0)
+	for _, node := range c.all() {
+		c.vouch(node)
+	}
+	c.start(c.all()...)
+	c.audit(1, c.save(1))
+}
