@@ -31,21 +31,25 @@ Stop those nodes first. Nothing changes if a node, a watermark, the archive or a
 			if err != nil {
 				return err
 			}
-			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger.Name, done) })
+			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done) })
 		}),
 	}
 }
 
-func printRestored(w io.Writer, ledger string, done *process.Restored) {
-	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger, done.Height, strings.Join(done.Here, ", "))
+func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) {
+	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
 	for _, dir := range done.Replaced {
 		fmt.Fprintf(w, "The earlier data is kept in %s.\n", dir)
 	}
 	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
-	if 3*len(done.Here) <= len(done.Here)+len(done.Elsewhere) {
-		fmt.Fprintf(w, "Over a third of the nodes need this data. Until then, run this on the machines of %s.\n",
+	parts, share := 3, "a third"
+	if hasSpares := len(ledger.Nodes) > len(ledger.LatestValidators()); hasSpares {
+		parts, share = 2, "half"
+	}
+	if parts*len(done.Here) <= len(ledger.Nodes) {
+		fmt.Fprintf(w, "Over %s of the nodes need this data. Until then, run this on the machines of %s.\n", share,
 			strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")

@@ -56,6 +56,29 @@ func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
 	o.Expect("call port/echo customs/echo next", 0, "executed", "index 3")
 }
 
+// The backup has the network file and the node's keys, but not the record that lists the node.
+func TestRestoreSaysHowToFindANodeThatWasAddedLater(t *testing.T) {
+	t.Parallel()
+	port, bank, machine := testnet.New(t), testnet.New(t), testnet.New(t)
+	files := []string{initMember(port, "port", "--engine", "comet"), initMember(bank, "bank")}
+	for _, o := range []*testnet.Operator{port, bank} {
+		o.OK(append([]string{"member", "assemble"}, files...)...)
+		o.Start()
+	}
+	awaitNodes(port)
+	port.Expect("admin node add port port.node4 "+spareAddress(port)+" --consensus "+spareAddress(port), 0)
+	port.Stop("port.node0", "port.node1", "port.node2", "port.node3")
+
+	keys := machine.Layout.ProcessKeys("port.node4")
+	machine.Must(os.MkdirAll(filepath.Dir(keys), 0o700))
+	copyDir(machine, port.Layout.ProcessKeys("port.node4"), keys)
+	copyDir(machine, port.Layout.File, machine.Layout.File)
+	restore := "restore port " + port.Layout.NodeData("port.node3")
+	machine.Expect(restore, 1, "network.records", "ferry member fetch")
+	machine.Expect("member fetch "+rollOf(bank), 0)
+	machine.Expect(restore, 0, "Restored port", "on port.node4", "Over half of the nodes")
+}
+
 // The peer has restarted since it saw the later block, and the watermark went back with the data.
 func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) {
 	o := testnet.Running(t)

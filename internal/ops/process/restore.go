@@ -160,7 +160,9 @@ func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, name
 	}
 	if len(local) == 0 {
 		return nil, hint.Next(fmt.Errorf("no node of ledger %s has its key in %s", l.Name, config.Layout.Keys),
-			"put the nodes' keys back from their backup, or name their directory with --keys")
+			"put the nodes' keys back from their backup, or name their directory with --keys; a node that was added "+
+				"later is listed only in network.records, so put that back too, or run `ferry member fetch` with "+
+				"another member's address and fingerprint")
 	}
 	return local, nil
 }
