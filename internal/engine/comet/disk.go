@@ -83,7 +83,9 @@ func (d *disk) openLastSigned(cfg *Config) (*bft.LastSigned, error) {
 	if voted <= int64(max(marked, d.store.Signed()))+2 {
 		return last, nil
 	}
-	if word := d.hindsight.Word(); word.TimeMs == 0 || word.Marked != marked {
+	// A backup that was made after a vouch has its word too, but only the machine's memory makes that Unbroken.
+	word := d.hindsight.Word()
+	if word.TimeMs == 0 || word.Marked != marked || d.found.Continuity != watermark.Unbroken {
 		cfg.Logger.Warn("this node has voted on a later block than its data and its watermark have, and signs nothing "+
 			"before that; if that block was of a false history, use `ferry vouch`", "height", voted)
 		return last, nil

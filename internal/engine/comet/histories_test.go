@@ -9,15 +9,31 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
 )
+
+// traceOf stands for a place in the memory of a node's machine.
+func traceOf(dataDir string) string { return filepath.Join(dataDir+".memory", "trace") }
+
+// tracedCluster has machines with a memory, whose validators are allowed to sign two histories.
+func tracedCluster(t *testing.T) *cluster {
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
+		cfg.Trace = traceOf(cfg.DataDir)
+		if err := os.MkdirAll(filepath.Dir(cfg.Trace), 0o700); err != nil {
+			t.Error(err)
+		}
+	})
+	c.twins = true
+	return c
+}
 
 // vouch does for a stopped node what `ferry vouch` does.
 func (c *cluster) vouch(node int) {
 	signed, err := watermark.Open(vfs.Default, c.watermark(node), false)
 	c.check(err)
-	c.check(hindsight.Vouch(vfs.Default, filepath.Dir(c.watermark(node)), signed.Mark().Height))
+	c.check(hindsight.Vouch(vfs.Default, filepath.Dir(c.watermark(node)), signed.Mark().Height, traceOf(c.data(node))))
 	c.check(signed.Close())
 }
 
@@ -57,8 +73,7 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 	// It still offers the very next block of a short history, and only the last blocks of a long one.
 	for name, longer := range map[string]uint64{"short": 3, "long": 50} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 4, nil)
-			c.twins = true
+			c := tracedCluster(t)
 			top, putBack := c.runFalseHistory(longer, c.snapshot)
 			for node := 1; node < 4; node++ {
 				putBack[node]()
@@ -83,8 +98,7 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 
 // The runbook has the data and the watermark put back, and nothing else.
 func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
-	c := newCluster(t, 4, nil)
-	c.twins = true
+	c := tracedCluster(t)
 	_, putBack := c.runFalseHistory(20, func(node int) func() {
 		putDataBack := c.backUp(node)
 		mark, err := os.ReadFile(c.watermark(node))
@@ -97,9 +111,14 @@ func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
 	for _, node := range c.all() {
 		putBack[node]()
 	}
+	// A vouch that is only on the disk may have come with a backup.
+	c.vouch(0)
+	c.check(os.RemoveAll(filepath.Dir(traceOf(c.data(0)))))
 	c.start(0)
-	c.until("it names the remedy", func() bool { return strings.Contains(c.log.String(), "use `ferry vouch`") })
 	c.stop(0)
+	if !strings.Contains(c.log.String(), "has voted on a later block") {
+		t.Fatal("the node has forgotten its votes, or does not say what they hold up")
+	}
 	for _, node := range c.all() {
 		c.vouch(node)
 	}
