@@ -141,6 +141,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
 - [backup-from-before-a-vouch-gets-through](bug-backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
+- [backups-lack-the-records](bug-backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
@@ -180,12 +181,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [duplicate-is-proposed-in-every-block](bug-duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
+- [empty-nodes-wait-for-each-other](bug-empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](bug-failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
 - [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
 - [false-blocks-outlive-a-copy-of-the-state](bug-false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
+- [false-history-ends-the-sound-nodes](bug-false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
 - [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
@@ -319,6 +322,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
 - [skip-with-a-high-height-is-denied](bug-skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
+- [slow-archive-fails-every-look-up](bug-slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
@@ -341,6 +345,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [three-of-ten-vouch-for-a-false-span](bug-three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [true-copy-with-no-summary-is-called-wrong](bug-true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
+- [true-data-makes-no-block](bug-true-data-makes-no-block.md): A ledger whose true data was put back made no block.
 - [two-senders-of-one-key](bug-two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
