@@ -408,6 +408,46 @@ One run each unless said, at 05a96a7. Until 596c80e queries ran in child process
 
 In both of those failures P1 to P3 held, and every example that was kept has `sim-1` at one end. Its clock is a minute behind for 24 s. The jump back to the right time then left its block time
 43 s ahead. Under R24 each end shows a deadline in its own block time, so the two differ, while the judge wants them equal and compares the source's with the destination's block time.
-That fits the examples of P4, R3 and R4. Those of R5 were not traced. The judge was not changed, so the schedule fails until either it learns R24, or a correction no longer puts a ledger ahead.
+That fits the examples of P4, R3 and R4. [The product and the judge have both changed since](bug-corrected-clock-puts-ledger-ahead.md).
 
 An independent reader, a model, also found the judge's check of long stalls unsound: it takes a pair's head to be tried in every block. That may explain one earlier failure of `--overload` on R5, and clears no broker.
+
+## After the corrected clock
+
+Three runs at a time, on 32 cores that others kept busy. Load is the five-minute mean at a run's end. No run had the four free cores that it needs throughout. Each run is listed, in order within its schedule.
+
+| Schedule | At | Load | Calls | Result |
+|---|---|---|---|---|
+| none | `cc70a3a`, unfixed | 219 | 317,912 | Failed: P4, R3 and R4 for the clock; R5; R8; four silences of up to 37 s. |
+| none | `b85bc2b` | 219 | | Not judged. The script's copy of the network raced with the audit's own files, and no longer does. |
+| none | `2a55492` | 199 | 637,250 | Failed: the last reading's minute ended with a fifth of the listings unread. |
+| none | `409a5d4` | 165 | 656,249 | Failed: likewise, with a twentieth unread; R8. |
+| `--collect` | `e24091d` | 247 | | Failed: the books were not read in that minute, so most checks had nothing to go by. |
+| `--collect` | `409a5d4` | 85 | 657,067 | Failed on R8 alone. |
+| `--overload` | `cc70a3a` | 276 | 149,473 | Failed: a silence of 20 s. |
+| `--overload` | `b85bc2b` | 223 | 222,601 | Passed. |
+| `--overload`, [with its third peak](bug-standing-queue-is-never-limited.md) | `2a55492`; `409a5d4` | 227; 166 | 302,434; 342,804 | Passed twice. |
+| `--upgrade`, from `f61d537` | `b85bc2b` | 277 | 237,307 | Passed. |
+| `--upgrade-second` | `e24091d` | 254 | 259,041 | Failed only on [the known wait](bug-restored-validator-votes-twice-under-rules-2.md), of 33 and 34 s. Nobody voted twice. |
+| `--uneven` | `946d95a` | 179 | 201,370 | Passed. |
+| `--disks` | `cc70a3a`; `1e7a54c` | 219; 267 | 324,317; 275,935 | Failed twice, on silences of up to 20 and 29 s. |
+| `--disks` | `409a5d4` | 137 | 347,977 | Passed. |
+| `--storm` | `946d95a` | 191 | | Not judged, for the same race. |
+| `--storm` | `1e7a54c`; `e24091d` | 280; 266 | 213,411; 273,564 | Failed twice, on silences of up to 74 and 26 s, in which two validators were copying or catching up. The first also on R8. |
+| `--storm` | `409a5d4` | 91 | 294,065 | Passed. |
+| `--large-blocks` | `e3fc450` | 271 | 215,455 | Failed: silences of 26 and 32 s around a power loss. |
+| `--large-blocks` | `e24091d` | 188 | 521,751 | Passed. |
+| `--skip-syncs` | `946d95a`; `e24091d` | 222; 269 | | Failed twice, as it must. In the second, whose log was read, `sim-0` refused to start. |
+| `--skip-block-syncs` | `946d95a`; `409a5d4` | 174; 202 | | Failed twice, as it must. In the second, both CometBFT ledgers halted. |
+
+`--disks`, `--storm` and `--large-blocks` passed on a repeat at a lower load, with no fix aimed at them. That points to starvation, and does not prove it.
+
+**The default schedule has yet to pass.** No run of the fixed build broke P4, R3, R4 or R5 where it read the books. Two things remain:
+
+- **R8, in four runs.** A source counts a call's payload until its receipt arrives, and then the result in its place. The judge cannot see receipts, so it counts the payload until the outcome's block. The two differ when a
+  callback waits for a later block. In the two runs that were traced, the excess was exactly the calls whose callbacks lagged behind those of their batch. The protocol says only "unsettled". Neither side was changed:
+  the judge needs a receipt's height to stay as strict, and holding the payload's room for longer changes blocks' results.
+- **The last reading** has a minute for 1.3 million listed calls and the books, which a busy machine misses. The limit was not changed.
+
+**R5.** The earlier examples were not kept, and no run here gave one for the clock. By reading, the check of long stalls held a deadline against block time, as the others did. The one example here was on a starved `sim-0`, whose blocks
+took up to 3 s and were not full. It fits a limit on a slow service, which the judge cannot see.
