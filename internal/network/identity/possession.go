@@ -15,11 +15,11 @@ func ProvePossession(key ed25519.PrivateKey, holder PublicKey) []byte {
 	return append(public[:], ed25519.Sign(key, possession(holder))...)
 }
 
-// Possesses reports whether the proofs show that holder has a key. It checks one signature at most.
+// Possesses reports whether the proofs show that holder has a key. It checks only the first for that key, since
+// whoever sent them chose how many there are.
 func Possesses(holder, key PublicKey, proofs [][]byte) bool {
-	return slices.ContainsFunc(proofs, func(proof []byte) bool {
-		return bytes.HasPrefix(proof, key[:]) && ed25519.Verify(key[:], possession(holder), proof[len(key):])
-	})
+	at := slices.IndexFunc(proofs, func(proof []byte) bool { return bytes.HasPrefix(proof, key[:]) })
+	return at >= 0 && ed25519.Verify(key[:], possession(holder), proofs[at][len(key):])
 }
 
 func possession(holder PublicKey) []byte { return append([]byte(possessionDomain), holder[:]...) }

@@ -74,30 +74,13 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 			seats.elsewhere = append(seats.elsewhere, nodes[i].Name)
 		}
 	}
-	seats.away = a.awayWith(seats, answers)
+	seats.findAway(answers, func(key identity.PublicKey) string {
+		if at := a.layout.Holder(a.Ledger, key); at >= 0 {
+			return a.Ledger.Nodes[at].Name
+		}
+		return ""
+	})
 	return seats
-}
-
-// awayWith finds the keys that a silent node keeps on this machine, or has proved to a node that answered. A proof
-// names its holder and no time, so it is as good from any node.
-func (a *Admin) awayWith(seats *Seats, answers []*memberv1.ValidatorsResponse) map[identity.PublicKey][]string {
-	away := map[identity.PublicKey][]string{}
-	for _, key := range seats.Validators {
-		if len(seats.holders(key)) > 0 {
-			continue
-		}
-		at := a.layout.Holder(a.Ledger, key)
-		for _, node := range seats.nodes {
-			proves := func(answer *memberv1.ValidatorsResponse) bool {
-				return identity.Possesses(node.Key, key, answer.GetProofs())
-			}
-			_, answered := seats.held[node.Name]
-			if !answered && (at >= 0 && a.Ledger.Nodes[at].Name == node.Name || slices.ContainsFunc(answers, proves)) {
-				away[key] = append(away[key], node.Name)
-			}
-		}
-	}
-	return away
 }
 
 // askForKeys gets an empty answer from a node whose engine has no seats.

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -77,9 +78,17 @@ func TestASpareIsRemovedWhileAValidatorIsDown(t *testing.T) {
 func TestAValidatorThatHidesItsKeyDoesNotPassForASpareThatIsDown(t *testing.T) {
 	o := soleMember(t, "--engine", "comet")
 	o.Expect(fmt.Sprintf("admin node add port port.node4 %s --consensus %s", spareAddress(o), spareAddress(o)), 0)
-	keys := o.Layout.SigningKeys(o.Network().Ledger("port"), 3)
+	l := o.Network().Ledger("port")
+	keys, spare := o.Layout.SigningKeys(l, 3), l.Node("port.node4").Key
+	key, err := identity.LoadKey(filepath.Join(keys, l.Validators[3].String()+".key"))
+	o.Must(err)
 	o.Must(os.RemoveAll(keys))
 	o.Must(os.Mkdir(keys, 0o700))
+	o.Eventually("admin node remove port port.node3 --wait 3s", "nothing shows which validator key is whose")
+
+	// It takes only the key to make a proof that the spare has it.
+	o.Must(os.WriteFile(filepath.Join(o.Layout.NodeState("port.node3"), "proven-"+spare.String()),
+		identity.ProvePossession(key, spare), 0o600))
 	o.Eventually("admin node remove port port.node3 --wait 3s", "nothing shows which validator key is whose")
 }
 
