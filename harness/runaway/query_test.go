@@ -103,7 +103,9 @@ func TestEndlessQueriesLeaveTheirServiceItsOthers(t *testing.T) {
 	o.Expect("query customs/desk hang-2", 1, "has not returned for this input")
 	var wrong error
 	if _, stderr, code := o.Try("query", "customs/desk", "behave"); code != 0 {
-		wrong = errors.New(stderr)
+		if wrong = errors.New(stderr); !strings.Contains(stderr, "has not returned for earlier inputs") {
+			t.Fatal(wrong)
+		}
 	}
 	openbug.Shows(t, "Two endless queries stop their service's others", wrong)
 }

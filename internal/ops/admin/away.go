@@ -33,7 +33,8 @@ func (s *Seats) findAway(answers []*memberv1.ValidatorsResponse, keptHere func(i
 		for proof, seats := range s.passedOn(answers, key) {
 			for _, node := range s.nodes {
 				if slices.Contains(silent, node.Name) && identity.Possesses(node.Key, key, [][]byte{[]byte(proof)}) {
-					names, borneOut = append(names, node.Name), borneOut || len(seats) > quorum.Faulty(len(s.Validators))
+					names = append(names, node.Name)
+					borneOut = borneOut || len(seats) > quorum.Faulty(len(s.Validators))
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -93,6 +94,9 @@ func TestDroppedBlocksThatNoDiskHasRoomForSurviveAFaultyNode(t *testing.T) {
 	}
 	// The others still have the blocks in memory.
 	_, err := start(3).Block(t.Context(), 1)
+	if err != nil && !errors.Is(err, ErrLost) {
+		t.Fatal(err)
+	}
 	openbug.Shows(t, "A faulty node can overwrite old blocks that no disk has room to take back", err)
 }
 
