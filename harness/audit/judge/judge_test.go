@@ -132,6 +132,20 @@ func TestAFewFullBlocksMayPassAHeldPairOverR5(t *testing.T) {
 	}
 }
 
+// The answer to a resend has the height at which the call was saved.
+func TestResendsFillNoEarlierBlock(t *testing.T) {
+	resend := history.Attempt{
+		Exchange: history.Exchange{Height: 7}, Pair: escrow.Pair{From: "a/till", To: "b/till"},
+		Fate: ferryv1.Fate_FATE_SAVED, Duplicate: true,
+	}
+	j := &court{History: &history.History{
+		Ledgers: map[string]*history.Ledger{"a": {BlockSteps: 1}}, Attempts: []history.Attempt{resend},
+	}}
+	if j.fullBlocks()[block{"a", 7}] {
+		t.Error("the block counts as full")
+	}
+}
+
 func TestAKeptHistoryReadsBackTheSame(t *testing.T) {
 	h, path := load(t).History, filepath.Join(t.TempDir(), "history.gz")
 	if err := h.Write(path); err != nil {

@@ -86,8 +86,8 @@ type block struct {
 	height uint64
 }
 
-// fullBlocks counts the steps that the audit can see: saved calls, verdicts, outcomes and refusals. Votes, cancels
-// and answers that were lost take steps too, so three quarters of a block count as all.
+// fullBlocks counts the steps that the audit can see: saved calls, verdicts, outcomes and refusals. Votes, cancels,
+// resends and answers that were lost take steps too, so three quarters of a block count as all.
 func (j *court) fullBlocks() map[block]bool {
 	steps, full := map[block]int{}, map[block]bool{}
 	for name, ledger := range j.Ledgers {
@@ -104,7 +104,7 @@ func (j *court) fullBlocks() map[block]bool {
 		}
 	}
 	for i := range j.Attempts {
-		if a := &j.Attempts[i]; a.Duplicate || a.Fate == ferryv1.Fate_FATE_REFUSED {
+		if a := &j.Attempts[i]; a.Fate == ferryv1.Fate_FATE_REFUSED {
 			from, _ := history.Split(a.Pair.From)
 			steps[block{from, a.Height}]++
 		}
