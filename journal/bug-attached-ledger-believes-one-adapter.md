@@ -8,7 +8,7 @@ two of the three must be up, where one was enough.
 
 A reader of two now wants both. That was once tried and dropped, since one adapter that is down, or whose node lags, then stops every read. But a liar beside a silent adapter and a sound one beside a dead adapter give a reader the
 same bytes, so it is that or a wrong answer. The cost is that two adapters are less available than one: the ledger's gateways and admin wait for both. Relays need only one, so calls that are saved or incoming go on. To do without an adapter
-that is gone for good, take it out of the network file. `ferry init` makes four.
+that is gone for good, [remove it](bug-second-adapter-locks-its-ledger.md). `ferry init` makes four.
 
 **Still open:** a ledger's only adapter is believed. The chain's own proofs do not serve its reader:
 

@@ -40,6 +40,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	if a.Ledger.Traits().Consensus {
 		signers = quorum.Threshold(len(ValidatorsOf(current)))
 	}
+	// An adapter is removed on the word of the others, and two must agree.
+	if a.Ledger.Traits().Attached && len(next) > 2 {
+		needed = max(needed, 2)
+	}
 	// A node that cannot take its new address keeps the former, so it counts at either.
 	var spared []netfile.Node
 	count := 0

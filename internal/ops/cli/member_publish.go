@@ -174,12 +174,18 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 }
 
 // enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
+// It leaves out an adapter that the record removes: the others will be believed without it, and it may be gone.
 func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
 	if s.network.Ledger(record.Name) == nil {
 		return nil
 	}
 	l := *s.network.Ledger(record.Name)
-	moved := slices.DeleteFunc(slices.Clone(s.network.With(record).Ledger(l.Name).Nodes), func(n netfile.Node) bool {
+	next := s.network.With(record).Ledger(l.Name)
+	staying := slices.DeleteFunc(slices.Clone(l.Nodes), func(n netfile.Node) bool { return next.Node(n.Name) == nil })
+	if l.Traits().Attached && len(staying) > 0 {
+		l.Nodes = staying
+	}
+	moved := slices.DeleteFunc(slices.Clone(next.Nodes), func(n netfile.Node) bool {
 		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
 	})
 	l.Nodes = slices.Concat(l.Nodes, moved)
