@@ -8,7 +8,8 @@ else writes its archive. `TestALoneNodeWithoutPinsReadsBackPastAHole` shows it.
 Spans were also pinned strictly in order, so one that could not be had stopped the archive for good: a lost manifest on a lone node, or a hole on several. Such a span is now left unpinned, and the pass that tends the archive
 pins it once it is back. I had thought that this needed a pin to stand for the loss, which must never be published. No pin at all does the same. The first span after it is checked against any copy of the block before, since it commits to that.
 
-It costs a look for each lost span at every start, and one a second while any is lost. A node that has lost its index too cannot index past such a span, so its listings scan until that is restored.
+It costs a look for each lost span at every start, and one a second while any is lost. A node that has lost its index too cannot index past such a span, so its listings scan until that is restored, [from their own time on](bug-lost-span-fails-todays-listing.md).
+If the lost span is the one in which the disk's blocks begin, those are its only copy, and no later block can leave the disk before them.
 
 `TestALoneNodeWithoutPinsArchivesPastALostManifest` and `TestNodesWithoutPinsReadAndArchiveTheSpansAfterAHole` show it. I saw both fail without the fix.
 

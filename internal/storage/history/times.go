@@ -14,13 +14,48 @@ import (
 // Block time never falls, but the history of a Cosmos chain may have blocks from a build that let it. So a span is
 // filed under the latest time of any block up to its end, and is searched from its start.
 
-// Since returns the first block that is no earlier than a time, or else the first that is not indexed.
+// Since returns the first block that is no earlier than a time, or else the first that may be and is not indexed.
 func (h *History) Since(timeMs int64) (uint64, error) {
 	h.mu.Lock()
 	inOpen := firstOf(h.indexed) + countBefore(h.open.timesMs, timeMs)
+	unindexed := firstOf(h.indexed) + uint64(len(h.open.timesMs))
 	h.mu.Unlock()
 	height, err := h.index.firstSince(max(timeMs, 0))
+	if height == 0 && inOpen == unindexed && spanOf(unindexed) < h.archived.Load() && !h.holds(unindexed) {
+		return h.sinceBeyondIndex(unindexed, timeMs), err
+	}
 	return cmp.Or(height, inOpen), err
+}
+
+// sinceBeyondIndex is Since for an index that waits for a block which has left the node, and may be lost. It passes
+// over only what comes before a block that is known to be too early. A chain whose time fell lets go of no block.
+func (h *History) sinceBeyondIndex(from uint64, timeMs int64) uint64 {
+	for low, high := from, h.latest.Load().GetHeight(); low <= high; {
+		middle := low + (high-low)/2
+		switch ms, known := h.timeOf(middle); {
+		case !known:
+			low = middle + 1
+		case ms < timeMs:
+			from, low = middle+1, middle+1
+		default:
+			high = middle - 1
+		}
+	}
+	return from
+}
+
+// timeOf waits for no archive.
+func (h *History) timeOf(height uint64) (timeMs int64, known bool) {
+	if block, err := h.local.Block(height); err == nil {
+		return block.GetTimeUnixMs(), true
+	}
+	span := spanOf(height)
+	manifest, err := h.pins.pinned(span)
+	if err != nil || len(manifest.Note) == 0 {
+		return 0, false
+	}
+	whole, err := decodeSummary(manifest.Note)
+	return whole.timesMs[height-firstOf(span)], err == nil
 }
 
 // countBefore counts the blocks before the first that is no earlier than a time.
