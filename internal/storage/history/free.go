@@ -105,10 +105,10 @@ func (a *archiver) coverDropped(ctx context.Context, height uint64) error {
 	return a.coverDropped(ctx, height)
 }
 
-// isDropped reports whether a sound sibling lacks a span, and none is known to have it.
+// isDropped reports whether a sound sibling lacks a span, or all that may ever run do, and none is known to have it.
 func (a *archiver) isDropped(ctx context.Context, span uint64) bool {
 	holding, lacking := a.countHolders(ctx, span)
-	return holding < a.witnesses() && lacking >= a.witnesses()
+	return holding < a.witnesses() && lacking >= a.witnesses() || holding == 0 && a.mayBeAllThatRun(lacking)
 }
 
 // confirm succeeds once the archive has every block of a span that the node is about to delete.

@@ -38,8 +38,7 @@ func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifes
 	if latest == nil {
 		return nil, errNoHeir
 	}
-	// A block that follows just any other commits to none.
-	chained := h.config.Follows != nil && h.config.Follows(new(ledgerv1.Block), latest) != nil
+	chained := h.isChained(latest)
 	if !chained && len(h.links) > 0 {
 		return h.copiesOf(ctx, span)
 	}
@@ -66,6 +65,11 @@ func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifes
 		}
 	}
 	return l.copies[span], nil
+}
+
+// isChained reports whether a block commits to the one before. One that follows just any other does not.
+func (h *History) isChained(block *ledgerv1.Block) bool {
+	return h.config.Follows != nil && h.config.Follows(new(ledgerv1.Block), block) != nil
 }
 
 // firstOwnAfter returns the first block on the node's disk that starts a later span.

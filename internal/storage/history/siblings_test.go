@@ -64,6 +64,13 @@ func (g *group) archiveOf(rank int) *archive.Archive {
 	return a
 }
 
+func (g *group) follows(previous, block *ledgerv1.Block) error {
+	if previous.GetHeight()+1 != block.Height || !alike(block, g.blocks[block.Height]) {
+		return errors.New("not what was stated")
+	}
+	return nil
+}
+
 // start runs a node that lacks the blocks up to a height.
 func (g *group) start(rank int, forgotten uint64) (*node, *disk) {
 	d := &disk{blocks: g.blocks, forgotten: forgotten}
@@ -76,12 +83,7 @@ func (g *group) startOn(rank int, d Local) *node {
 		Versioned: !g.unversioned,
 		Siblings:  slices.Delete(slices.Clone(g.places), rank, rank+1),
 		Needed:    func() ([]uint64, error) { return slices.Clone(*g.needed.Load()), nil },
-		Follows: func(previous, block *ledgerv1.Block) error {
-			if previous.GetHeight()+1 != block.Height || !alike(block, g.blocks[block.Height]) {
-				return errors.New("not what was stated")
-			}
-			return nil
-		},
+		Follows:   g.follows,
 	}, d, g.blocks[chainBlocks])
 	server := connect.NewServer()
 	n.Register(server)

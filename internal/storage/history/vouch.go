@@ -50,8 +50,30 @@ func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none 
 		return none, errWait
 	case mayRead && answered > len(h.links)-h.witnesses():
 		return h.believeArchive(ctx, span)
+	case mayRead && h.mayBeAllThatRun(answered):
+		if manifest, proved := h.provedByChain(ctx, span); proved {
+			return manifest, nil
+		}
 	}
 	return none, fmt.Errorf("%d other nodes must vouch for them, and %d answered", h.witnesses(), answered)
+}
+
+// mayBeAllThatRun reports whether a ledger with spares could go on for good with this node and so many siblings, who
+// are too few to vouch for anything.
+func (h *History) mayBeAllThatRun(siblings int) bool {
+	return siblings > 1 && siblings+1 >= h.witnesses()
+}
+
+// provedByChain is believeArchive while silent siblings may yet vouch. So no span is taken for lost, and none is
+// believed whose blocks do not commit to each other.
+func (h *History) provedByChain(ctx context.Context, span uint64) (archive.Manifest, bool) {
+	manifest, err := h.believeArchive(ctx, span)
+	if err != nil {
+		return manifest, false
+	}
+	// The ledger's first block has none before it.
+	second, err := h.unpinnedBlock(ctx, manifest, firstOf(span)+1)
+	return manifest, err == nil && h.isChained(second)
 }
 
 // isAgreed reports whether enough pins have a manifest's parts, and if asked its note too.
