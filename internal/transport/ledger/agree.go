@@ -59,6 +59,9 @@ type question[Answer any] struct {
 	alike func(a, b Answer) bool
 	// stale, if set, reports that an answer is too old to count.
 	stale func(Answer) bool
+	// lacking, if set, is a refusal that some sound nodes may give while others answer, and that the caller has
+	// another way round. It stands once all that are sure to be at work have done one or the other.
+	lacking connect.Code
 	// prompt has the nodes to ask first, and is set to those that agreed. They have patience before the others
 	// are asked too.
 	prompt   *atomic.Pointer[[]int]
@@ -162,10 +165,29 @@ func (h *hearing[Answer]) take(t testimony[Answer]) ([]Answer, error) {
 			return agreed, nil
 		}
 	}
-	if h.hopeless() {
+	replied, awaited, refusal := h.lack()
+	if refusal != nil && replied >= c.quorum {
+		return nil, c.wrap(refusal)
+	}
+	if h.hopeless() && (refusal == nil || replied+awaited < c.quorum) {
 		return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
 	}
 	return nil, nil
+}
+
+// lack counts the nodes that have answered or given the refusal that is lacking, and those that still may.
+func (h *hearing[Answer]) lack() (replied, awaited int, refusal error) {
+	for node, failure := range h.failures {
+		switch {
+		case h.heard[node]:
+			replied++
+		case failure == nil:
+			awaited++
+		case connect.CodeOf(failure) == h.lacking:
+			replied, refusal = replied+1, failure
+		}
+	}
+	return replied, awaited, refusal
 }
 
 // hopeless reports that too few nodes are left to agree, on an answer or on a refusal.

@@ -31,6 +31,8 @@ type reading[Request any, Response stated] struct {
 	// anyHeight lets them be from different blocks.
 	anyHeight bool
 	patience  time.Duration
+	// lacking is as in question.
+	lacking connect.Code
 }
 
 // all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
@@ -56,7 +58,7 @@ func (r reading[Request, Response]) all(ctx context.Context, c *Client, request 
 			return (r.anyHeight || a.GetHeight() == b.GetHeight()) && r.alike(a, b)
 		},
 		stale:  func(response Response) bool { return response.GetHeight() < seen },
-		prompt: &c.prompt, patience: wait,
+		prompt: &c.prompt, patience: wait, lacking: r.lacking,
 	})
 	if err == nil && !r.anyHeight {
 		c.see(agreed[0].GetHeight())
@@ -103,7 +105,11 @@ func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledg
 
 // Lookup returns the source's records of calls.
 func (c *Client) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
-	return read(ctx, c, service.Lookup, request)
+	lookup := reading[*ledgerv1.LookupRequest, *ledgerv1.LookupResponse]{method: service.Lookup}
+	if request.GetWithoutArchive() {
+		lookup.lacking = connect.CodeOutOfRange // Each node lets go of blocks in its own time.
+	}
+	return lookup.one(ctx, c, request)
 }
 
 // Find returns the blocks in which certain calls ended.

@@ -1,0 +1,10 @@
+# An old call could not be looked up while nodes differed in what they held
+
+An independent tester, a model, ran three validators of four beside spares that were off. Look-ups of some old calls were `UNAVAILABLE` for as long as that lasted, although listings had them. The third release did it too.
+
+A gateway first asks without the archive, and asks again alone if enough nodes say that the block has left them. With spares that takes three, as an answer does. One node had the block and two did not, so it got neither.
+
+That refusal now stands once as many nodes as are sure to be at work have given it or an answer, and no answer has enough. Taking it from any one node would have let a liar end all sharing of look-ups.
+It costs a second request for such a look-up, and seldom for one whose nodes answered from different blocks.
+
+`TestALookUpGoesToTheArchiveIfTooFewNodesHoldItsBlock` shows it, and I saw it fail without the fix.
