@@ -14,6 +14,6 @@ like any other. A backup that is put back meets that trace, or has no ticket. Th
 I first gave up on memory because the command may not see the node's. Under `sudo` it now also leaves a ticket for the owner of the node's state. An inode's change time would not do: a file system's rollback keeps it,
 and a change of owner spoils it.
 
-The cost is that a vouch from a container of its own ends no wait, unless both share `$FERRY_MEMORY`. Without `/dev/shm` that must be set. A ledger that was wiped and restarts before its first block needs another vouch.
+The cost is that a vouch from a container of its own ends no wait, unless both share `$FERRY_MEMORY`. Without `/dev/shm` that must be set.
 
 `TestAnOperatorsWordDoesNotCoverABackupThatHasIt`, `TestABackupMadeAfterAnOperatorsWordWaitsInANewContainer` and `TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember` show it. I saw the first two fail when no ticket was needed.

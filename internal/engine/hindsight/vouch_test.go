@@ -127,3 +127,29 @@ func TestAnOperatorsWordDisownsFalseBlocksThatAreDatedAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOperatorsWordOutlastsARestartOfANodeThatHasLostItsWatermark(t *testing.T) {
+	onNode(t, func(n *node) {
+		m := &machine{node: n}
+		m.forget()
+		m.tip.Marked = 0
+		m.vouch()
+		backup := m.disk.CrashClone(vfs.CrashCloneCfg{})
+		awaited := func() string {
+			tip := m.tip
+			m.signUpTo(0)
+			m.tip.Height = tip.Height
+			found, _ := m.node.start(deadPeer())
+			return found.Awaited
+		}
+		for range 2 {
+			if why := awaited(); why != "" {
+				m.t.Fatal(why)
+			}
+		}
+		m.signUpTo(9)
+		if m.disk = backup; awaited() == "" {
+			m.t.Error("it was put back after it had signed, and went on")
+		}
+	})
+}

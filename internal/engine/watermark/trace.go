@@ -45,7 +45,7 @@ func (f *File) Trace(path string, word Word) (start Start, err error) {
 	if start, f.trace, err = f.compare(path, word); err != nil || path == "" {
 		return start, err
 	}
-	vouched := word.redeem(path) && word.Marked == start.Marked
+	vouched := word.redeem(path, start.Marked)
 	switch own := f.trace.height; {
 	case own == 0 && vouched && start.Continuity == Untraced:
 		start.Continuity = Unbroken

@@ -30,9 +30,14 @@ func (w Word) Issue(trace string) error {
 	return ticket.Close()
 }
 
-// redeem uses up the ticket, and reports whether there was one that is still good.
-func (w Word) redeem(trace string) bool {
-	return os.Remove(w.ticket(trace)) == nil && time.Since(time.UnixMilli(w.TimeMs)) < ticketLife
+// redeem reports whether there is a ticket that is still good for a watermark of this height, and uses it up. A node
+// that has marked nothing keeps it, since no trace can stand in for it yet.
+func (w Word) redeem(trace string, marked uint64) bool {
+	_, err := os.Lstat(w.ticket(trace))
+	if marked > 0 {
+		err = os.Remove(w.ticket(trace))
+	}
+	return err == nil && marked == w.Marked && time.Since(time.UnixMilli(w.TimeMs)) < ticketLife
 }
 
 func (w Word) ticket(trace string) string { return traceName(trace, w) + ".ticket" }
