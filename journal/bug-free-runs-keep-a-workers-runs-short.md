@@ -1,0 +1,18 @@
+# Runs that cost nothing kept a worker's others short
+
+An independent tester, a model, ran a Go worker that made a round trip of 40 ms for each run, unless it could answer all its calls from memory. Half of them needed the trip. Of 6,000 calls at 200 a second
+it served 3,425, and the rest were refused. It served all if every call needed the trip, and so did the last release.
+
+The [cost for each run](bug-calls-that-turn-slow-stall-a-worker.md) was taken from the quickest run, so each free one hid it, and runs stayed at one and two offers.
+
+A run now also grows by half while it takes about as long as the last lone offer did. One that takes much longer is halved, and one that is much quicker starts again from one.
+
+| Tried | Why not |
+|---|---|
+| Leave free runs out of the estimate, on paper | A handler with a few slow calls, each with its own cost, looks the same and would get long runs. |
+| Compare averages, on paper | They outlast a slow spell, so that quick calls get long runs just before the next. |
+| Double the run | With a fifth of the calls slow, 2.4% of all were in runs of over 16. |
+
+**Cost:** nothing in speed. A handler with some slow calls now and then gets a longer run by chance, and can stall a call if the rest turn slow just then.
+
+`TestAHandlerThatPaysForOnlySomeRunsGetsLongOnes` was seen to fail without the fix, and `TestAHandlerWithSomeSlowCallsSeldomGetsLongRuns` holds the other side. The tester's case now serves all 6,000.
