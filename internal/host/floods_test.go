@@ -61,3 +61,49 @@ func TestEachFloodOfSlowSendsHasTurnsAndAQuietServiceToo(t *testing.T) {
 		}
 	}
 }
+
+// A round takes two blocks, and the quiet call may come last in either.
+func TestAQuietServiceThatSatOutARoundOfFloodsHasItsRun(t *testing.T) {
+	const floods, blocks, each = 8, 80, 56 * time.Millisecond
+	for _, quietEvery := range []uint64{4, 5} {
+		for offset := range quietEvery {
+			h := newTimed(t)
+			for service := range floods + 1 {
+				h.ran(1, fmt.Sprint(service), "Send", 20, each)
+			}
+			for height := uint64(2); height <= blocks; height++ {
+				for service := range floods {
+					for h.allow(height, broker.Work{Service: fmt.Sprint(service), Send: true}) != broker.Spent {
+						h.ran(height, fmt.Sprint(service), "Send", 1, each)
+					}
+				}
+				quiet := broker.Work{Service: fmt.Sprint(floods), Send: true}
+				if height%quietEvery != offset {
+					continue
+				} else if h.allow(height, quiet) != broker.Spent {
+					h.ran(height, quiet.Service, "Send", 1, each)
+				} else if height > 2*quietEvery {
+					t.Fatalf("a service that calls once in %d blocks is refused in block %d", quietEvery, height)
+				}
+			}
+		}
+	}
+}
+
+// A proposer's pool holds whole runs, so it is spent a little before its time is.
+func TestFloodsThatSpentAProposersPoolSitOutTheNextBlock(t *testing.T) {
+	const floods, inPool, each = 8, 4, 56 * time.Millisecond
+	h := newTimed(t)
+	for service := range floods {
+		h.ran(1, fmt.Sprint(service), "Send", 20, each)
+	}
+	for service := range inPool {
+		h.ran(5, fmt.Sprint(service), "Send", 1, each)
+	}
+	for service := range floods {
+		timing := h.timings[broker.Work{Service: fmt.Sprint(service), Send: true}]
+		if runs := h.findTurns(6).runs(timing, h.inShare(timing)); (runs == 0) != (service < inPool) {
+			t.Errorf("service %d may have %d runs", service, runs)
+		}
+	}
+}

@@ -16,7 +16,7 @@ type sendTurns struct {
 	height uint64
 	// round is the first block of the round, and busy counts the services that ran in the last two blocks.
 	round, busy uint64
-	// rest is the most blocks that pass between two turns of a flood.
+	// rest is the most blocks since a flood's last turn, which was in the round before at the earliest.
 	rest uint64
 }
 
@@ -34,14 +34,15 @@ func (h *handlers) findTurns(height uint64) sendTurns {
 	oneEach, all := map[uint64]time.Duration{}, time.Duration(0)
 	for work, t := range h.timings {
 		if work.Send && t.slow() && t.height+activeBlocks >= height {
-			each := min(t.recent.each(), share)
+			// A proposer's pool holds whole runs, so each counts for its part of that, rounded up.
+			each := (share-1)/time.Duration(max(1, h.inShare(t))) + 1
 			oneEach[t.height], all = oneEach[t.height]+each, all+each
 			if t.height+2 >= height {
 				turns.busy++
 			}
 		}
 	}
-	turns.rest = max(2, 2*uint64(all/share)+1)
+	longestRound := uint64(all/share) + 1
 	// A round goes on while its blocks are full, until all have had their turn.
 	for oneEach[turns.round-1] >= share {
 		turns.round--
@@ -50,6 +51,7 @@ func (h *handlers) findTurns(height uint64) sendTurns {
 	if all == 0 {
 		turns.round = height
 	}
+	turns.rest = max(2, longestRound+height-turns.round)
 	return turns
 }
 
