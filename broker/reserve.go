@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/wire/codec"
 )
 
 // Callees share two of a call's windows: the caller's half of the route, and the route. The last part of
@@ -27,19 +26,6 @@ const (
 
 // credit is what a callee has shown that it can answer, since its windows became crowded.
 type credit struct{ calls, bytes uint64 }
-
-func (c *credit) append(out []byte) []byte {
-	if *c == (credit{}) {
-		return out
-	}
-	return codec.AppendUints(out, c.calls, c.bytes)
-}
-
-func (c *credit) read(r *codec.Reader) {
-	if r.Len() > 0 {
-		*c = credit{r.Uint(), r.Uint()}
-	}
-}
 
 // crowded reports whether a window is within twice its reserve of a limit.
 func (u *usage) crowded(maxCalls, maxBytes uint64) bool {

@@ -145,7 +145,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		full = fmt.Sprintf("the pair to %s has %d calls that wait for a place", routes.peer.Name, p.waitlisted())
 	}
 	waitlisted := full != ""
-	if waitlisted && !h.mayWaitlist(routes, size) {
+	if waitlisted && !h.mayWaitlist(p, size) {
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
 	}
 	if b.env.Proposal.DiskLow && !h.queued {
@@ -153,8 +153,8 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
 	}
 	p.outbound++
-	if w := &routes.waitlist; waitlisted {
-		w.calls, w.bytes = w.calls+1, w.bytes+size
+	if waitlisted {
+		p.list(size)
 	} else {
 		b.takePlace(p, size)
 	}
@@ -189,8 +189,8 @@ func (h *handlerContext) parent() []byte {
 
 func (b *Block) unreserve(s *send) {
 	s.pair.outbound--
-	if w := &s.pair.routes.waitlist; s.waitlisted {
-		w.calls, w.bytes = w.calls-1, w.bytes-uint64(len(s.message.Body))
+	if s.waitlisted {
+		s.pair.unlist(uint64(len(s.message.Body)))
 		return
 	}
 	for _, window := range b.windows(s.pair) {

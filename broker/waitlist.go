@@ -14,13 +14,29 @@ import (
 // waitlist is a route's saved calls that have no place in their windows yet.
 type waitlist struct {
 	// pairs have such calls, and take turns.
-	pairs        queue
-	calls, bytes uint64
-	// gain is the greatest of the runs that have sent on this route. The list holds that many of its windows.
+	pairs queue
+	listed
+	// gain is the greatest of the runs that have sent on this route. One callee may list that many of its windows.
 	gain gain
 
 	// tried counts the turns of this block, and placedBytes what they sealed.
 	tried, placedBytes uint64
+}
+
+// listed counts waitlisted calls.
+type listed struct{ calls, bytes uint64 }
+
+// list counts a call on its route's waitlist, and against its callee. The pair's shares have been read.
+func (p *pair) list(size uint64) {
+	for _, l := range [2]*listed{&p.routes.waitlist.listed, &p.callee.listed} {
+		l.calls, l.bytes = l.calls+1, l.bytes+size
+	}
+}
+
+func (p *pair) unlist(size uint64) {
+	for _, l := range [2]*listed{&p.routes.waitlist.listed, &p.callee.listed} {
+		l.calls, l.bytes = l.calls-1, l.bytes-size
+	}
 }
 
 // gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers.
@@ -57,13 +73,17 @@ func (h *handlerContext) sentWith(size uint64) (sent usage, shown gain) {
 	return sent, gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
 }
 
-// mayWaitlist reports whether the run may save a call for which there is no room.
-func (h *handlerContext) mayWaitlist(r *peerRoutes, size uint64) bool {
+// mayWaitlist reports whether the run may save a call for which there is no room. A callee may hold no more of the
+// list than is free, so one that is stuck leaves half to the others.
+func (h *handlerContext) mayWaitlist(p *pair, size uint64) bool {
 	sent, shown := h.sentWith(size)
+	r, own := p.routes, p.callee.listed
 	w, terms, most := &r.waitlist, &r.peer.Send, r.waitlist.gain.max(shown)
+	fits := w.calls+own.calls < 2*most.calls*terms.RouteCalls &&
+		w.bytes+own.bytes+2*size <= 2*most.bytes*terms.RouteBytes
 	// A silent peer is not waiting for this ledger.
-	return sent.calls > 0 && w.calls < most.calls*terms.RouteCalls && w.bytes+size <= most.bytes*terms.RouteBytes &&
-		h.stepping.mayHoldUpSource(sent) && !h.block.env.Proposal.DiskLow && !h.block.silent(r)
+	return sent.calls > 0 && fits && h.stepping.mayHoldUpSource(sent) && !h.block.env.Proposal.DiskLow &&
+		!h.block.silent(r)
 }
 
 // mayHoldUpSource reports whether a handler at an incoming pair's source could lack room to send so much.
@@ -115,7 +135,8 @@ func (b *Block) placeNext(p *pair) bool {
 	b.store.Delete(key)
 	message := route.ReadMessage(&stored)
 	mustDecode("waitlist", stored.Done())
-	w.calls, w.bytes, w.placedBytes = w.calls-1, w.bytes-call.size, w.placedBytes+call.size
+	w.placedBytes += call.size
+	p.unlist(call.size)
 	b.takePlace(p, call.size)
 	b.emit(&outgoing{pair: p, message: message})
 	if call.cancelSent {

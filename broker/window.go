@@ -25,8 +25,31 @@ func (u *usage) read(r *codec.Reader) {
 type share struct {
 	usage
 	credit                credit
+	listed                listed
 	key                   []byte
 	wished, loaded, dirty bool
+}
+
+// append leaves out the last parts while they are zero, as they are under older rules.
+func (s *share) append(out []byte) []byte {
+	out = s.usage.append(out)
+	if s.credit != (credit{}) || s.listed != (listed{}) {
+		out = codec.AppendUints(out, s.credit.calls, s.credit.bytes)
+	}
+	if s.listed != (listed{}) {
+		out = codec.AppendUints(out, s.listed.calls, s.listed.bytes)
+	}
+	return out
+}
+
+func (s *share) read(r *codec.Reader) {
+	s.usage.read(r)
+	if r.Len() > 0 {
+		s.credit = credit{r.Uint(), r.Uint()}
+	}
+	if r.Len() > 0 {
+		s.listed = listed{r.Uint(), r.Uint()}
+	}
 }
 
 // findShares gives a source's pair its shares, which may not have been read yet.
@@ -52,7 +75,6 @@ func (s *state) readShares(p *pair) {
 		if stored := s.reader.Get(unread.key); stored != nil {
 			reader := codec.NewReader(stored)
 			unread.read(&reader)
-			unread.credit.read(&reader)
 			mustDecode("usage", reader.Done())
 		}
 		unread.loaded = true
@@ -159,9 +181,9 @@ func (b *Block) takePlace(p *pair, size uint64) {
 }
 
 func (b *Block) saveShare(s *share) {
-	if s.usage == (usage{}) && s.credit == (credit{}) {
+	if s.usage == (usage{}) && s.credit == (credit{}) && s.listed == (listed{}) {
 		b.store.Delete(s.key)
 		return
 	}
-	b.set(s.key, s.credit.append(s.append(b.value[:0])))
+	b.set(s.key, s.append(b.value[:0]))
 }
