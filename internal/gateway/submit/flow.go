@@ -48,6 +48,8 @@ type delay struct {
 	throughput
 	// offered counts each service's calls, and fades like the pace.
 	offered map[*Usage]float64
+	// spared counts those that passed the limit, and fades too.
+	spared float64
 	// limit is zero until the queue has grown too long.
 	limit   int
 	refused time.Time
@@ -139,6 +141,7 @@ func (d *delay) confirms(looksOverloaded bool, now time.Time) bool {
 }
 
 func (d *delay) fade(kept float64) {
+	d.spared *= kept
 	for service := range d.offered {
 		d.offered[service] *= kept
 		if d.offered[service] < 0.5 {
@@ -163,7 +166,8 @@ func (f *flow) limit(now time.Time) int {
 }
 
 // refuses counts a service's call, and reports whether it is one too many. At the limit a service may still
-// have most of an equal part, so those that flood are the ones refused.
+// have most of an equal part, so those that flood are the ones refused. That part may be less than one call, so a
+// service that has hardly called may also have what the others have left of theirs.
 func (f *flow) refuses(service *Usage, now time.Time) bool {
 	d := f.delay
 	if d == nil {
@@ -174,8 +178,9 @@ func (f *flow) refuses(service *Usage, now time.Time) bool {
 	if limit == 0 || f.open < limit {
 		return false
 	}
-	equalPart := float64(limit) / float64(len(d.offered))
-	if d.offered[service] <= equalPart*3/4 {
+	sparable, offered := float64(limit)*3/4, d.offered[service]
+	if offered <= sparable/float64(len(d.offered)) || offered <= rareCalls && d.spared < sparable {
+		d.spared++
 		return false
 	}
 	d.refused = now

@@ -66,6 +66,8 @@ const (
 	manyCallees = 8
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
+	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
+	rareCalls = 2
 	// A flow that nothing has left for so many stays has no limit.
 	silentStays = 3
 	// A peer's usual time falls by this part of the difference with each block, and rises by this.
