@@ -180,3 +180,21 @@ func TestAHandlerThatPaysForEachRunGetsLongOnes(t *testing.T) {
 		t.Errorf("%v of work took %v", depth*perOffer, took)
 	}
 }
+
+func TestAHandlerWithALongRoundTripGetsLongRunsOnManyLanes(t *testing.T) {
+	const lanes, depth, roundTrip = 6, 100, 600 * time.Millisecond
+	q, began := newWaiting(), time.Now()
+	for lane := range uint32(lanes) {
+		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+	}
+	now := began
+	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
+		q.took(run, roundTrip)
+		now = now.Add(roundTrip)
+	}
+	var wrong error
+	if took := now.Sub(began); took > lanes*depth*roundTrip/4 {
+		wrong = fmt.Errorf("%d calls took %v", lanes*depth, took)
+	}
+	openbug.Shows(t, "A Go worker whose every run takes over half a second gets one offer at a time", wrong)
+}

@@ -156,6 +156,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
+- [clock-put-right-in-steps-leaves-its-ledger-ahead](bug-clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
 - [cold-start-with-empty-nodes-deadlocks](bug-cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [corrected-clock-puts-ledger-ahead](bug-corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
@@ -196,6 +197,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-pin-is-published-last](bug-former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [free-handler-gets-long-runs](bug-free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
+- [free-runs-keep-a-workers-runs-short](bug-free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](bug-full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
 - [full-share-refuses-cancels](bug-full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](bug-gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
@@ -233,10 +236,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
 - [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
+- [long-round-trip-keeps-runs-of-one](bug-long-round-trip-keeps-runs-of-one.md): A handler with a long round trip gets one offer at a time.
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
+- [look-up-fails-while-nodes-differ-in-what-they-hold](bug-look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
 - [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
+- [lost-span-fails-todays-listing](bug-lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
 - [made-key-reorders-a-sender-before-rules-4](bug-made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
+- [many-relays-exhaust-a-node-together](bug-many-relays-exhaust-a-node-together.md): Many faulty relays together can exhaust a node's memory.
 - [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
@@ -280,6 +287,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [quick-calls-make-a-worker-stall-slow-ones](bug-quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
 - [quiet-route-keeps-old-key](bug-quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
 - [raised-accept-lets-stuck-callee-take-reserve](bug-raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
+- [rare-call-is-refused-beside-many-floods](bug-rare-call-is-refused-beside-many-floods.md): A service's only call was refused beside many floods.
 - [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [record-hides-later-blocks-of-another-ledger](bug-record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](bug-record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
@@ -299,6 +307,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
 - [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
+- [restart-spends-the-vouch-of-a-restored-node](bug-restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
 - [restart-with-one-down-silences-ledger](bug-restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
@@ -312,6 +321,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [second-adapter-locks-its-ledger](bug-second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
 - [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
@@ -330,6 +340,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-worker-gets-healthy-pair-refused](bug-slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [spare-cannot-be-removed-while-a-validator-is-down](bug-spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
+- [spares-that-are-off-keep-a-validator-from-its-pins](bug-spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
 - [standby-never-takes-over-from-expiring-calls](bug-standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](bug-standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
 - [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
@@ -338,6 +349,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stranger-keeps-member-fetch-out](bug-stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stream-with-a-new-token-is-cut](bug-stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
+- [stuck-callee-fills-the-waitlist](bug-stuck-callee-fills-the-waitlist.md): A stuck callee took the whole waitlist, and healthy pairs deadlocked.
 - [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
 - [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
@@ -355,6 +367,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
+- [validator-names-a-silent-node-as-holder](bug-validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
