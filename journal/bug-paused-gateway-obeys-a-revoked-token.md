@@ -8,6 +8,6 @@ missed. So the feed now counts as level only while blocks have come without a ga
 asked its ledger for its height and followed it that far, and is `UNAVAILABLE` if that takes 3 s. Requests share the check. Calls on a stream that is already open take it too.
 
 The cost is that an outage of the ledger holds and then refuses new requests from its third second, where calls were taken until about the eighth, and `Info` is among them. An idle ledger
-without empty blocks is asked at most once in 3 s. A revocation can still be as late as a gap too short to notice.
+without empty blocks is asked at most once in 3 s. A revocation can still be as late as a gap too short to notice. [Short delays now add up](bug-lagging-gateway-obeys-a-revoked-token.md).
 
 `TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp` shows it.

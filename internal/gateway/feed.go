@@ -19,7 +19,8 @@ type feed struct {
 	timeMs int64
 	// timeSeen is when that was the ledger's time, by this machine's clock.
 	timeSeen time.Time
-	// levelUntil is when the feed will be in doubt, if no block comes. A block puts that off by gap, but ends no doubt.
+	// levelUntil is when the feed will be in doubt, if no block comes. A block puts that off by the ledger's time since
+	// the one before, so that delays add up, and to at most gap from now. It ends no doubt.
 	levelUntil time.Time
 	gap        time.Duration
 	blocks     []*ledgerv1.Block
@@ -72,7 +73,7 @@ func (f *feed) confirm(info *ledgerv1.InfoResponse, asked time.Time) {
 	}
 }
 
-// isLevel reports whether blocks have come without a gap since the feed was last confirmed.
+// isLevel reports whether blocks have kept pace with their ledger since the feed was last confirmed.
 func (f *feed) isLevel() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -113,9 +114,10 @@ func (f *feed) publish(block *ledgerv1.Block) {
 		f.blocks = f.blocks[1:]
 	}
 	f.last.Store(block.Height)
+	passed := time.Duration(block.TimeUnixMs-f.timeMs) * time.Millisecond
 	f.timeMs, f.timeSeen = block.TimeUnixMs, time.Now()
-	if f.timeSeen.Before(f.levelUntil) {
-		f.levelUntil = f.timeSeen.Add(f.gap)
+	if left := f.levelUntil.Sub(f.timeSeen); left > 0 {
+		f.levelUntil = f.timeSeen.Add(left + min(passed, f.gap-left))
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})

@@ -21,8 +21,8 @@ type leveling struct {
 	began time.Time
 }
 
-// level returns once the registry and the clock may be relied on. That is at once while blocks have kept coming.
-// After a gap, such as a pause or a cut, those that come may be old.
+// level returns once the registry and the clock may be relied on. That is at once while blocks have kept pace.
+// After a pause or a cut, or on a slow link, those that come may be old.
 func (g *gateway) level(ctx context.Context) *ferryv1.Failure {
 	if g.feed.isLevel() {
 		return nil
