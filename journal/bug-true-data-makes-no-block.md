@@ -5,7 +5,7 @@ signed, and no log said why. Earlier tests had put back whole key directories.
 
 `last-signed` and `last-passed` lie beside the watermark, and still had the false history's height. A node signs nothing below those.
 
-No vote on a node's data is more than two heights past it or its watermark. A node that finds a later one now forgets both files, at the start for which it has been
+A node that finds a vote which [was not cast on its data](bug-short-false-history-halts-the-true-one.md) now forgets both files, at the start for which it has been
 vouched. That is as safe as a lost disk, since every start is treated as a loss of memory. Without a vouch it keeps them and names the remedy, because they may be all
 that keeps a backup from forking the ledger.
 

@@ -72,7 +72,7 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 }
 
 // openLastSigned forgets the votes of a history that an operator has disowned, since they would keep the node from
-// signing until the true one had outgrown it. No vote on this data is more than two heights past it.
+// signing until the true one had outgrown it.
 func (d *disk) openLastSigned(cfg *Config) (*bft.LastSigned, error) {
 	dir := filepath.Dir(cfg.Watermark)
 	last, err := bft.OpenLastSigned(cfg.Disk, dir)
@@ -80,7 +80,14 @@ func (d *disk) openLastSigned(cfg *Config) (*bft.LastSigned, error) {
 		return nil, err
 	}
 	voted, marked := decide.StepNumbered(last.Number()).Height, d.watermark.Mark().Height
-	if voted <= int64(max(marked, d.store.Signed()))+2 {
+	// Of data that is lost, only the watermark tells, and no vote was more than two heights past that.
+	later := voted > int64(marked)+2
+	if signed := d.store.Signed(); signed >= marked {
+		if later, err = last.Outruns(d.log, int64(signed)+1); err != nil {
+			return nil, errors.Join(err, last.Close())
+		}
+	}
+	if !later {
 		return last, nil
 	}
 	// A backup that was made after a vouch has its word too, but only the machine's memory makes that Unbroken.

@@ -18,8 +18,11 @@ import (
 func traceOf(dataDir string) string { return filepath.Join(dataDir+".memory", "trace") }
 
 // tracedCluster has machines with a memory, whose validators are allowed to sign two histories.
-func tracedCluster(t *testing.T) *cluster {
-	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
+func tracedCluster(t *testing.T, edits ...func(int, *comet.Config)) *cluster {
+	c := newCluster(t, 4, func(node int, cfg *comet.Config) {
+		for _, edit := range edits {
+			edit(node, cfg)
+		}
 		cfg.Trace = traceOf(cfg.DataDir)
 		if err := os.MkdirAll(filepath.Dir(cfg.Trace), 0o700); err != nil {
 			t.Error(err)
@@ -96,18 +99,20 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 	}
 }
 
-// The runbook has the data and the watermark put back, and nothing else.
+// backUpWithWatermark covers what the runbook has put back, and nothing else.
+func (c *cluster) backUpWithWatermark(node int) (putBack func()) {
+	putDataBack := c.backUp(node)
+	mark, err := os.ReadFile(c.watermark(node))
+	c.check(err)
+	return func() {
+		putDataBack()
+		c.check(os.WriteFile(c.watermark(node), mark, 0o600))
+	}
+}
+
 func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
 	c := tracedCluster(t)
-	_, putBack := c.runFalseHistory(20, func(node int) func() {
-		putDataBack := c.backUp(node)
-		mark, err := os.ReadFile(c.watermark(node))
-		c.check(err)
-		return func() {
-			putDataBack()
-			c.check(os.WriteFile(c.watermark(node), mark, 0o600))
-		}
-	})
+	_, putBack := c.runFalseHistory(20, c.backUpWithWatermark)
 	for _, node := range c.all() {
 		putBack[node]()
 	}
@@ -124,4 +129,39 @@ func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
 	}
 	c.start(c.all()...)
 	c.audit(1, c.save(1))
+}
+
+// By their heights alone, these votes might have been cast on the true data.
+func TestR15ValidatorsForgetAFalseHistoryThatEndsJustPastTheTrueOne(t *testing.T) {
+	t.Parallel()
+	for name, longer := range map[string]int{"one block": 1, "two blocks": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := tracedCluster(t, whenIdle)
+			stopLevelAt := func(height uint64) {
+				for _, node := range c.all() {
+					c.blocks(node, height, height)
+				}
+				c.stop(c.all()...)
+			}
+			c.settle()
+			last := c.save(0)
+			stopLevelAt(last)
+			var putBack []func()
+			for _, node := range c.all() {
+				putBack = append(putBack, c.backUpWithWatermark(node))
+			}
+			c.start(c.all()...)
+			for range longer {
+				last = c.save(0)
+			}
+			stopLevelAt(last)
+			for _, node := range c.all() {
+				putBack[node]()
+				c.vouch(node)
+			}
+			c.sent -= longer
+			c.start(c.all()...)
+			c.audit(1, c.save(1))
+		})
+	}
 }

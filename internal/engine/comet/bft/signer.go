@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,6 +65,22 @@ func (l *LastSigned) Number() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return max(l.file.Mark().Height, l.passed.Mark().Height)
+}
+
+// Outruns reports whether the last steps were taken on later data than that which has this log, and decides this height
+// next. A block's prevotes are in the log before its precommit is signed.
+func (l *LastSigned) Outruns(log Log, next int64) (bool, error) {
+	if decide.StepNumbered(l.Number()).Height > next {
+		return true, nil
+	}
+	votes, err := log.Votes(next)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc([]watermark.Mark{l.file.Previous(), l.file.Mark()}, func(mark watermark.Mark) bool {
+		step := decide.StepNumbered(mark.Height)
+		return step.Height == next && step.Kind == decide.Precommit && mark.Digest != (decide.Hash{}) &&
+			!slices.ContainsFunc(votes, func(vote decide.Vote) bool { return vote.Block.Hash == mark.Digest })
+	}), err
 }
 
 // Passed is the last step that Pass was given. The two belong to one goroutine.
