@@ -222,6 +222,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lagging-gateway-obeys-a-revoked-token](bug-lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
 - [lagging-spare-keeps-ledger-halted](bug-lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
 - [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
@@ -328,6 +329,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
+- [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
