@@ -6,8 +6,8 @@
 // Invariants:
 //   - Who is a member, and under which key, comes only from this machine's files or from the process's own ledger.
 //     A relay that has no ledger takes the first record of one in its file from that ledger.
-//   - Over a third of that ledger's nodes must say so, which is more than may lie. One is enough for a later
-//     record under an approved key, so a process with an old file needs only one node that is still there.
+//   - More of that ledger's nodes must say so than may lie. One is enough for a later record under an
+//     approved key, so a process with an old file needs only one node that is still there.
 //   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
 package directory
 
@@ -27,8 +27,9 @@ import (
 
 // Answers is what some of a ledger's nodes said.
 type Answers struct {
-	list  []*memberv1.ExchangeResponse
-	nodes int
+	list []*memberv1.ExchangeResponse
+	// needed is how many must say a thing for it to be believed.
+	needed int
 }
 
 // Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
@@ -44,7 +45,7 @@ func Exchange(
 		return kept.add(answer)
 	})
 	answers := Answers{
-		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), len(nodes),
+		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), Believed(nodes),
 	}
 	if !answers.enough(len(answers.list)) {
 		return answers, err
@@ -52,10 +53,17 @@ func Exchange(
 	return answers, nil
 }
 
-// believed is the fewest of a ledger's nodes among which one must be honest.
-func believed(nodes int) int { return quorum.Faulty(nodes) + 1 }
+// Believed is the fewest of a ledger's nodes among which one must be honest. Several nodes with no consensus are
+// adapters, of which one may lie even among two or three.
+func Believed(nodes []netfile.Node) int {
+	faulty := quorum.Faulty(len(nodes))
+	if len(nodes) > 1 && nodes[0].ConsensusAddress == "" {
+		faulty = max(faulty, 1)
+	}
+	return faulty + 1
+}
 
-func (a Answers) enough(nodes int) bool { return nodes >= believed(a.nodes) }
+func (a Answers) enough(nodes int) bool { return nodes >= max(a.needed, 1) }
 
 // Agree reports whether enough nodes gave an answer of which this holds.
 func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {

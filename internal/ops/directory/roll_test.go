@@ -77,6 +77,23 @@ func TestR20ARollNeedsOverAThirdOfTheNodes(t *testing.T) {
 	}
 }
 
+// R20: nodes with no consensus address are an attached ledger's adapters.
+func TestR20OneOfAFewAdaptersIsNotBelieved(t *testing.T) {
+	sound, forged := &member.Record{Name: "port", Number: 1}, &member.Record{Name: "port", Key: [32]byte{1}}
+	three := serve(t, forged, sound, sound)
+	answers, err := directory.Exchange(t.Context(), three, nil, new(memberv1.ExchangeRequest))
+	if got := answers.Records(); err != nil || len(got) != 1 || got[0].ID() != sound.ID() {
+		t.Errorf("three adapters give the records %+v: %v", got, err)
+	}
+	if roll, err := directory.ReadRoll(t.Context(), three, nil); err != nil || roll.Address != three[1].Address {
+		t.Errorf("three adapters give the roll %+v: %v", roll, err)
+	}
+	answers, _ = directory.Exchange(t.Context(), three[:2], nil, new(memberv1.ExchangeRequest))
+	if got := answers.Records(); len(got) != 0 {
+		t.Errorf("two adapters that differ give the records %+v", got)
+	}
+}
+
 // R20: the relay has no ledger of its own, and one node of the four names another record key.
 func TestProcessesThatStartedWithNoRecordsFollowTheFirst(t *testing.T) {
 	for _, name := range []string{"port.gateway0", "relay-0"} {

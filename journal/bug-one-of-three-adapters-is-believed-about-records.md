@@ -1,0 +1,14 @@
+# One adapter of three could replace its ledger's record
+
+An independent tester, a model, had one of three adapters serve a simulated ledger of the same name, whose record had another key and listed that one node.
+Within seconds the gateway and both sound adapters had taken the record. The adapters stopped, and the gateway said "saved" of a call that the chain never got. With four adapters nothing happened.
+
+Reads had learned that two or three adapters need two to agree. The exchange of records had its own count, over a third of the nodes, which is one.
+It also served `member list`, `ferry verify`'s question about a root, and `peer raise --send`.
+
+`directory.Believed` now asks for two among any several adapters. It costs no speed. While one of two adapters is down, a process hears of no new member or record key, and those commands fail.
+One adapter is still enough for a later record under an approved key.
+
+`TestR20OneOfAFewAdaptersIsNotBelieved` failed without the fix.
+
+Two other counts still allow for no liar among three adapters, and were only read: `quorumOf`, for a peer's word that it has seen no later block, and the listing behind `peer calls`.
