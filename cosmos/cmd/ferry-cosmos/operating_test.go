@@ -183,3 +183,26 @@ func TestAChainWithARecordGainsAnAdapter(t *testing.T) {
 		t.Errorf("want the new adapter, and no piece of the root as a validator:\n%s", shown)
 	}
 }
+
+// Two adapters must agree, and one that was added under a mistyped key never starts.
+func TestASecondAdapterThatNeverStartsCanBeRemoved(t *testing.T) {
+	n := echoes(t, 1)
+	n.ferry("member", "publish", "bank")
+	n.ferry("admin", "node", "add", "bank", "bank.node1", "127.0.0.1:1", "--key",
+		identity.Public(identity.NewKey()).String())
+	n.ferry("admin", "node", "remove", "bank", "bank.node1")
+	n.await("a call from the chain", func() bool { return n.complaint("call", "bank/echo", "port/echo") == "" })
+}
+
+// No removal brings back a ledger that has lost two of its three adapters.
+func TestAChangeThatMayLeaveOneOfThreeAdaptersIsRefused(t *testing.T) {
+	n := echoes(t, 2)
+	n.ferry("member", "publish", "bank")
+	stranger := func() string { return identity.Public(identity.NewKey()).String() }
+	n.ferry("admin", "node", "add", "bank", "bank.node2", "127.0.0.1:1", "--key", stranger())
+	said := n.complaint("admin", "node", "move", "bank", "bank.node1", n.Ledger("bank").Nodes[1].Address,
+		"--key", stranger(), "--wait", "15s")
+	if !strings.Contains(said, "nothing was sent") {
+		t.Errorf("a new key for one of the two that run gives %q", said)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
@@ -39,6 +40,9 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	needed, signers := quorum.Faulty(len(next))+1, 0
 	if a.Ledger.Traits().Consensus {
 		signers = quorum.Threshold(len(ValidatorsOf(current)))
+	} else if len(next) > 1 {
+		// One adapter can be removed through the others alone.
+		needed = max(needed, directory.Believed(next[1:]))
 	}
 	// A node that cannot take its new address keeps the former, so it counts at either.
 	var spared []netfile.Node

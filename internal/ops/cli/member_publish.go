@@ -179,10 +179,15 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 		return nil
 	}
 	l := *s.network.Ledger(record.Name)
-	moved := slices.DeleteFunc(slices.Clone(s.network.With(record).Ledger(l.Name).Nodes), func(n netfile.Node) bool {
+	next := s.network.With(record).Ledger(l.Name)
+	moved := slices.DeleteFunc(slices.Clone(next.Nodes), func(n netfile.Node) bool {
 		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
 	})
 	l.Nodes = slices.Concat(l.Nodes, moved)
+	// Two adapters must agree, so a dead one could never be removed if it were asked. The rest are believed afterwards.
+	if l.Traits().Attached {
+		l.Nodes = slices.DeleteFunc(l.Nodes, func(n netfile.Node) bool { return next.Node(n.Name) == nil })
+	}
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
 		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
 	})
