@@ -185,7 +185,12 @@ Each present member runs this on its own copy of the network file. It is safe to
 				func(client *admin.Admin) (uint64, error) { return client.AddRelay(ctx, relay) }))
 		}
 		for _, m := range member.Members {
-			failures = append(failures, s.approve(ctx, ledgers, s.network.Record(m.Name), (*admin.Admin).Approve))
+			// This file stands for a record with its own edition in it, which only a ledger that starts from it has.
+			record := s.network.Record(m.Name)
+			if record.Number == 0 && !s.administers(m.Name) {
+				record = member.Record(m.Name)
+			}
+			failures = append(failures, s.approve(ctx, ledgers, record, (*admin.Admin).Approve))
 		}
 		s.result.Next = fmt.Sprintf("send the newcomer the file that `ferry member export%s FILE` writes",
 			a.pathFlags())

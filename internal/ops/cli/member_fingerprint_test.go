@@ -47,3 +47,23 @@ func TestANewcomerHasTheFingerprintOfAFounderThatRotated(t *testing.T) {
 		t.Errorf("the file for a newcomer stands for another record:\n%s", share.Record("port").Description)
 	}
 }
+
+// R20: the edition at which a founder's file gains the newcomer is no part of the newcomer's record.
+func TestANewcomerByFilesHasTheFoundersFingerprint(t *testing.T) {
+	port, bank := twoMembers(t)
+	customs := testnet.New(t)
+	own := initMember(customs, "customs", "--relays", "1")
+	assemble := []string{"member", "assemble", own}
+	port.Expect("admin rotate port", 0)
+	for _, founder := range []*testnet.Operator{port, bank} {
+		exported := filepath.Join(t.TempDir(), "founder.member.toml")
+		founder.OK("member", "add", own)
+		founder.OK("member", "export", exported)
+		assemble = append(assemble, exported)
+	}
+	customs.OK(assemble...)
+	customs.Start()
+	fingerprintAt := func(o *testnet.Operator) string { return strings.Fields(rollOf(o))[1] }
+	port.Eventually("member list", fingerprintAt(customs))
+	bank.Eventually("member list", fingerprintAt(customs))
+}
