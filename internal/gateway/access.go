@@ -199,6 +199,9 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			(rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):
 			// The transport could not read the request, or found it too large.
 			return cause.ErrorWithCode(rpcErr.Code(), cause.Invalid("%.400s", rpcErr.Message()))
+		case isRPC && !rpcErr.IsRemote() && rpcErr.Code() == connect.CodeUnimplemented:
+			// That is the transport's code for a request that has no message, or two where one is due.
+			return cause.Error(cause.Invalid("%.400s", rpcErr.Message()))
 		default:
 			return cause.Error(cause.Unavailable("the gateway is stopping, or has lost its ledger"))
 		}

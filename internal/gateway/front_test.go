@@ -66,6 +66,19 @@ func TestEveryWrongRequestIsExplained(t *testing.T) {
 	}
 }
 
+func TestAUnaryRequestWithoutExactlyOneMessageIsInvalid(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Ledger("port"))
+	for _, messages := range []int{0, 2} {
+		response := post(n, false, "Info", strings.Repeat("\x00\x00\x00\x00\x02{}", messages),
+			"Content-Type", "application/grpc-web+json")
+		n.Must(response.Body.Close())
+		if status := response.Header.Get("Grpc-Status"); status != "3" {
+			t.Errorf("%d messages get the status %q: %s", messages, status, response.Header.Get("Grpc-Message"))
+		}
+	}
+}
+
 func TestAStreamIsLinesOfJSONToAPlainClient(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
