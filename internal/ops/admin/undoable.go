@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
@@ -40,9 +39,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	needed, signers := quorum.Faulty(len(next))+1, 0
 	if a.Ledger.Traits().Consensus {
 		signers = quorum.Threshold(len(ValidatorsOf(current)))
-	} else if len(next) > 1 {
-		// One adapter can be removed through the others alone.
-		needed = max(needed, directory.Believed(next[1:]))
+	}
+	// An adapter is removed on the word of the others, and two must agree.
+	if a.Ledger.Traits().Attached && len(next) > 2 {
+		needed = max(needed, 2)
 	}
 	// A node that cannot take its new address keeps the former, so it counts at either.
 	var spared []netfile.Node

@@ -174,20 +174,21 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 }
 
 // enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
+// It leaves out an adapter that the record removes: the others will be believed without it, and it may be gone.
 func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
 	if s.network.Ledger(record.Name) == nil {
 		return nil
 	}
 	l := *s.network.Ledger(record.Name)
 	next := s.network.With(record).Ledger(l.Name)
+	staying := slices.DeleteFunc(slices.Clone(l.Nodes), func(n netfile.Node) bool { return next.Node(n.Name) == nil })
+	if l.Traits().Attached && len(staying) > 0 {
+		l.Nodes = staying
+	}
 	moved := slices.DeleteFunc(slices.Clone(next.Nodes), func(n netfile.Node) bool {
 		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
 	})
 	l.Nodes = slices.Concat(l.Nodes, moved)
-	// Two adapters must agree, so a dead one could never be removed if it were asked. The rest are believed afterwards.
-	if l.Traits().Attached {
-		l.Nodes = slices.DeleteFunc(l.Nodes, func(n netfile.Node) bool { return next.Node(n.Name) == nil })
-	}
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
 		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
 	})
