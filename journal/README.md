@@ -257,6 +257,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-chain-id-voids-proofs-of-outcomes](bug-new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-node-key-and-no-index-lose-history](bug-new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
 - [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
+- [newcomer-by-files-has-other-fingerprints](bug-newcomer-by-files-has-other-fingerprints.md): A newcomer that joined by files showed another fingerprint.
 - [newcomer-has-other-fingerprints](bug-newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
@@ -268,6 +269,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
 - [one-node-destroys-archived-history](bug-one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
+- [one-of-three-adapters-is-believed-about-records](bug-one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-validators-vote-time-spoils-proofs](bug-one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
@@ -360,6 +362,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [true-copy-with-no-summary-is-called-wrong](bug-true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](bug-true-data-makes-no-block.md): A ledger whose true data was put back made no block.
+- [two-messages-are-unavailable](bug-two-messages-are-unavailable.md): A unary request with two messages was told to retry.
 - [two-senders-of-one-key](bug-two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
