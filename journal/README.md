@@ -142,6 +142,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
 - [backup-from-before-a-vouch-gets-through](bug-backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [backups-lack-the-records](bug-backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
+- [bad-vote-races-with-checked-signatures](bug-bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.

@@ -1,6 +1,7 @@
 package bft
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -50,6 +51,9 @@ type rememberingKey struct {
 
 // Type keeps CometBFT from checking a commit as a batch, which would not ask the key.
 func (rememberingKey) Type() string { return "remembering" }
+
+// String keeps CometBFT's errors from printing checked, which another goroutine may be changing.
+func (k rememberingKey) String() string { return fmt.Sprint(k.PubKey) }
 
 func (k rememberingKey) VerifySignature(signed, signature []byte) bool {
 	if len(signature) != cmted25519.SignatureSize {

@@ -2,6 +2,7 @@ package bft
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -91,5 +92,17 @@ func BenchmarkQuorum(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// CometBFT prints the key of each bad vote, without the lock that guards what it remembers.
+func TestARememberingKeyIsPrintedWithoutItsMemory(t *testing.T) {
+	e, _ := prevotesOf(4)
+	e.checked.add("remembered")
+	want := fmt.Sprint(e.set.Validators[0].PubKey)
+	for _, verb := range []string{"%s", "%v"} {
+		if got := fmt.Sprintf(verb, e.remembering.Validators[0].PubKey); got != want {
+			t.Errorf("%s prints %s, want %s", verb, got, want)
+		}
 	}
 }
