@@ -11,6 +11,7 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/adapter"
 	"tidewater.example/ferry/cosmos/api/modulev1"
@@ -95,6 +96,10 @@ func newStorm(t *testing.T) *storm {
 	plan := netfile.Plan{
 		Name: "storm", Relays: 2,
 		Ledgers: []netfile.LedgerPlan{exampleChain("bank", 5, 100, pruned), exampleChain("shop", 1, 100, pruned)},
+	}
+	// Under older rules a Sender saves far fewer calls than the load offers.
+	for i := range plan.Ledgers {
+		plan.Ledgers[i].Rules = broker.NewestRules
 	}
 	s := &storm{network: generate(t, plan)}
 	bank := s.Ledger("bank")
