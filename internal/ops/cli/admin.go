@@ -135,7 +135,10 @@ func (a *app) changeCommand(
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
 		s := &session{a, cmd, network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
-		if err = run(ctx, s, args); err != nil {
+		for err = errOvertaken; errors.Is(err, errOvertaken); {
+			err = run(ctx, s, args)
+		}
+		if err != nil {
 			if len(s.result.Changes) == 0 {
 				return err
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func (s *session) publisher(process string) (string, error) {
 // catchUp learns the records that a member's own ledger has.
 func (s *session) catchUp(ctx context.Context, name string) (err error) {
 	if l := s.network.Ledger(name); l != nil {
-		// A ledger that cannot be reached here may be on the move, and fails the change itself if it is not.
+		// A ledger that cannot be reached here may be on the move, and enter tells if it has a later record.
 		if answers, err := directory.Exchange(ctx, l.Nodes, nil, new(memberv1.ExchangeRequest)); err == nil {
 			return s.keep(answers.Records()...)
 		}
@@ -173,6 +174,9 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	return nil
 }
 
+// errOvertaken starts a command again: it went by an earlier record than its ledger has, which this machine has now.
+var errOvertaken = errors.New("the ledger has a later record")
+
 // enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
 // It leaves out an adapter that the record removes: the others will be believed without it, and it may be gone.
 func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
@@ -189,8 +193,15 @@ func (s *session) enter(ctx context.Context, record *member.Record, change strin
 		return l.Node(n.Name) == nil || slices.ContainsFunc(l.Nodes, n.Same)
 	})
 	l.Nodes = slices.Concat(l.Nodes, moved)
+	unlessOvertaken := func(r *registry.Registry) (registry.Change, error) {
+		if entered := r.Member(record.Name); entered != nil && entered.ID() != record.ID() &&
+			s.network.With(entered) != s.network {
+			return registry.Change{}, cmp.Or(s.keep(entered), errOvertaken)
+		}
+		return registry.Change{SetMember: record}, nil
+	}
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
-		return patiently(ctx, func() (uint64, error) { return client.Set(ctx, registry.Change{SetMember: record}) })
+		return patiently(ctx, func() (uint64, error) { return client.Apply(ctx, unlessOvertaken) })
 	})
 }
 
