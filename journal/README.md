@@ -159,6 +159,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](bug-clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
 - [cold-start-with-empty-nodes-deadlocks](bug-cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
+- [command-builds-on-an-earlier-record](bug-command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
 - [corrected-clock-puts-ledger-ahead](bug-corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
