@@ -40,8 +40,9 @@ const smallRequestBytes = 16 << 10
 // Claim is for rpcserver.ServerConfig. Only the ledger's gateways and admin are trusted with its memory.
 func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Claim {
 	var role Role
+	var owner string
 	if latest := h.chain.latest.Load(); latest != nil && !caller.IsZero() {
-		role = latest.roles.byKey[registry.Key(caller)]
+		role, owner = latest.roles.byKey[registry.Key(caller)], latest.roles.owners[registry.Key(caller)]
 	}
 	if role&Member != 0 {
 		return rpcserver.Claim{Known: true}
@@ -60,6 +61,6 @@ func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Clai
 	if procedure == sightingv1connect.SightingServiceAttestationsProcedure {
 		claim.Bytes = max(claim.Bytes, 2*h.sightings.AnswerBytes())
 	}
-	claim.Known = role == Relay || sibling
+	claim.Known, claim.Owner = role == Relay || sibling, owner
 	return claim
 }

@@ -38,7 +38,7 @@ func TestAStrangerMaySendLittle(t *testing.T) {
 func TestARelayMayHaveFewReadsInProgress(t *testing.T) {
 	f := newFixture(t)
 	claim := f.Host.Claim(identity.Public(f.world.Relays[peerName]), ledgerv1connect.LedgerServiceReadRouteProcedure)
-	if !claim.Known || claim.Bytes*16 != rpcserver.AccountBytes {
+	if !claim.Known || claim.Owner == "" || claim.Bytes*16 != rpcserver.AccountBytes {
 		t.Errorf("a read claims %+v", claim)
 	}
 }

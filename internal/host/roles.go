@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -57,6 +58,8 @@ type roles struct {
 	registry *registry.Registry
 	byKey    map[registry.Key]Role
 	relays   map[registry.Key]string
+	// owners has each relay's member, or its own name if no record owns it.
+	owners map[registry.Key]string
 	// recordIDs are in the order of the registry's members.
 	recordIDs func() []uint64
 }
@@ -64,6 +67,7 @@ type roles struct {
 func newRoles(current *registry.Registry) *roles {
 	r := &roles{
 		registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key]string{},
+		owners: map[registry.Key]string{},
 	}
 	r.recordIDs = sync.OnceValue(func() (ids []uint64) {
 		for _, record := range current.Members {
@@ -76,7 +80,12 @@ func newRoles(current *registry.Registry) *roles {
 	}
 	for _, relay := range current.Relays {
 		r.byKey[relay.Key] |= Relay
-		r.relays[relay.Key] = relay.Name
+		r.relays[relay.Key], r.owners[relay.Key] = relay.Name, relay.Name
+		for _, record := range current.Members {
+			if member.Owns(record.Name, relay.Name) {
+				r.owners[relay.Key] = record.Name
+			}
+		}
 	}
 	return r
 }

@@ -9,15 +9,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // raw returns the client's end of a connection whose calls are admitted with a small bound, and counts those that
 // have not been refunded.
 func (l *link) raw() (net.Conn, *atomic.Int64) {
 	var charged atomic.Int64
-	l.server.Admit = func(string) (int, func(), error) {
+	l.server.Admit = func(string) (Admission, error) {
 		charged.Add(1)
-		return 64 << 10, func() { charged.Add(-1) }, nil
+		return Admission{RequestBytes: 64 << 10, Refund: func() { charged.Add(-1) }}, nil
 	}
 	near, far := net.Pipe()
 	go l.server.Serve(l.t.Context(), far)
@@ -64,6 +66,31 @@ func TestACallIsChargedUntilItsAnswerIsWritten(t *testing.T) {
 		if synctest.Wait(); charged.Load() != 0 {
 			t.Errorf("%d calls are charged afterwards", charged.Load())
 		}
+	})
+}
+
+func TestACallHoldsEachMessageUntilItIsHandledOrWritten(t *testing.T) {
+	inBubble(t, func(t *testing.T, l *link) {
+		var held atomic.Int64
+		l.server.Admit = func(string) (Admission, error) {
+			return Admission{Hold: func(bytes int) { held.Add(int64(bytes)) }}, nil
+		}
+		near, far := net.Pipe()
+		defer near.Close()
+		go l.server.Serve(t.Context(), far)
+		want := func(when string, bytes int) {
+			if synctest.Wait(); held.Load() != int64(bytes) {
+				t.Errorf("%s the call holds %d bytes, and not %d", when, held.Load(), bytes)
+			}
+		}
+		encoded, _ := proto.Marshal(&blob{Value: make([]byte, 10_000)})
+		message := frame(1, kindMessage, string(encoded))
+		_, _ = near.Write(append(frame(1, kindOpen, chat.Procedure), message[:100]...))
+		want("with a request half sent", len(encoded))
+		_, _ = near.Write(append(message[100:], message...))
+		want("with two answers unread", 2*len(encoded))
+		go func() { _, _ = io.Copy(io.Discard, near) }()
+		want("at rest", 0)
 	})
 }
 

@@ -50,8 +50,15 @@ type conn struct {
 	// answered are the calls whose ends are in out, and chatter is the part of it that belongs to no call.
 	answered []*stream
 	chatter  int
+	// unwritten are the messages in out that their calls hold.
+	unwritten []unwritten
 	// mayDoze says that the peer has had a patient message, and urgent that out has something else.
 	mayDoze, urgent bool
+}
+
+type unwritten struct {
+	stream *stream
+	length int
 }
 
 func newConn(ctx context.Context, socket net.Conn, config Config) *conn {
@@ -173,11 +180,11 @@ func (c *conn) write() error {
 		case <-c.queued:
 		}
 		c.mu.Lock()
-		out, answered, padded := c.out, c.answered, c.mayDoze && c.urgent
+		out, answered, held, padded := c.out, c.answered, c.unwritten, c.mayDoze && c.urgent
 		if c.room != nil {
 			close(c.room)
 		}
-		c.out, c.room, c.urgent, c.answered, c.chatter = nil, nil, false, nil, 0
+		c.out, c.room, c.urgent, c.answered, c.unwritten, c.chatter = nil, nil, false, nil, nil, 0
 		c.mu.Unlock()
 		if out == nil {
 			continue
@@ -187,6 +194,9 @@ func (c *conn) write() error {
 			write = c.writePadded
 		}
 		_, err := write(out)
+		for _, message := range held {
+			message.stream.hold(-message.length)
+		}
 		if unuse(answered); err != nil {
 			return err
 		}
@@ -250,6 +260,9 @@ func (c *conn) readMessage(h header) (body []byte, err error) {
 		defer s.unuse()
 	}
 	c.mu.Unlock()
+	if s != nil {
+		s.hold(s.heldBy(int(h.length)))
+	}
 	if c.accept != nil && h.length > maxTextBytes {
 		defer c.whileMoving(requestWait, func() { c.fail(errStalled) })()
 	}

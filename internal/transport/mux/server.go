@@ -21,9 +21,19 @@ type Server struct {
 	Config
 	Services *connect.Server
 	Logger   *slog.Logger
-	// Admit, if set, is asked before any of a call is read, and must not block. It may lower the bound on the call's
-	// messages. refund is called once the call holds no more memory, which is after its answer has been written.
-	Admit func(procedure string) (requestBytes int, refund func(), refusal error)
+	// Admit, if set, is asked before any of a call is read, and must not block.
+	Admit func(procedure string) (Admission, error)
+}
+
+// An Admission is the terms of one call. Each field is optional, and no function may block.
+type Admission struct {
+	// RequestBytes lowers the bound on the call's messages.
+	RequestBytes int
+	// Hold is told of each message's bytes before they are read or queued, and of their negative when they are let go.
+	Hold func(bytes int)
+	// Refund is called once the call holds no more memory, which is after its answer has been written. It settles
+	// whatever Hold has not.
+	Refund func()
 }
 
 // Serve answers calls on a socket until it fails or ctx ends, which every handler's context derives
@@ -32,13 +42,13 @@ func (server *Server) Serve(ctx context.Context, socket net.Conn) {
 	c := newConn(ctx, socket, server.Config)
 	var handlers sync.WaitGroup
 	c.accept = func(call uint32, procedure string) error {
-		limit, refund, refusal := server.admit(len(c.streams), procedure)
+		admission, refusal := server.admit(len(c.streams), procedure)
 		if refusal != nil {
 			c.chat(call, kindEnd, encodeStatus(refusal))
 			return nil
 		}
 		s := c.newStream(c.ctx, call)
-		s.limit, s.refund = min(cmp.Or(limit, s.limit), s.limit), refund
+		s.limit, s.admission = min(cmp.Or(admission.RequestBytes, s.limit), s.limit), admission
 		s.users.Store(1)
 		handlers.Go(func() { server.handle(s, procedure) })
 		return nil
@@ -48,13 +58,13 @@ func (server *Server) Serve(ctx context.Context, socket net.Conn) {
 	unuse(c.answered)
 }
 
-func (server *Server) admit(running int, procedure string) (requestBytes int, refund func(), refusal error) {
+func (server *Server) admit(running int, procedure string) (Admission, error) {
 	switch {
 	case running >= maxCalls:
-		return 0, nil, connect.Errorf(connect.CodeUnavailable, "%d calls are already running on this connection",
+		return Admission{}, connect.Errorf(connect.CodeUnavailable, "%d calls are already running on this connection",
 			maxCalls)
 	case server.Admit == nil:
-		return 0, nil, nil
+		return Admission{}, nil
 	}
 	return server.Admit(procedure)
 }

@@ -32,9 +32,11 @@ type stream struct {
 	credit     int
 	// limit bounds each message that arrives.
 	limit int
-	// refund is a server's. It is called once users is zero: the answer is written, and no message is half read.
-	refund func()
-	users  atomic.Int32
+	// admission is a server's. It is refunded once users is zero: the answer is written, and no message is half read.
+	admission Admission
+	users     atomic.Int32
+	// inHand is what the last message received holds, until the next is asked for. It needs no lock.
+	inHand int
 	// finished means that the connection has forgotten the call.
 	finished bool
 	// patient says that a Patient message has been received. It needs no lock.
@@ -99,9 +101,23 @@ func (s *stream) take() (p parcel) {
 }
 
 func (s *stream) unuse() {
-	if s.users.Add(-1) == 0 && s.refund != nil {
-		s.refund()
+	if s.users.Add(-1) == 0 && s.admission.Refund != nil {
+		s.admission.Refund()
 	}
+}
+
+func (s *stream) hold(bytes int) {
+	if s.admission.Hold != nil && bytes != 0 {
+		s.admission.Hold(bytes)
+	}
+}
+
+// heldBy is the memory of a message that arrives. One that is over the call's bound is not kept.
+func (s *stream) heldBy(length int) int {
+	if length > s.limit {
+		return leastBufferBytes
+	}
+	return max(length, leastBufferBytes)
 }
 
 func (s *stream) cancel() { s.end(nil) }
@@ -112,10 +128,13 @@ func (s *stream) stall() { s.end(errStalled) }
 
 // Receive implements connect.ServerStream.
 func (s *stream) Receive(message any) error {
+	s.hold(-s.inHand)
+	s.inHand = 0
 	p, err := s.next()
 	if err != nil {
 		return err
 	}
+	s.inHand = s.heldBy(p.length)
 	if p.length != len(p.body) {
 		return connect.Errorf(connect.CodeResourceExhausted, "a message of %d bytes is over the limit of %d", p.length,
 			s.limit)
@@ -149,13 +168,14 @@ func (s *stream) next() (parcel, error) {
 // queueMessage waits for credit and room, and leaves the flush to its caller. It returns io.EOF if
 // the call is over.
 func (s *stream) queueMessage(message any) error {
-	c := s.conn
+	c, length := s.conn, proto.Size(message.(proto.Message))
+	s.hold(length)
 	for s.ctx.Err() == nil {
 		c.mu.Lock()
 		room := c.crowded()
 		if s.finished || (s.credit > 0 && room == nil) {
 			defer c.mu.Unlock()
-			return s.encode(message.(proto.Message))
+			return s.encode(message.(proto.Message), length)
 		}
 		c.mu.Unlock()
 		wait(s.ctx, s.writable, room)
@@ -164,11 +184,11 @@ func (s *stream) queueMessage(message any) error {
 }
 
 // encode writes straight into the connection's queue, so a message is copied once before TLS has it.
-func (s *stream) encode(message proto.Message) error {
+func (s *stream) encode(message proto.Message, length int) error {
 	if s.finished {
 		return io.EOF
 	}
-	c, length := s.conn, proto.Size(message)
+	c := s.conn
 	c.out = grow(c.out, headerBytes+length)
 	out, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(header{
 		uint32(length), s.call, kindMessage,
@@ -177,6 +197,9 @@ func (s *stream) encode(message proto.Message) error {
 		return connect.Errorf(connect.CodeInternal, "cannot encode the message: %v", err)
 	}
 	c.out, s.credit = out, s.credit-length-messageCharge
+	if s.admission.Hold != nil {
+		c.unwritten = append(c.unwritten, unwritten{s, length})
+	}
 	if isPatient(message) {
 		c.mayDoze = true
 	} else {

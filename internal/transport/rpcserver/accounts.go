@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/mux"
 )
 
 // AccountBytes is what one caller's requests may take of a server's memory at once. All strangers share one account.
@@ -23,6 +24,8 @@ type Claim struct {
 	RequestBytes int
 	// Bytes is charged to the account until the answer has been written.
 	Bytes int
+	// Owner, if set, names the callers whose memory is also bounded together.
+	Owner string
 }
 
 // accounts has what each connection owes, by its caller's key, and under the zero key for strangers.
@@ -33,6 +36,8 @@ type accounts struct {
 	byKey map[identity.PublicKey]*account
 	// serial counts the charges.
 	serial uint64
+	// held is the memory of the callers that have an owner.
+	held holding
 }
 
 type account struct {
@@ -50,6 +55,11 @@ type debt struct {
 type payer struct {
 	net.Conn
 	evicted bool
+}
+
+func (p *payer) evict() {
+	p.evicted = true
+	_ = p.Close()
 }
 
 type payerKey struct{}
@@ -71,24 +81,30 @@ func (a *accounts) claimOf(state *tls.ConnectionState, procedure string) (identi
 }
 
 // admit takes a request, or refuses it.
-func (a *accounts) admit(ctx context.Context, caller identity.PublicKey, claim Claim) (release func(), _ error) {
+func (a *accounts) admit(ctx context.Context, caller identity.PublicKey, claim Claim) (mux.Admission, error) {
 	conn := ctx.Value(payerKey{}).(*payer)
 	if !claim.Known {
 		caller = identity.PublicKey{}
 	}
 	if claim.Bytes > 0 && !a.charge(caller, conn, claim.Bytes) {
-		return nil, errOverdrawn
+		return mux.Admission{}, errOverdrawn
 	}
 	unhold := func() {}
 	if claim.Known {
 		unhold = Hold(ctx)
 	}
-	return func() {
+	admission, endHolding := mux.Admission{RequestBytes: claim.RequestBytes}, func() {}
+	if claim.Owner != "" {
+		admission.Hold, endHolding = a.openHolding(claim.Owner, caller, conn)
+	}
+	admission.Refund = func() {
 		unhold()
+		endHolding()
 		if claim.Bytes > 0 {
 			a.refund(caller, conn, claim.Bytes)
 		}
-	}, nil
+	}
+	return admission, nil
 }
 
 // charge makes room by closing the account's connections that have more requests in progress than this one, so that
@@ -112,8 +128,7 @@ func (a *accounts) charge(key identity.PublicKey, conn *payer, bytes int) bool {
 		}
 		own.bytes -= own.byConn[greediest].bytes
 		delete(own.byConn, greediest)
-		greediest.evicted = true
-		_ = greediest.Close()
+		greediest.evict()
 	}
 	a.serial++
 	own.bytes += bytes

@@ -30,12 +30,16 @@ func (a *accounts) over(
 			next.ServeHTTP(w, r)
 			return
 		}
-		release, err := a.admit(r.Context(), caller, claim)
+		admission, err := a.admit(r.Context(), caller, claim)
 		if err != nil {
 			// Nothing is charged for this answer, and only one with no body or header never waits for the client.
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
+		if admission.Hold != nil {
+			admission.Hold(claim.Bytes) // HTTP does not tell what it holds. No relay's program uses it.
+		}
+		release := admission.Refund
 		if claim.Bytes > 0 {
 			refund := sync.OnceFunc(release)
 			release = onceWritten(w, refund)

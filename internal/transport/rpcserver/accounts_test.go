@@ -16,7 +16,7 @@ import (
 )
 
 // metered serves calls that last, each for a quarter of an account, on so many connections. It knows any key.
-func metered(t *testing.T, f *fixture, connections int) {
+func metered(t *testing.T, f *fixture, connections int, owner string) {
 	services := connect.NewServer()
 	services.Register(connect.Method{Spec: linger,
 		Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -34,7 +34,7 @@ func metered(t *testing.T, f *fixture, connections int) {
 		_ = Serve(t.Context(), socketListener{listen.Limit(tcp, connections)}, services, ServerConfig{
 			Key: key, Logger: slog.New(slog.DiscardHandler),
 			Claim: func(caller identity.PublicKey, _ string) Claim {
-				return Claim{Known: !caller.IsZero(), Bytes: AccountBytes / 4}
+				return Claim{Known: !caller.IsZero(), Bytes: AccountBytes / 4, Owner: owner}
 			},
 		})
 	})
@@ -52,7 +52,7 @@ func (f *fixture) try(client *rpc.Client) error {
 func TestACallerIsHeldToItsAccountAndKeepsNobodyOut(t *testing.T) {
 	for _, key := range []ed25519.PrivateKey{nil, identity.NewKey()} {
 		overBoth(t, func(t *testing.T, f *fixture) {
-			metered(t, f, 100)
+			metered(t, f, 100, "")
 			greedy := f.dial(key)
 			first := f.linger(t.Context(), greedy)
 			for range 3 {
@@ -73,7 +73,7 @@ func TestACallerIsHeldToItsAccountAndKeepsNobodyOut(t *testing.T) {
 
 func TestAStrangersCallDoesNotHoldItsConnection(t *testing.T) {
 	overBoth(t, func(t *testing.T, f *fixture) {
-		metered(t, f, 2)
+		metered(t, f, 2, "")
 		for range 2 {
 			f.linger(t.Context(), f.dial(nil))
 		}

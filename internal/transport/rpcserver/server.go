@@ -198,10 +198,9 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 					ctx := withConn(ctx, conn)
 					dozerOf(ctx).stopProbing()
 					framed, state := framed, conn.ConnectionState()
-					framed.Admit = func(procedure string) (int, func(), error) {
+					framed.Admit = func(procedure string) (mux.Admission, error) {
 						caller, claim := accounts.claimOf(&state, procedure)
-						release, err := accounts.admit(ctx, caller, claim)
-						return claim.RequestBytes, release, err
+						return accounts.admit(ctx, caller, claim)
 					}
 					framed.Serve(ctx, conn)
 				}

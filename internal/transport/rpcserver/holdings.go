@@ -1,0 +1,95 @@
+package rpcserver
+
+import "tidewater.example/ferry/internal/network/identity"
+
+// Charges cannot bound the sum of all relays, since hundreds of sound ones each keep a stream open that holds next to
+// nothing. So the sum counts what calls do hold. See journal/bug-many-relays-exhaust-a-node-together.md.
+const (
+	// ownerBytes is what the callers of one Claim.Owner may hold together, and allOwnersBytes those of all.
+	ownerBytes     = AccountBytes
+	allOwnersBytes = 2 * ownerBytes
+	// callBytes is what a call holds with no message: its goroutines, and perhaps a connection of its own.
+	callBytes = 32 << 10
+)
+
+// A holding is the bytes of a call, or the sum of its parts. All holdings have owners as their parts, an owner has
+// keys, a key connections, and a connection calls. The lock of the accounts guards them.
+type holding struct {
+	bytes int
+	whole *holding
+	name  any
+	parts map[any]*holding
+}
+
+// part finds or makes the holding that these names lead to.
+func (h *holding) part(names ...any) *holding {
+	for _, name := range names {
+		if h.parts == nil {
+			h.parts = map[any]*holding{}
+		}
+		if h.parts[name] == nil {
+			h.parts[name] = &holding{whole: h, name: name}
+		}
+		h = h.parts[name]
+	}
+	return h
+}
+
+// add changes a holding and all that it is part of. One that becomes empty is a part of nothing from then on.
+func (h *holding) add(bytes int) {
+	for h != nil {
+		whole := h.whole
+		if h.bytes += bytes; h.bytes == 0 && whole != nil {
+			delete(whole.parts, h.name)
+			h.whole = nil
+		}
+		h = whole
+	}
+}
+
+func (h *holding) largestPart() (largest *holding) {
+	for _, part := range h.parts {
+		if largest == nil || part.bytes > largest.bytes {
+			largest = part
+		}
+	}
+	return largest
+}
+
+// shrinkTo closes the largest connections of the largest key of the largest owner.
+func (h *holding) shrinkTo(bytes int) {
+	for h != nil && h.bytes > bytes {
+		largest := h.largestPart()
+		conn, found := largest.name.(*payer)
+		for !found {
+			largest = largest.largestPart()
+			conn, found = largest.name.(*payer)
+		}
+		largest.add(-largest.bytes)
+		conn.evict()
+	}
+}
+
+// openHolding begins to count what a call holds. The caller must call end.
+func (a *accounts) openHolding(owner string, key identity.PublicKey, conn *payer) (hold func(bytes int), end func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	call := a.held.part(owner, key, conn, new(byte))
+	grow := func(bytes int) {
+		if call.add(bytes); bytes > 0 {
+			a.held.parts[owner].shrinkTo(ownerBytes)
+			a.held.shrinkTo(allOwnersBytes)
+		}
+	}
+	grow(callBytes)
+	hold = func(bytes int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		grow(bytes)
+	}
+	return hold, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		call.add(-call.bytes)
+	}
+}
