@@ -23,6 +23,8 @@ const (
 	queryLooks = 10
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2
+	// queryWanted is a little less than a gateway waits for an answer.
+	queryWanted = 2750 * time.Millisecond
 )
 
 // queryID is the hash of a service and an input.
@@ -43,8 +45,18 @@ type queries struct {
 type queryLane struct {
 	// overdue has each run that is going on, and says whether it has been left behind.
 	overdue map[queryID]bool
-	// changed is closed and replaced when that changes.
-	changed chan struct{}
+	waiting []waitingQuery
+	// began has the start of each run, and took is the time of the last that ended.
+	began map[queryID]time.Time
+	took  time.Duration
+}
+
+// A waitingQuery gets one value on turn, which is nil if it may run.
+type waitingQuery struct {
+	gone func() error
+	came time.Time
+	id   queryID
+	turn chan<- error
 }
 
 func newQueries(config Config) *queries {
@@ -109,53 +121,68 @@ func refuseQuery(service, why string) error {
 	return connect.Errorf(connect.CodeFailedPrecondition, "the Query handler of %s %s", service, why)
 }
 
-// enter waits until a run may begin.
+// enter waits until a run may begin. Queries go in the order in which they came.
 func (q *queries) enter(ctx context.Context, service string, id queryID) error {
-	for ctx.Err() == nil {
-		busy, err := q.tryEnter(service, id)
-		if busy == nil {
-			return err
-		}
-		select {
-		case <-busy:
-		case <-ctx.Done():
-		}
-	}
-	return connect.NewError(connect.CodeCanceled, "the caller has gone")
-}
-
-// tryEnter admits a run, refuses it, or returns what to wait for. One input has one run at a time, since a caller
-// that asks again cannot know yet that the first will never end.
-func (q *queries) tryEnter(service string, id queryID) (busy <-chan struct{}, err error) {
+	turn := make(chan error, 1)
 	q.mu.Lock()
-	defer q.mu.Unlock()
 	lane := q.lanes[service]
 	if lane == nil {
-		lane = &queryLane{overdue: map[queryID]bool{}, changed: make(chan struct{})}
+		lane = &queryLane{overdue: map[queryID]bool{}, began: map[queryID]time.Time{}}
 		q.lanes[strings.Clone(service)] = lane
 	}
-	overdue, running := lane.overdue[id]
-	full := len(lane.overdue) >= queriesAtOnce
-	switch {
-	case overdue:
-		return nil, refuseQuery(service, "has not returned for this input")
-	case full && !slices.Contains(slices.Collect(maps.Values(lane.overdue)), false):
-		return nil, refuseQuery(service, "has not returned for earlier inputs, and takes no more until it does")
-	case full || running:
-		return lane.changed, nil
+	lane.waiting = append(lane.waiting, waitingQuery{ctx.Err, time.Now(), id, turn})
+	lane.admit(service)
+	q.mu.Unlock()
+	select {
+	case err := <-turn:
+		return err
+	case <-ctx.Done():
+		q.change(service, func(map[queryID]bool) {})
+		return <-turn
 	}
-	lane.overdue[id] = false
-	return nil, nil
 }
 
-// change edits a service's runs, and wakes those that wait.
+// admit puts last those whose answers would come too late. In a long queue, every run would otherwise be in vain.
+func (lane *queryLane) admit(service string) {
+	lane.admitSince(service, time.Now().Add(lane.took-queryWanted))
+	lane.admitSince(service, time.Time{})
+}
+
+// admitSince refuses those that cannot run, and lets in those that came since a time. One input has one run at a time,
+// since a caller that asks again cannot know yet that the first will never end.
+func (lane *queryLane) admitSince(service string, since time.Time) {
+	stuck := len(lane.overdue) >= queriesAtOnce && !slices.Contains(slices.Collect(maps.Values(lane.overdue)), false)
+	lane.waiting = slices.DeleteFunc(lane.waiting, func(w waitingQuery) bool {
+		switch overdue, running := lane.overdue[w.id]; {
+		case w.gone() != nil:
+			w.turn <- connect.NewError(connect.CodeCanceled, "the caller has gone")
+		case overdue:
+			w.turn <- refuseQuery(service, "has not returned for this input")
+		case stuck:
+			w.turn <- refuseQuery(service, "has not returned for earlier inputs, and takes no more until it does")
+		case running || len(lane.overdue) >= queriesAtOnce || w.came.Before(since):
+			return false
+		default:
+			lane.overdue[w.id], lane.began[w.id] = false, time.Now()
+			w.turn <- nil
+		}
+		return true
+	})
+}
+
+// change edits a service's runs, and looks again at those that wait.
 func (q *queries) change(service string, edit func(overdue map[queryID]bool)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lane := q.lanes[service]
 	edit(lane.overdue)
-	close(lane.changed)
-	lane.changed = make(chan struct{})
+	for id, began := range lane.began {
+		if _, running := lane.overdue[id]; !running {
+			lane.took = time.Since(began)
+			delete(lane.began, id)
+		}
+	}
+	lane.admit(service)
 }
 
 // lentState is a state that can be taken back from a run, whose next read then ends it.
