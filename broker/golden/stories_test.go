@@ -55,6 +55,10 @@ var stories = map[string]story{
 	"long keys":       {play: longKeys},
 	"void orders":     {play: voidOrders},
 	"clock falls":     {play: clockFalls},
+
+	"waitlisted calls": {waitlistedCalls, func(t *registry.Terms) { t.PairCalls, t.RouteCalls = 64, 800 }},
+	"old holds":        {play: oldHolds},
+	"signs of life":    {play: signsOfLife},
 }
 
 func (w *world) pass(d time.Duration) {
