@@ -48,8 +48,8 @@ type grant struct {
 	close context.CancelCauseFunc
 	// historyReads has a value for each request that is reading old blocks from the ledger.
 	historyReads chan struct{}
-	// reads has one for each of its reads in turn.
-	reads chan struct{}
+	// reads has one for each of its reads in turn, and archiveReads for each look-up that waits for the archive.
+	reads, archiveReads chan struct{}
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
@@ -64,7 +64,7 @@ func (g *gateway) replace(r *registry.Registry) {
 		if t == nil {
 			t = &grant{
 				ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads),
-				reads: make(chan struct{}, maxTokenReads),
+				reads: make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
 			}
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Hash] = t

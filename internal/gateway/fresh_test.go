@@ -47,7 +47,7 @@ func asAnyService(t *testing.T, g *gateway) context.Context {
 	g.access.Store(&access{})
 	return context.WithValue(t.Context(), grantKey{}, &grant{
 		ledger: g.name, all: true, life: t.Context(), historyReads: make(chan struct{}, 1),
-		reads: make(chan struct{}, maxTokenReads),
+		reads: make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
 	})
 }
 

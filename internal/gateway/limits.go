@@ -29,6 +29,8 @@ const (
 	// Each takes one of those calls too, for as long as the archive or a busy node takes to answer.
 	maxTokenReads = 64
 	maxReads      = 256
+	// maxTokenArchiveReads bounds its look-ups in the archive apart, so that one which hangs holds up no other read.
+	maxTokenArchiveReads = 32
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16
 	maxPairsRead     = 1024

@@ -94,7 +94,8 @@ func (g *gateway) lookupOnNodes(
 func (g *gateway) lookupInArchive(
 	ctx context.Context, ref *ledgerv1.CallRef, minHeight uint64,
 ) (*ledgerv1.LookupResponse, *ferryv1.Failure) {
-	done, failure := g.takeTurns(ctx, grantOf(ctx).reads, g.lookups.archived, "reads of the archive", "the token")
+	done, failure := g.takeTurns(ctx, grantOf(ctx).archiveReads, g.lookups.archived,
+		"reads of the archive", "the token")
 	if failure != nil {
 		return nil, failure
 	}
