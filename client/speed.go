@@ -7,6 +7,8 @@ const (
 	costParts = 8
 	// freeRun is a cost for each run that is not worth spreading. Even a handler that does nothing has some.
 	freeRun = 50 * time.Microsecond
+	// Two runs that differ by less than one part in chanceParts may be so close by chance.
+	chanceParts = 16
 )
 
 // A speed is what the handler has shown on one pair, which says nothing of another. Calls may turn slow at any time,
@@ -21,7 +23,10 @@ type speed struct {
 	// which finds a cost that only some runs have.
 	single time.Duration
 	trial  int
-	// timed counts the offers of all runs. No run is longer.
+	// lone says that the last run had one offer. Otherwise further is what each of its others added to single.
+	lone    bool
+	further time.Duration
+	// timed counts the offers of all runs. No run is longer, unless lone offers are slow.
 	timed int
 }
 
@@ -40,8 +45,14 @@ func (s speed) after(spent time.Duration, offers int) speed {
 		s.alone = max(spent, 1)
 	}
 	s.perOffer = max(spent/time.Duration(offers), s.perOffer/2, 1)
-	s.timed += offers
+	s.further = max(max(spent-s.single, s.single/chanceParts)/time.Duration(max(offers-1, 1)), 1)
+	s.timed, s.lone = s.timed+offers, offers == 1
 	return s
+}
+
+// needed is the length that would spread the cost for each run.
+func (s speed) needed() int {
+	return max(s.trial, int(costParts*(s.alone-freeRun-s.perOffer)/s.perOffer))
 }
 
 // runLength is the most offers for the next run, which should take no longer than a turn.
@@ -49,6 +60,17 @@ func (s speed) runLength(turn time.Duration) int {
 	if s.timed == 0 {
 		return 1
 	}
-	needed := max(s.trial, int(costParts*(s.alone-freeRun-s.perOffer)/s.perOffer))
-	return max(1, min(needed, int(turn/s.perOffer), s.timed))
+	return max(1, min(s.needed(), int(turn/s.perOffer), s.timed))
+}
+
+// slowRunLength is for a pair whose lone offer may fill its turn. The others of a run may add share to that. Whether
+// they would is unknown after a lone offer, and only a run of two can tell.
+func (s speed) slowRunLength(share time.Duration, mayTry bool) int {
+	switch {
+	case s.single < leastRunTime/2 || s.single > lapTime/2 || s.lone && !mayTry:
+		return 1
+	case s.lone:
+		return 2
+	}
+	return min(s.needed(), 1+int(share/s.further))
 }

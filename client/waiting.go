@@ -22,6 +22,8 @@ const (
 	aheadParts = 8
 	// A run may be planned to take leastRunTime, however many pairs wait.
 	leastRunTime = time.Second
+	// Runs that slow pairs try in vain may add one part in trialParts to the time.
+	trialParts = 16
 	// maxSpeeds is where the pairs' speeds are forgotten.
 	maxSpeeds = 1 << 16
 )
@@ -48,6 +50,8 @@ type waiting struct {
 	turnTook time.Duration
 	ahead    bool
 	speeds   map[pairName]speed
+	// tryAt is when a slow pair may next try a run of two.
+	tryAt time.Time
 }
 
 type waitingPair struct {
@@ -107,15 +111,19 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 		q.turnTook, q.inHand = q.turnTook+now.Sub(q.takenAt), nil
 	}
 	for len(q.turns) > 0 {
-		p, share := q.turns[0], lapTime/time.Duration(len(q.turns))
+		p, share := q.turns[0], q.share()
 		if len(p.runs) > 0 && q.turnTook <= min(share, longestTurn) {
-			return q.take(p, q.speeds[p.name].runLength(max(share, leastRunTime)), now), q.height
+			s := q.speeds[p.name]
+			most := max(s.runLength(max(share, leastRunTime)), s.slowRunLength(share, !now.Before(q.tryAt)))
+			return q.take(p, most, now), q.height
 		}
 		q.endTurn(now)
 	}
 	clear(q.served)
 	return nil, q.height
 }
+
+func (q *waiting) share() time.Duration { return lapTime / time.Duration(max(len(q.turns), 1)) }
 
 // took notes the handler's time for a run.
 func (q *waiting) took(run *ferryv1.Run, spent time.Duration) {
@@ -124,8 +132,15 @@ func (q *waiting) took(run *ferryv1.Run, spent time.Duration) {
 	if len(q.speeds) >= maxSpeeds {
 		clear(q.speeds)
 	}
-	if name := nameOf(run.Pair); len(run.Offers) > 0 {
-		q.speeds[name] = q.speeds[name].after(spent, len(run.Offers))
+	if len(run.Offers) == 0 {
+		return
+	}
+	name := nameOf(run.Pair)
+	s := q.speeds[name].after(spent, len(run.Offers))
+	q.speeds[name] = s
+	inVain := !s.lone && spent > leastRunTime && s.further > min(q.share(), s.single/2)
+	if next := q.takenAt.Add(trialParts * min(spent-s.single, lapTime)); inVain && next.After(q.tryAt) {
+		q.tryAt = next
 	}
 }
 

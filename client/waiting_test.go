@@ -181,20 +181,51 @@ func TestAHandlerThatPaysForEachRunGetsLongOnes(t *testing.T) {
 	}
 }
 
-func TestAHandlerWithALongRoundTripGetsLongRunsOnManyLanes(t *testing.T) {
-	const lanes, depth, roundTrip = 6, 100, 600 * time.Millisecond
-	q, began := newWaiting(), time.Now()
+// roundTrips counts the runs in which a handler that takes so long for any run works off a backlog.
+func roundTrips(t *testing.T, lanes, depth int, roundTrip time.Duration) (trips int) {
+	q, now := newWaiting(), time.Now()
 	for lane := range uint32(lanes) {
 		q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
 	}
-	now := began
 	for run, _ := q.next(now); run != nil; run, _ = q.next(now) {
 		q.took(run, roundTrip)
-		now = now.Add(roundTrip)
+		now, trips = now.Add(roundTrip), trips+1
 	}
+	return trips
+}
+
+func TestAHandlerWithALongRoundTripGetsLongRunsOnManyLanes(t *testing.T) {
+	const depth = 100
+	for roundTrip, lanes := range map[time.Duration]int{
+		600 * time.Millisecond: 6, 700 * time.Millisecond: 30, 2 * time.Second: 6,
+	} {
+		if trips := roundTrips(t, lanes, depth, roundTrip); trips > lanes*depth/4 {
+			t.Errorf("with a round trip of %v, %d calls took %d trips", roundTrip, lanes*depth, trips)
+		}
+	}
+}
+
+func TestTheSearchForARoundTripAddsLittleToALapOfSlowCalls(t *testing.T) {
+	const lap, depth = 24 * time.Second, 50
+	for _, slowCall := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		q := newWaiting()
+		for lane := range uint32(lap / slowCall) {
+			q.add(t.Context(), []*ferryv1.Run{runOf("port/a", lane, 1, depth)})
+		}
+		last := map[uint32]time.Duration{}
+		workOff(q, slowCall, func(run *ferryv1.Run, elapsed time.Duration) {
+			if waited := elapsed - last[run.Pair.Lane]; waited > lap+lap/8 {
+				t.Fatalf("with calls of %v, lane %d has waited for %v", slowCall, run.Pair.Lane, waited)
+			}
+			last[run.Pair.Lane] = elapsed
+		})
+	}
+}
+
+func TestAHandlerWithARoundTripOfSecondsGetsLongRuns(t *testing.T) {
 	var wrong error
-	if took := now.Sub(began); took > lanes*depth*roundTrip/4 {
-		wrong = fmt.Errorf("%d calls took %v", lanes*depth, took)
+	if calls, trips := 100, roundTrips(t, 1, 100, 3*time.Second); trips > calls/4 {
+		wrong = fmt.Errorf("%d calls took %d trips", calls, trips)
 	}
-	openbug.Shows(t, "A Go worker whose every run takes over half a second gets one offer at a time", wrong)
+	openbug.Shows(t, "A Go worker whose every run takes over 2.5 s gets one offer at a time", wrong)
 }
