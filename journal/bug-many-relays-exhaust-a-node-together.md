@@ -11,8 +11,8 @@ let the faulty keep the sound out.
 | Under a cap of 1 GiB, one run each | Before | After |
 |---|---|---|
 | The tester's case | out of memory | 492 MiB |
-| One member's 16 relays that dial again for 25 s | out of memory | 375 MiB, and all 31 calls of a sound relay settle |
-| The same with 64 relays of no member | out of memory | 630 MiB, and all 7 settle |
+| 16 relays of no member that dial again for 25 s | out of memory | 560 MiB, and all 32 calls of a sound relay settle |
+| The same with 64 | out of memory | 630 MiB, and all 7 settle |
 
 Not counted are an answer while it is built, and a stream's outbox. Sixteen relays that read nothing of a backlog took under 300 MiB, before and after.
 
@@ -20,4 +20,4 @@ Not counted are an answer while it is built, and a stream's outbox. Sixteen rela
 one with a delivery of 4 MiB can be the largest.
 
 `TestFaultyRelaysAreBoundedTogetherAndCostNoSoundOneItsStream` and `TestTheRelaysOfOneMemberAreBoundedTogetherOverHTTP` were seen to fail with the bounds taken out.
-`TestACallHoldsEachMessageUntilItIsHandledOrWritten` checks the count.
+`TestACallHoldsEachMessageUntilItIsHandledOrWritten` checks the count, and `TestARelaysMemoryCountsAgainstItsMember` whose it is.

@@ -86,7 +86,7 @@ func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) {
 			}
 			asking.Wait()
 			if most := int64(queriesAtOnce * lasts / run); answered.Load() < most*9/10 {
-				t.Errorf("with runs of %v, %d queries were answered in time, of %d that fit", run, answered.Load(), most)
+				t.Errorf("with runs of %v, %d of the %d queries that fit were answered", run, answered.Load(), most)
 			}
 		})
 	}

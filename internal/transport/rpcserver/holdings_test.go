@@ -42,7 +42,8 @@ func TestFaultyRelaysAreBoundedTogetherAndCostNoSoundOneItsStream(t *testing.T) 
 		}
 		var faulty []heldStream
 		for stream := range members * 16 * 8 {
-			faulty = append(faulty, openStream(t, a, fmt.Sprint("faulty-", stream%members), byte(stream/members%16), 8<<20))
+			owner, relay := fmt.Sprint("faulty-", stream%members), byte(stream/members%16)
+			faulty = append(faulty, openStream(t, a, owner, relay, 8<<20))
 		}
 		held := 0
 		for _, s := range faulty {
@@ -82,7 +83,10 @@ func TestTheRelaysOfOneMemberAreBoundedTogetherOverHTTP(t *testing.T) {
 		go func() { ended <- stream.Receive(new(blob)) }()
 	}
 	select {
-	case <-ended:
+	case err := <-ended:
+		if err == nil {
+			t.Error("a call got a second answer")
+		}
 	case <-time.After(time.Minute):
 		t.Error("four calls of a quarter of the bound each are all open")
 	}
