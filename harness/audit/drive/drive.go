@@ -122,10 +122,12 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 
 	last, cancel := context.WithTimeout(ctx, load.Settle)
 	defer cancel()
+	settled := d.now()
 	for _, l := range d.ledgers {
 		readers.Go(func() { l.rereadAll(last) })
 	}
 	readers.Wait()
+	reread := d.now()
 	for _, l := range d.ledgers {
 		readers.Go(func() { l.recheck(last) })
 		readers.Go(func() { l.unfinished("listing the calls of "+l.Name, l.list(last)) })
@@ -136,6 +138,8 @@ func Run(ctx context.Context, n *network.Network, load Load, during func(*Watch)
 		readers.Go(func() { l.unfinished("waiting for "+l.Name+" to prune", l.probePruning(last)) })
 	}
 	readers.Wait()
+	fmt.Fprintf(d.Progress, "the last reading took %.0f s of %.0f, and its books and streams %.0f\n",
+		(d.now() - settled).Seconds(), load.Settle.Seconds(), (reread - settled).Seconds())
 	return &d.history, ctx.Err()
 }
 

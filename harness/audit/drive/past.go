@@ -12,6 +12,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/audit/history"
+	"tidewater.example/ferry/harness/audit/wire"
 )
 
 // list reads every service's ended calls at both ends.
@@ -67,35 +68,43 @@ func (l *ledger) compareNodes(ctx context.Context) error {
 	var first string
 	for i, n := range l.nodes {
 		var digest string
+		var seals map[string][]history.Seal
 		if err := insist(ctx, func() (err error) {
-			digest, err = n.digest(ctx, l.height.Load())
+			digest, seals, err = n.digest(ctx, l.height.Load())
 			return err
 		}); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 		if i == 0 {
-			first = digest
+			first, l.record.Seals = digest, seals
 		}
 		l.found("replicas", "the history of "+n.Name, first, digest)
 	}
 	return nil
 }
 
-// digest hashes each part of the blocks apart, since a large block comes in pieces.
-func (n *node) digest(ctx context.Context, through uint64) (string, error) {
+// digest hashes each part of the blocks apart, since a large block comes in pieces. It returns their seals too.
+func (n *node) digest(ctx context.Context, through uint64) (string, map[string][]history.Seal, error) {
 	stream, err := n.admin().Follow(ctx, &ledgerv1.FollowRequest{From: 1, To: through, Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS, ledgerv1.Section_SECTION_PROOF}})
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	defer stream.Close()
 	parts := []hash.Hash{sha256.New(), sha256.New(), sha256.New(), sha256.New()}
+	seals := map[string][]history.Seal{}
 	for height := uint64(0); height < through; {
 		response, err := stream.Receive()
 		if err != nil {
-			return "", err
+			return "", nil, err
 		}
 		b := response.GetBlock()
+		for _, statement := range b.GetStatements() {
+			if s, ok := wire.ReadSeal(statement); ok {
+				seals[s.Destination] = append(seals[s.Destination],
+					history.Seal{Height: b.Height, Head: s.Head.Number, Ack: s.Ack.Number})
+			}
+		}
 		var heading []byte
 		if b != nil && !response.More {
 			height, heading = b.Height, fmt.Appendln(nil, b.Height, b.TimeUnixMs)
@@ -108,5 +117,5 @@ func (n *node) digest(ctx context.Context, through uint64) (string, error) {
 	for _, part := range parts {
 		digest = fmt.Appendf(digest, "%x ", part.Sum(nil)[:8])
 	}
-	return string(digest), nil
+	return string(digest), seals, nil
 }

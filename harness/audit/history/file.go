@@ -45,6 +45,10 @@ func encode(out *bufio.Writer, v reflect.Value) (err error) {
 		}
 		_ = out.WriteByte('}')
 	case reflect.Map:
+		if v.IsNil() {
+			whole(v)
+			break
+		}
 		_ = out.WriteByte('{')
 		for key, value := range v.Seq2() {
 			member(fmt.Sprintf("%q:", key), value)

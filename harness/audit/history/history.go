@@ -91,7 +91,12 @@ type Ledger struct {
 	Stores [2]Stream
 	// Sent and Received are the listings of ended calls, which have no results and no positions.
 	Sent, Received []Event
+	// Seals are all that the ledger's blocks stated, in order, by peer.
+	Seals map[string][]Seal
 }
+
+// Seal says that a block had cut a peer's segments as far as Head, and taken that peer's as far as Ack.
+type Seal struct{ Height, Head, Ack uint64 }
 
 // Terms are the windows that a ledger gives its peers.
 type Terms struct {

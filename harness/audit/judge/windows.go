@@ -31,27 +31,32 @@ func (j *court) windowsOf(pair escrow.Pair) map[window]use {
 	}
 }
 
-// checkWindows adds up what was unsettled after each block in which an app's call got its index, and
-// counts only payloads as bytes. Outcomes of that block are taken to have come first, and handlers'
-// calls last.
+// checkWindows adds up what was unsettled after each block in which an app's call got its index. A call counts until
+// its outcome. Its bytes are its payload's until its receipt, and then its result's. Receipts and outcomes of that
+// block are taken to have come first, and handlers' calls last.
 func (j *court) checkWindows() {
 	type change struct {
 		height uint64
 		turn   int
 		*call
+		freed use
 	}
-	const settles, app, handler = 0, 1, 2
+	const frees, app, handler = 0, 1, 2
+	receipts := j.receipts()
 	changes, limits := map[window][]change{}, map[window]use{}
 	for pair, calls := range j.pairs {
 		for w, limit := range j.windowsOf(pair) {
 			limits[w] = limit
 			for _, c := range calls {
-				saved := change{c.locked.Height, app, c}
+				saved := change{height: c.locked.Height, turn: app, call: c}
 				if c.fromHandler() {
 					saved.turn = handler
 				}
 				if changes[w] = append(changes[w], saved); c.outcome != nil {
-					changes[w] = append(changes[w], change{c.outcome.Height, settles, c})
+					// The receipt may have come later, so a result counts for no more than its payload.
+					kept := min(c.locked.Size, uint64(len(c.outcome.Result)))
+					changes[w] = append(changes[w], change{receipts[c], frees, c, use{0, c.locked.Size - kept}},
+						change{c.outcome.Height, frees, c, use{1, kept}})
 				}
 			}
 		}
@@ -60,8 +65,8 @@ func (j *court) checkWindows() {
 		slices.SortFunc(list, func(a, b change) int { return cmp.Or(cmp.Compare(a.height, b.height), a.turn-b.turn) })
 		var open use
 		for _, c := range list {
-			if c.turn == settles {
-				open = use{open.calls - 1, open.bytes - c.locked.Size}
+			if c.turn == frees {
+				open = use{open.calls - c.freed.calls, open.bytes - c.freed.bytes}
 				continue
 			}
 			if open = (use{open.calls + 1, open.bytes + c.locked.Size}); c.turn == handler {

@@ -25,15 +25,20 @@ type Cursor struct {
 // Segment is a list of encoded messages.
 type Segment [][]byte
 
-// Delivery is an envelope: consecutive segments, encrypted, with the seal of the last and that seal's proof.
-type Delivery struct {
-	Start                        Hash
+// Seal is a block's statement about a segment.
+type Seal struct {
 	Network, Source, Destination string
 	Head, Ack                    Cursor
-	Sides                        uint64
-	Siblings                     []Hash
-	Attestation                  []byte
-	Count                        uint64
+}
+
+// Delivery is an envelope: consecutive segments, encrypted, with the seal of the last and that seal's proof.
+type Delivery struct {
+	Seal
+	Start       Hash
+	Sides       uint64
+	Siblings    []Hash
+	Attestation []byte
+	Count       uint64
 	// Encrypted is all that follows the count.
 	Encrypted []byte
 }
@@ -52,10 +57,7 @@ func readHeading(data []byte) (d Delivery) {
 	r := reader{bytes.NewBuffer(data)}
 	r.Next(1)
 	d.Start = r.hash()
-	seal := reader{bytes.NewBuffer(r.sized())}
-	seal.Next(len(sealTopic))
-	d.Network, d.Source, d.Destination = string(seal.sized()), string(seal.sized()), string(seal.sized())
-	d.Head, d.Ack = Cursor{seal.number(), seal.hash()}, Cursor{seal.number(), seal.hash()}
+	d.Seal, _ = ReadSeal(r.sized())
 	depth := r.number()
 	for d.Sides = r.number(); depth > 0 && r.Len() > 0; depth-- {
 		d.Siblings = append(d.Siblings, r.hash())
@@ -64,6 +66,15 @@ func readHeading(data []byte) (d Delivery) {
 	d.Count = r.number()
 	d.Encrypted = r.Bytes()
 	return d
+}
+
+// ReadSeal reports false for a statement of another kind.
+func ReadSeal(statement []byte) (s Seal, ok bool) {
+	rest, ok := bytes.CutPrefix(statement, []byte(sealTopic))
+	r := reader{bytes.NewBuffer(rest)}
+	s.Network, s.Source, s.Destination = string(r.sized()), string(r.sized()), string(r.sized())
+	s.Head, s.Ack = Cursor{r.number(), r.hash()}, Cursor{r.number(), r.hash()}
+	return s, ok
 }
 
 // Encode returns the delivery as a relay carries it.
