@@ -40,15 +40,22 @@ type storm struct {
 
 // P1 to P3, R14 and R22, while processes are killed and power changes in every block. Then no relay runs
 // until calls have expired, every validator has been replaced, and the nodes have pruned that block.
-func TestStorm(t *testing.T) {
-	s := newStorm(t)
+func TestStorm(t *testing.T) { runStorm(t, broker.NewestRules, *stormRate) }
+
+// Under these rules a Sender saves only two calls in each wait for finality.
+func TestStormUnderTheOldestRules(t *testing.T) {
+	runStorm(t, broker.OldestRules, max(1, *stormRate/4))
+}
+
+func runStorm(t *testing.T, rules uint32, rate int) {
+	s := newStorm(t, rules)
 	loads := []*transfers{s.transfers("bank", "shop"), s.transfers("shop", "bank")}
 	ctx, stop := context.WithCancel(s.ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
 	for _, load := range loads {
-		background.Go(func() { keepSending(ctx, load) })
+		background.Go(func() { keepSending(ctx, load, rate) })
 	}
 	background.Go(func() { s.keepStaking(ctx) })
 	progress := func() {
@@ -91,15 +98,14 @@ func TestStorm(t *testing.T) {
 	s.checkCoins(s.fullNode("shop", 0), paid[1], paid[0])
 }
 
-func newStorm(t *testing.T) *storm {
+func newStorm(t *testing.T, rules uint32) *storm {
 	pruned := map[string]string{local.SettingKeep: "100"}
 	plan := netfile.Plan{
 		Name: "storm", Relays: 2,
 		Ledgers: []netfile.LedgerPlan{exampleChain("bank", 5, 100, pruned), exampleChain("shop", 1, 100, pruned)},
 	}
-	// Under older rules a Sender saves far fewer calls than the load offers.
 	for i := range plan.Ledgers {
-		plan.Ledgers[i].Rules = broker.NewestRules
+		plan.Ledgers[i].Rules = rules
 	}
 	s := &storm{network: generate(t, plan)}
 	bank := s.Ledger("bank")
@@ -129,9 +135,9 @@ func newStorm(t *testing.T) *storm {
 }
 
 // keepSending mixes in calls that are refused, and calls that any delay makes expire.
-func keepSending(ctx context.Context, load *transfers) {
+func keepSending(ctx context.Context, load *transfers, rate int) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for ticks := time.Tick(time.Second / time.Duration(*stormRate)); ctx.Err() == nil; <-ticks {
+	for ticks := time.Tick(time.Second / time.Duration(rate)); ctx.Err() == nil; <-ticks {
 		to, timeout := recipient.String(), time.Duration(0)
 		switch random.IntN(10) {
 		case 0:
