@@ -137,8 +137,18 @@ func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
 		})
 		return asked
 	}
-	// A new stream measures the distance to its node. Sweeps are a second apart.
-	if settled, later := askedBySweep(4), askedBySweep(7); later != settled {
+	// A new stream measures the distance to its node, which takes longer on a busy machine. Its requests are at most
+	// half a second apart and sweeps a second, so it is over when none comes between two sweeps.
+	const mostToMeasure = 2 * 4 * 11 // For each node of each ledger, ten round trips and its height.
+	sweep := 4.0
+	before, settled := askedBySweep(sweep-1), askedBySweep(sweep)
+	for settled != before {
+		sweep++
+		if before, settled = settled, askedBySweep(sweep); settled > mostToMeasure {
+			t.Fatalf("the nodes were asked for their heights %d times in %v sweeps", settled, sweep)
+		}
+	}
+	if later := askedBySweep(sweep + 5); later != settled {
 		t.Errorf("the nodes were asked for their heights %d more times", later-settled)
 	}
 }
