@@ -100,6 +100,8 @@ func TestNodesWhoseDataIsGoneSaySo(t *testing.T) {
 	c.stop(c.all()...)
 	for _, node := range c.all() {
 		c.check(os.RemoveAll(c.data(node)))
+		// A node that was slow to start has kept proof of a block, which would be given as the reason instead.
+		c.check(os.RemoveAll(filepath.Join(filepath.Dir(c.watermark(node)), hindsight.File)))
 	}
 	c.start(c.all()...)
 	c.awaitReason(0, "its watermark shows that it signed block")
