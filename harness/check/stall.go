@@ -26,7 +26,8 @@ type stalls struct {
 	// marginMs and cutoffMs are the most that W4 allows. Votes that come late leave no record, so a worker that could
 	// have been voting at an expiry is taken to have been.
 	marginMs, cutoffMs int64
-	// expiredAt is the last block in which a call expired. A block ends one round that way at most.
+	// expiredAt is the last block in which a call expired. A block ends one round that way at most, and not before a
+	// call that a vote decides.
 	expiredAt uint32
 }
 
@@ -63,7 +64,7 @@ func (j *pairJudge) noteVerdict(verdict *record.Verdict) {
 	s.previousMs = j.blockTimeMs(verdict.Height)
 	switch {
 	case verdict.Reason == contract.Executed || verdict.Reason == contract.Refused:
-		s.marginMs = 0
+		s.marginMs, s.expiredAt = 0, 0
 	case verdict.Reason == contract.Expired && verdict.Height != s.expiredAt && j.couldBeVoting(verdict.Height):
 		s.marginMs = min(max(2*s.marginMs, marginBlocks*j.destination.IntervalMs, leastMarginMs), s.limitMs)
 		s.cutoffMs, s.expiredAt = max(s.cutoffMs, s.previousMs+s.marginMs), verdict.Height

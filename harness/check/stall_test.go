@@ -74,6 +74,12 @@ func TestR5AndW4AreTheOnlyGroundsForAStall(t *testing.T) {
 		{"a vote ends the doubling", true, []turn{
 			late, {1, 2, 90, 7, executed, none}, {1, 2, 9, 10, expired, none}, {1, 2, 15, 10, stalled, none},
 		}, 1},
+		{"the doubling begins again in the block of that vote", true, []turn{
+			late, {1, 2, 90, 6, executed, none}, late, {1, 2, 9, 10, expired, none}, {1, 2, 15, 10, stalled, none},
+		}, 0},
+		{"and from the first margin", true, []turn{
+			late, {1, 2, 90, 6, executed, none}, late, {1, 2, 9, 10, expired, none}, {1, 2, 16, 10, stalled, none},
+		}, 1},
 		{"a margin over the limit", true, []turn{
 			late, {1, 2, 9, 10, expired, none}, {1, 2, 16, 17, expired, none}, {1, 2, 27, 17, stalled, none},
 		}, 1},
