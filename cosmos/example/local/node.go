@@ -155,7 +155,9 @@ func consensusConfig(config chain.Config) *cmtconfig.Config {
 	c.P2P.PersistentPeers, c.P2P.PersistentPeersMaxDialPeriod = strings.Join(peers, ","), time.Second
 	c.P2P.PexReactor, c.P2P.AddrBookStrict, c.P2P.AllowDuplicateIP = false, false, true
 	c.P2P.AddrBook = "addresses.json"
-	c.P2P.FlushThrottleTimeout, c.Consensus.PeerGossipSleepDuration = 10*time.Millisecond, 10*time.Millisecond
+	// A node that is behind waits out several flushes for each block, and must get blocks faster than they are made.
+	c.P2P.FlushThrottleTimeout = min(10*time.Millisecond, config.Interval/50)
+	c.Consensus.PeerGossipSleepDuration = 10 * time.Millisecond
 	c.Consensus.TimeoutCommit, c.Consensus.TimeoutPropose = config.Interval, config.Interval+time.Second/2
 	// Nothing here searches for transactions or events, and an index of each transfer's would cost more than the
 	// transfer.
