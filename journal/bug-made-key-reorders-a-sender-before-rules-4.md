@@ -15,6 +15,7 @@ The exemption is deleted, with its patches. A key alone now names only a call wh
 The cost is large, and ends with `admin upgrade`. Before rules 4 a `Sender` saves two calls on a pair in each wait for finality, where keys of the client's making filled blocks. A made key that waits in its queue
 for longer than the key window is refused. Under rules 4 it costs nothing. A program that is built with an earlier client keeps its speed and its fault.
 The Cosmos storm ran under old rules, and came to need minutes for its `Sender`'s backlog. It now runs under rules 4, as a new chain does, with the same load and limits.
-A second reader found that narrower, so it also runs under the oldest rules at a quarter of the rate. The full rate under those rules is no longer tested.
+A second reader found that narrower, so it also runs under the oldest rules at the same rate, spread over 32 lanes. On one lane, a quarter of the rate
+left a backlog that outlasted the test's five minutes in one run of two on a busy machine, and few calls met the faults.
 
 `TestAKeyThatTheClientMadeMayBeSentAgainBesideItsSenderR8` now resends through another client under rules 3 too, and `TestAKeyAloneNamesOnlyACallThatIsInItsTurnR7` covers what a lost gateway may hold. Both were seen to fail without the fix.

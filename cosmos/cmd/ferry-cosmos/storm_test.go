@@ -40,14 +40,12 @@ type storm struct {
 
 // P1 to P3, R14 and R22, while processes are killed and power changes in every block. Then no relay runs
 // until calls have expired, every validator has been replaced, and the nodes have pruned that block.
-func TestStorm(t *testing.T) { runStorm(t, broker.NewestRules, *stormRate) }
+func TestStorm(t *testing.T) { runStorm(t, broker.NewestRules, 1) }
 
-// Under these rules a Sender saves only two calls in each wait for finality.
-func TestStormUnderTheOldestRules(t *testing.T) {
-	runStorm(t, broker.OldestRules, max(1, *stormRate/4))
-}
+// Under these rules a Sender saves only two calls on a pair in each wait for finality, so the same load needs lanes.
+func TestStormUnderTheOldestRules(t *testing.T) { runStorm(t, broker.OldestRules, 32) }
 
-func runStorm(t *testing.T, rules uint32, rate int) {
+func runStorm(t *testing.T, rules uint32, lanes int) {
 	s := newStorm(t, rules)
 	loads := []*transfers{s.transfers("bank", "shop"), s.transfers("shop", "bank")}
 	ctx, stop := context.WithCancel(s.ctx)
@@ -55,7 +53,8 @@ func runStorm(t *testing.T, rules uint32, rate int) {
 	defer background.Wait()
 	defer stop()
 	for _, load := range loads {
-		background.Go(func() { keepSending(ctx, load, rate) })
+		load.lanes = lanes
+		background.Go(func() { keepSending(ctx, load) })
 	}
 	background.Go(func() { s.keepStaking(ctx) })
 	progress := func() {
@@ -135,9 +134,9 @@ func newStorm(t *testing.T, rules uint32) *storm {
 }
 
 // keepSending mixes in calls that are refused, and calls that any delay makes expire.
-func keepSending(ctx context.Context, load *transfers, rate int) {
+func keepSending(ctx context.Context, load *transfers) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for ticks := time.Tick(time.Second / time.Duration(rate)); ctx.Err() == nil; <-ticks {
+	for ticks := time.Tick(time.Second / time.Duration(*stormRate)); ctx.Err() == nil; <-ticks {
 		to, timeout := recipient.String(), time.Duration(0)
 		switch random.IntN(10) {
 		case 0:

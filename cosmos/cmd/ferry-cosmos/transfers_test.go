@@ -18,11 +18,13 @@ import (
 // The payee is on the source of each transfer, and the recipient on its destination.
 var payee, recipient = sdk.AccAddress("payee..............."), sdk.AccAddress("recipient...........")
 
-// transfers sends coins from one chain to another on one ordered pair, and records what the app is told.
+// transfers sends coins from one chain to another on ordered pairs, and records what the app is told.
 type transfers struct {
 	*network
 	from, to string
 	sender   *client.Sender
+	// lanes is how many pairs take the calls in turn.
+	lanes int
 
 	// sent is in the order of sending. It belongs to the goroutine that sends.
 	sent []transfer
@@ -40,7 +42,7 @@ type transfer struct {
 
 func (n *network) transfers(from, to string) *transfers {
 	gateway := n.client(from)
-	t := &transfers{network: n, from: from, to: to, sender: gateway.NewSender()}
+	t := &transfers{network: n, from: from, to: to, sender: gateway.NewSender(), lanes: 1}
 	ctx, stop := context.WithCancel(n.ctx)
 	var listening sync.WaitGroup
 	n.Cleanup(func() { stop(); listening.Wait() })
@@ -63,6 +65,7 @@ func (n *network) transfers(from, to string) *transfers {
 func (t *transfers) send(amount uint64, to string, timeout time.Duration) {
 	payload, _ := json.Marshal(payment.Order{Amount: amount, Payee: payee.String(), Recipient: to})
 	call := client.Call{From: payment.Name, To: t.to + "/" + payment.Name, Payload: payload, Timeout: timeout}
+	call.Lane = uint8(len(t.sent) % t.lanes)
 	pending, err := t.sender.Send(t.ctx, call)
 	if err != nil {
 		t.Errorf("send from %s: %v", t.from, err)
@@ -78,10 +81,10 @@ func (t *transfers) settled() int {
 }
 
 // finish waits for every outcome. It sees that each call was saved once and ended once, in the order of
-// sending, and returns the reasons for rollbacks and the coins that were paid.
+// sending on its lane, and returns the reasons for rollbacks and the coins that were paid.
 func (t *transfers) finish() (reasons map[ferryv1.Reason]int, paid int64) {
 	for i, sent := range t.sent {
-		if saved, err := sent.Wait(t.ctx); err != nil || saved.Index != uint64(i+1) {
+		if saved, err := sent.Wait(t.ctx); err != nil || saved.Index != uint64(i/t.lanes+1) {
 			t.Fatalf("call %d from %s was saved as %+v: %v", i+1, t.from, saved, err)
 		}
 	}
@@ -89,9 +92,13 @@ func (t *transfers) finish() (reasons map[ferryv1.Reason]int, paid int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	reasons = map[ferryv1.Reason]int{}
-	for i, outcome := range t.outcomes {
-		if i >= len(t.sent) || outcome.GetIndex() != uint64(i+1) || outcome.GetKey() != t.sent[i].Key() {
-			t.Fatalf("outcome %d of %d on %s is %v", i+1, len(t.sent), t.from, outcome)
+	ended := make([]int, t.lanes)
+	for n, outcome := range t.outcomes {
+		lane := int(outcome.GetPair().GetLane())
+		i := ended[lane]*t.lanes + lane
+		ended[lane]++
+		if i >= len(t.sent) || outcome.GetIndex() != uint64(ended[lane]) || outcome.GetKey() != t.sent[i].Key() {
+			t.Fatalf("outcome %d of %d on %s is %v", n+1, len(t.sent), t.from, outcome)
 		}
 		reasons[outcome.GetReason()]++
 		if outcome.GetVerdict() == ferryv1.Verdict_VERDICT_EXECUTED {
