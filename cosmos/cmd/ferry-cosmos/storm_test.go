@@ -40,14 +40,20 @@ type storm struct {
 
 // P1 to P3, R14 and R22, while processes are killed and power changes in every block. Then no relay runs
 // until calls have expired, every validator has been replaced, and the nodes have pruned that block.
-func TestStorm(t *testing.T) {
-	s := newStorm(t)
+func TestStorm(t *testing.T) { runStorm(t, broker.NewestRules, 1) }
+
+// Under these rules a Sender saves only two calls on a pair in each wait for finality, so the same load needs lanes.
+func TestStormUnderTheOldestRules(t *testing.T) { runStorm(t, broker.OldestRules, 32) }
+
+func runStorm(t *testing.T, rules uint32, lanes int) {
+	s := newStorm(t, rules)
 	loads := []*transfers{s.transfers("bank", "shop"), s.transfers("shop", "bank")}
 	ctx, stop := context.WithCancel(s.ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
 	for _, load := range loads {
+		load.lanes = lanes
 		background.Go(func() { keepSending(ctx, load) })
 	}
 	background.Go(func() { s.keepStaking(ctx) })
@@ -91,15 +97,14 @@ func TestStorm(t *testing.T) {
 	s.checkCoins(s.fullNode("shop", 0), paid[1], paid[0])
 }
 
-func newStorm(t *testing.T) *storm {
+func newStorm(t *testing.T, rules uint32) *storm {
 	pruned := map[string]string{local.SettingKeep: "100"}
 	plan := netfile.Plan{
 		Name: "storm", Relays: 2,
 		Ledgers: []netfile.LedgerPlan{exampleChain("bank", 5, 100, pruned), exampleChain("shop", 1, 100, pruned)},
 	}
-	// Under older rules a Sender saves far fewer calls than the load offers.
 	for i := range plan.Ledgers {
-		plan.Ledgers[i].Rules = broker.NewestRules
+		plan.Ledgers[i].Rules = rules
 	}
 	s := &storm{network: generate(t, plan)}
 	bank := s.Ledger("bank")
