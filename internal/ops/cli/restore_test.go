@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -14,6 +15,14 @@ func copyDir(o *testnet.Operator, from, to string) {
 	o.Helper()
 	o.Must(os.RemoveAll(to))
 	o.Must(exec.CommandContext(o.Context(), "cp", "-Rp", from, to).Run())
+}
+
+// keepOnlyKeys removes what a node has noted of blocks beside its keys. One that was ever behind at a start has also
+// kept its peers' proof of that.
+func keepOnlyKeys(o *testnet.Operator, node string) {
+	for _, name := range []string{"watermark", "last-signed", "last-passed", hindsight.File} {
+		o.Must(os.RemoveAll(filepath.Join(o.Layout.ProcessKeys(node), name)))
+	}
 }
 
 // Promises 1 and 6: every machine of port is lost but for one disk, and the keys come back from a backup.
@@ -40,9 +49,7 @@ func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
 	}
 	o.Expect("restore port "+old, 1, "the watermark of port.node0")
 	for _, node := range nodes {
-		for _, name := range []string{"watermark", "last-signed", "last-passed"} {
-			o.Must(os.Remove(filepath.Join(o.Layout.ProcessKeys(node), name)))
-		}
+		keepOnlyKeys(o, node)
 	}
 	o.Expect("restore port "+old, 1, "node customs.node", "holds an attestation of block")
 
@@ -150,9 +157,7 @@ func TestALedgerThatRotatedUnseenMakesNoSecondGenesis(t *testing.T) {
 		for _, node := range nodes {
 			o.Must(os.RemoveAll(o.Layout.NodeData(node)))
 			copyDir(o, filepath.Join(backup, node), o.Layout.ProcessKeys(node))
-			for _, name := range []string{"watermark", "last-signed", "last-passed"} {
-				o.Must(os.RemoveAll(filepath.Join(o.Layout.ProcessKeys(node), name)))
-			}
+			keepOnlyKeys(o, node)
 		}
 	}
 
