@@ -9,6 +9,8 @@ const (
 	freeRun = 50 * time.Microsecond
 	// Two runs that differ by less than one part in chanceParts may be so close by chance.
 	chanceParts = 16
+	// A cost from leastSpared to longestTurn is remembered for mostSpared offers that do without it.
+	leastSpared, mostSpared = 2 * time.Millisecond, 24
 )
 
 // A speed is what the handler has shown on one pair, which says nothing of another. Calls may turn slow at any time,
@@ -23,6 +25,8 @@ type speed struct {
 	// which finds a cost that only some runs have.
 	single time.Duration
 	trial  int
+	// spared counts the offers since the last run that took about that long, or longer.
+	spared int
 	// lone says that the last run had one offer. Otherwise further is what each of its others added to single.
 	lone    bool
 	further time.Duration
@@ -31,7 +35,12 @@ type speed struct {
 }
 
 func (s speed) after(spent time.Duration, offers int) speed {
+	if s.spared += offers; spent >= s.single/2 {
+		s.spared = 0
+	}
 	switch {
+	case s.spared > 0 && s.spared <= mostSpared && s.single >= leastSpared && s.single < longestTurn:
+		// A few runs without the cost do not show that it is gone.
 	case offers == 1:
 		s.alone, s.single, s.trial = 2*s.alone, spent, 2
 	case s.single < freeRun || spent < s.single/2:

@@ -28,7 +28,7 @@ func TestTheCostOfCallingAHandlerEarnsItNoLongRuns(t *testing.T) {
 func TestAHandlerThatPaysForOnlySomeRunsGetsLongOnes(t *testing.T) {
 	const offers, trip, perOffer = 100_000, 40 * time.Millisecond, 20 * time.Microsecond
 	for _, local := range []time.Duration{0, time.Millisecond} {
-		for _, needTrip := range []float64{0.2, 0.5, 0.9} {
+		for _, needTrip := range []float64{0.1, 0.2, 0.5, 0.9} {
 			random, trips := rand.New(rand.NewPCG(1, 2)), 0
 			playRuns(offers, func(offers int) time.Duration {
 				spent := local + perOffer*time.Duration(offers)

@@ -16,3 +16,10 @@ A run now also grows by half while it takes about as long as the last lone offer
 **Cost:** nothing in speed. A handler with some slow calls now and then gets a longer run by chance, and can stall a call if the rest turn slow just then.
 
 `TestAHandlerThatPaysForOnlySomeRunsGetsLongOnes` was seen to fail without the fix, and `TestAHandlerWithSomeSlowCallsSeldomGetsLongRuns` holds the other side. The tester's case now serves all 6,000.
+
+## Nine calls in ten from memory
+
+Another tester, a model, found that this mended only part. With a trip of 100 ms that a tenth of the calls need, about 5,000 of 6,000 ran: each free run started the growth again.
+A cost of 2 to 250 ms is now remembered until 24 offers in a row have done without it, and all 6,000 run. The first test above has that case now, and was seen to fail without this.
+
+**Cost:** a handler with some slow calls of that length gets somewhat longer runs, and so more chance of a stall if the rest turn slow. Rarer misses, and longer trips that most calls do without, still start the growth again.
