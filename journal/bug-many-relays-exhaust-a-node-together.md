@@ -16,6 +16,9 @@ let the faulty keep the sound out.
 
 Not counted are an answer while it is built, and a stream's outbox. Sixteen relays that read nothing of a backlog took under 300 MiB, before and after.
 
+Sound relays behind a slow uplink stay far below the bounds, since [reads are fitted to their pace](slow-links.md). After a cut, twelve drained 3 MB on each of 30 routes at 6 MB/s in 26 s, and held 23 MiB at most.
+A build with bounds 32 times lower closed 125 connections in that case, and also took 26 s. That is one run of each, and no proof: a transfer that is moving can be closed.
+
 **Cost:** a lock is taken twice for each message to or from a relay, which was not timed. Sound relays that hold as much lose a connection too, and dial again. If 64 owners or more are faulty at once, a sound
 one with a delivery of 4 MiB can be the largest.
 
