@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -147,3 +148,8 @@ func (h *Host) admitAnnouncement(raw []byte) {
 // Kept returns the statements and attestation of a block with a rotation or a new encryption key, even after
 // it has gone to the archive. It works before Start.
 func (h *Host) Kept(height uint64) (*ledgerv1.Block, error) { return h.history.Keep(height) }
+
+// Vouched is history.History.Vouched. It works before Start.
+func (h *Host) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	return h.history.Vouched(ctx, height)
+}

@@ -11,6 +11,7 @@
 //   - An attestation is enough for a block only while no peer reports another trust root. Anything
 //     else, which includes all state and older history, needs f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
+//   - After a copy of the state, the history is not whole until the node's earlier blocks have proved to be part of it.
 //   - Only the ledger's own nodes are answered, and nothing runs while none of them is catching up.
 //
 // docs/storage.md is the operator's view. See journal/catching-up.md.
@@ -18,6 +19,7 @@ package catchup
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -59,8 +61,10 @@ type Config struct {
 	// RegistryOf reads the registry in the state after a block.
 	RegistryOf func(kv.Reader) *registry.Registry
 	// Kept, if set, returns the statements of a block with a rotation, which the store may have forgotten.
-	Kept   func(height uint64) (*ledgerv1.Block, error)
-	Logger *slog.Logger
+	Kept func(height uint64) (*ledgerv1.Block, error)
+	// Vouched, if set, returns the archive's block that the peers vouch for, whatever the store has at that height.
+	Vouched func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
+	Logger  *slog.Logger
 
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int

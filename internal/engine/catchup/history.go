@@ -13,10 +13,17 @@ import (
 
 const historyDomain = "ferry/history/v1"
 
-// Backfill copies the history that Level has skipped, and returns at once if there is none. It may run while
-// the ledger makes blocks, and goes on after a crash from where it was. It tries until the history is whole,
-// or the context ends.
+// Backfill copies the history that Level has skipped, and checks that the node's earlier blocks belong to it. It
+// returns at once if Level has skipped none. It may run while the ledger makes blocks, and goes on after a crash from
+// where it was. It tries until the history is whole, or the context ends.
 func (n *Node) Backfill(ctx context.Context) error {
+	if err := n.closeGaps(ctx); err != nil {
+		return err
+	}
+	return n.checkSeams(ctx)
+}
+
+func (n *Node) closeGaps(ctx context.Context) error {
 	first, last, found := n.store.Gap()
 	if !found {
 		return nil
@@ -53,13 +60,15 @@ func (n *Node) Backfill(ctx context.Context) error {
 	return err
 }
 
+const startAfresh = "move its data directory and its watermark aside, keep them, and start it again"
+
 func foreignError(height uint64) error {
-	return fmt.Errorf("its block %d is of another history than the other nodes': if theirs is the true one, move its "+
-		"data directory and its watermark aside, keep them, and start it again", height)
+	return fmt.Errorf("its block %d is of another history than the other nodes': if theirs is the true one, %s", height,
+		startAfresh)
 }
 
-// ownLeadsTo is false if the block before one that the peers agree on is of another history. A copy of the state
-// leaves the node's own blocks as they were.
+// ownLeadsTo is false if the block before one that the peers agree on is of another history. An earlier release
+// may have copied the state, and noted no seam.
 func (n *Node) ownLeadsTo(agreed *ledgerv1.Block) bool {
 	own, _ := n.store.Block(agreed.GetHeight() - 1) // It may be damaged, or in the archive.
 	return own == nil || Follows(own, agreed) == nil

@@ -49,8 +49,8 @@ func (s *session) hasAnotherHistory(ctx context.Context) bool {
 	if height == 0 {
 		return false
 	}
-	next, err := s.history(ctx, height+1, height+1)
-	return err == nil && !s.ownLeadsTo(next[0])
+	next, err := s.agreedBlock(ctx, height+1)
+	return err == nil && !s.ownLeadsTo(next)
 }
 
 // survey is what the peers say of their tips.

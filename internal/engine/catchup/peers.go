@@ -179,6 +179,9 @@ func (s *session) confirmBy(ctx context.Context, missing int, source *link, clai
 func fromAny[T any](
 	ctx context.Context, s *session, fetch func(context.Context, *link) (T, error),
 ) (answer T, failures error) {
+	if len(s.links) == 0 {
+		return answer, errors.New("no other node has any block")
+	}
 	for _, peer := range slices.Clone(s.links) {
 		answer, err := ask(ctx, peer, fetch)
 		if err == nil {

@@ -51,12 +51,13 @@ func (s *session) amongStocked(ctx context.Context) *session {
 	return nil
 }
 
-// amongValidators returns a session in which over a third of the validators are enough, or nil. It is for a ledger
+// amongValidators returns a session in which the validators alone are enough, or nil. It is for a ledger
 // whose spares are away or behind: all the nodes that can tell name the same validators.
 // See journal/bug-absent-spares-keep-ledger-halted.md.
 func (s *session) amongValidators(ctx context.Context) *session {
 	seats := s.seats()
-	enough := quorum.Faulty(seats.validators()) + 1
+	// A validator that has become a spare still has its key.
+	enough := quorum.LiarsIfShrunk(seats.validators(), seats.validators()) + 1
 	if s.store.Height() == 0 {
 		// It knows only the first validators, whose keys may have been retired long ago.
 		enough = quorum.Threshold(seats.validators())

@@ -118,16 +118,19 @@ func (s *session) pin(ctx context.Context, height uint64) (unpin func(), err err
 }
 
 func (s *session) importState(ctx context.Context, height uint64) (size int, err error) {
-	records, err := s.history(ctx, height, height)
+	record, err := s.agreedBlock(ctx, height)
 	if err != nil {
 		return 0, err
 	}
-	state, err := s.store.BeginImport(records[0])
+	if err := s.noteSeam(); err != nil {
+		return 0, err
+	}
+	state, err := s.store.BeginImport(record)
 	if err != nil {
 		return 0, err
 	}
 	defer state.Abandon()
-	spool := s.openSpool(height, commitmentOf(records[0]))
+	spool := s.openSpool(height, commitmentOf(record))
 	defer spool.close()
 	var from []byte
 	for chunk := spool.next(); chunk != nil; chunk = spool.next() {

@@ -1,56 +1,53 @@
 package catchup
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"testing"
-	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
-// The node's file knows of six validators. Two of them have since become spares, of which one may lie too.
-func TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk(t *testing.T) {
+// besideLiars returns node 0 of a ledger that has some of its blocks. The next few nodes run, and have made up more.
+func besideLiars(t *testing.T, size, liars, proved int, own uint64) (*member, *Seats) {
 	c := newChain()
 	forged := *c
-	forged.flavour = 1
-	nodes, seats := withSparesOff(t, c, 6, 3, 0, 0)
-	var six []ed25519.PublicKey
-	for range nodes {
-		six = append(six, identity.NewKey().Public().(ed25519.PublicKey))
+	forged.flavour, forged.forkAfter = 1, own
+	nodes, seats := withSparesOff(t, c, size, 1+liars, 0, proved)
+	advance(own, nodes[0])
+	for _, liar := range nodes[1 : 1+liars] {
+		liar.chain = &forged
+		advance(rotationHeight-1, liar)
 	}
-	seats.Root, nodes[0].config.Validators = quorum.Root(six), len(six)
-	nodes[0].restart()
-	nodes[1].chain, nodes[2].chain = &forged, &forged
-	advance(rotationHeight-1, nodes[1:3]...)
-	var wrong error
-	if _ = nodes[0].attempt(rotationHeight - 1); nodes[0].store.Height() > 0 {
-		wrong = fmt.Errorf("two of six nodes supplied %d blocks", nodes[0].store.Height())
-	}
-	openbug.Shows(t, "A node that has not heard of a smaller set allows for no lying spare", wrong)
+	return nodes[0], seats
 }
 
-func TestANodeDoesNotJoinItsFalseBlocksToAHole(t *testing.T) {
-	const lastOwn = 12
-	c := newChain()
-	forged := *c
-	forged.flavour, forged.forkAfter = 1, 5
-	nodes := newLedger(t, c, 4)
-	nodes[0].chain = &forged
-	advance(lastOwn, nodes[0])
-	advance(150, nodes[1:]...)
-	for _, peer := range nodes[1:] {
-		peer.scratch(lastOwn + 1)
+// The node takes every node for a validator. Some have since become spares, which may lie too and still have their keys.
+func TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk(t *testing.T) {
+	for size, liars := range map[int]int{5: 2, 6: 2, 8: 3, 10: 4} {
+		for _, own := range []uint64{0, 2} {
+			node, seats := besideLiars(t, size, liars, liars, own)
+			var all []ed25519.PublicKey
+			for range size {
+				all = append(all, identity.NewKey().Public().(ed25519.PublicKey))
+			}
+			seats.Root, node.config.Validators = quorum.Root(all), size
+			node.restart()
+			if node.attempt(rotationHeight-1) == nil || node.store.Height() > own {
+				t.Errorf("%d of %d nodes took it from block %d to %d", liars, size, own, node.store.Height())
+			}
+		}
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	must(t, nodes[0].Level(ctx, 150))
+}
+
+// The node's file knows of four validators. There are seven by now, of which two lie, and so do two spares.
+func TestValidatorsAndSparesSupplyNoFalseStateAfterTheSetHasGrown(t *testing.T) {
+	node, _ := besideLiars(t, 10, 4, 0, 0)
 	var wrong error
-	if nodes[0].Backfill(ctx) == nil {
-		wrong = fmt.Errorf("it has a whole history, with its false block %d", lastOwn)
+	if _ = node.attempt(rotationHeight - 1); node.store.Height() > 0 {
+		wrong = fmt.Errorf("four of ten nodes supplied %d blocks", node.store.Height())
 	}
-	openbug.Shows(t, "A node that followed a false history can keep its false blocks", wrong)
+	openbug.Shows(t, "A node that has not heard of a larger set allows for too few lying spares", wrong)
 }

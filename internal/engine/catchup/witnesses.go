@@ -5,11 +5,12 @@ import "tidewater.example/ferry/internal/wire/attest/quorum"
 // Witnesses is how many peers must now agree for one of them to be honest, on a state, a block or an archived span.
 //
 // That is one more than the validators and spares that may lie. Only a node that is level knows how many validators
-// there are. Any other also wants over a third of the nodes, since every spare may have been seated.
+// there are. Any other allows for every smaller set, and wants over a third of the nodes, since every spare may have
+// been seated.
 func (n *Node) Witnesses() int {
 	peers := len(n.config.Peers)
 	if seats := n.seats(); seats.Level {
-		return max(mayLie(peers+1, seats.validators())+1, min(peers/3+1, leastBesideSpares))
+		return max(quorum.Liars(peers+1, seats.validators())+1, min(peers/3+1, leastBesideSpares))
 	}
 	return n.witnessesAmong(peers)
 }
@@ -19,12 +20,6 @@ const leastBesideSpares = 3
 
 // witnessesAmong is Witnesses for a node that is behind, if it had only so many peers.
 func (n *Node) witnessesAmong(peers int) int {
-	return max(peers/3, mayLie(peers+1, n.config.Validators), mayLie(peers+1, n.seats().validators())) + 1
-}
-
-// mayLie counts under a third of the validators, and as many of the other nodes.
-func mayLie(nodes, validators int) int {
-	validators = min(validators, nodes)
-	faulty := quorum.Faulty(validators)
-	return faulty + min(faulty, nodes-validators)
+	byFile, byState := quorum.LiarsIfShrunk(peers+1, n.config.Validators), quorum.Liars(peers+1, n.seats().validators())
+	return max(peers/3, byFile, byState) + 1
 }

@@ -113,7 +113,7 @@ func (n *node) showSeats() {
 func (n *node) facts() decide.Facts {
 	facts := decide.Facts{
 		Now: time.Now(), Height: n.chain.height(), Attested: n.chain.attested(), Unstored: n.disk.store.owedSince,
-		Loaded: n.chain.started, Whole: n.whole,
+		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
 	}
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested = n.chain.unattested[0].since

@@ -99,6 +99,28 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 	}
 }
 
+// The true history is idle, so it never passes the false one.
+func TestR15ANodeThatRunsOnWithAFalseHistoryStopsAnswering(t *testing.T) {
+	idle := false
+	c := tracedCluster(t, func(_ int, cfg *comet.Config) { cfg.EmptyBlocks = !idle })
+	_, putBack := c.runFalseHistory(20, c.snapshot)
+	idle = true
+	c.start(c.all()...)
+	c.firstAnswer(0)
+	c.stop(1, 2, 3)
+	for node := 1; node < 4; node++ {
+		putBack[node]()
+		c.vouch(node)
+	}
+	c.start(1, 2, 3)
+	c.audit(1, c.save(1))
+	client := c.gateway(0)
+	c.until("node 0 says why it does not answer", func() bool {
+		_, err := client.Info(c.ctx, &ledgerv1.InfoRequest{})
+		return err != nil && strings.Contains(err.Error(), "gone on with another history")
+	})
+}
+
 // backUpWithWatermark covers what the runbook has put back, and nothing else.
 func (c *cluster) backUpWithWatermark(node int) (putBack func()) {
 	putDataBack := c.backUp(node)

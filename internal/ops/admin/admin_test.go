@@ -38,6 +38,8 @@ type standIn struct {
 	info     *ledgerv1.InfoResponse
 	registry *ledgerv1.RegistryResponse
 	keys     *memberv1.ValidatorsResponse
+	// hidesAll has it name no open pair.
+	hidesAll bool
 }
 
 var errBusy = connect.NewError(connect.CodeUnavailable, "busy")
@@ -55,7 +57,10 @@ func (s standIn) Validators(context.Context, *memberv1.ValidatorsRequest) (*memb
 }
 
 // OpenPairs hides the true pairs, and names a false one twice.
-func (standIn) OpenPairs(context.Context, *memberv1.OpenPairsRequest) (*memberv1.OpenPairsResponse, error) {
+func (s standIn) OpenPairs(context.Context, *memberv1.OpenPairsRequest) (*memberv1.OpenPairsResponse, error) {
+	if s.hidesAll {
+		return new(memberv1.OpenPairsResponse), nil
+	}
 	invented := &ferryv1.PairStatus{Pair: &ferryv1.Pair{From: "nonsense"}, Outbound: 1}
 	return &memberv1.OpenPairsResponse{Pairs: []*ferryv1.PairStatus{invented, invented}}, nil
 }
@@ -200,6 +205,19 @@ func TestOneNodeCannotHideAnOpenCall(t *testing.T) {
 		if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); len(calls) != 1 || calls[0].GetKey() != "lost" {
 			t.Fatalf("got %v, %v", calls, err)
 		}
+	}
+
+	// The admin now takes three of the nodes for adapters, and then reaches only the liar.
+	f.port.Engine, f.port.Validators, f.port.Nodes = "attached", nil, f.port.Nodes[:3]
+	if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); len(calls) != 1 || calls[0].GetKey() != "lost" {
+		t.Errorf("three adapters give %v, %v", calls, err)
+	}
+	f.impersonate(0, standIn{hidesAll: true})
+	for node := 1; node < 3; node++ {
+		f.port.Nodes[node].Key = identity.Public(identity.NewKey())
+	}
+	if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); err == nil {
+		t.Errorf("one adapter of three gives %v", calls)
 	}
 }
 

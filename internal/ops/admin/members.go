@@ -89,6 +89,7 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 }
 
 // openPairs lists the pairs that a sound node says have such calls. Faulty nodes can neither add one nor hide one.
+// One of two adapters can add one, in which the reads that follow find no call.
 func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pair, _ error) {
 	lists, err := directory.AskEach(ctx, a.Ledger.Nodes, a.config.Key,
 		func(ctx context.Context, link *directory.Link) (*memberv1.OpenPairsResponse, error) {
@@ -101,9 +102,10 @@ func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pa
 				}
 			}
 		})
-	faulty := quorum.Faulty(len(lists))
+	nodes := len(lists)
+	faulty := quorum.Believed(nodes, a.Ledger.Traits().Attached) - 1
 	lists = slices.DeleteFunc(lists, func(list *memberv1.OpenPairsResponse) bool { return list == nil })
-	if len(lists) <= 2*faulty {
+	if len(lists) < min(2*faulty+1, nodes) {
 		return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
 	}
 	listers := map[route.Pair][]int{}
@@ -115,7 +117,7 @@ func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pa
 				continue
 			}
 			listers[name] = append(listers[name], node)
-			if len(listers[name]) == faulty+1 {
+			if len(listers[name]) == min(faulty+1, len(lists)-faulty) {
 				pairs = append(pairs, &ferryv1.Pair{From: name.From, To: name.To, Lane: uint32(name.Lane)})
 			}
 		}

@@ -35,14 +35,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 		return hint.Next(fmt.Errorf("the nodes of %s might not follow a record with fewer of them than it had "+
 			"validators at first", name), "nothing was sent: run `ferry admin upgrade %s` first", name)
 	}
-	// Over a third of the nodes must answer for the admin to believe them.
-	needed, signers := quorum.Faulty(len(next))+1, 0
+	// Enough nodes must answer for the admin to believe them. Of two adapters one must do, or no second could be added.
+	needed, signers := min(quorum.Believed(len(next), a.Ledger.Traits().Attached), max(1, len(next)-1)), 0
 	if a.Ledger.Traits().Consensus {
 		signers = quorum.Threshold(len(ValidatorsOf(current)))
-	}
-	// An adapter is removed on the word of the others, and two must agree.
-	if a.Ledger.Traits().Attached && len(next) > 2 {
-		needed = max(needed, 2)
 	}
 	// A node that cannot take its new address keeps the former, so it counts at either.
 	var spared []netfile.Node

@@ -44,12 +44,12 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) 
 	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
-	parts, share := 3, "a third"
-	if hasSpares := len(ledger.Nodes) > len(ledger.LatestValidators()); hasSpares {
-		parts, share = 2, "half"
+	share, needed := "Over half", len(ledger.Nodes)/2+1
+	if len(ledger.Nodes) <= 4 {
+		share, needed = "Over a third", len(ledger.Nodes)/3+1
 	}
-	if parts*len(done.Here) <= len(ledger.Nodes) {
-		fmt.Fprintf(w, "Over %s of the nodes need this data. Until then, run this on the machines of %s.\n", share,
+	if len(done.Here) < needed {
+		fmt.Fprintf(w, "%s of the nodes need this data. Until then, run this on the machines of %s.\n", share,
 			strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")

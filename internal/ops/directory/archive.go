@@ -25,7 +25,7 @@ func LearnArchive(ctx context.Context, l *netfile.Ledger) error {
 		}
 		said := archive{answer.GetArchive().GetPlace(), answer.GetArchive().GetVersioned()}
 		votes[said]++
-		if votes[said] == Believed(l.Nodes) {
+		if votes[said] == believed(l.Nodes) {
 			agreed = append(agreed, said)
 		}
 		doubted = doubted || said.place != l.Archive
@@ -33,7 +33,7 @@ func LearnArchive(ctx context.Context, l *netfile.Ledger) error {
 	if len(agreed) == 1 {
 		l.Archive, l.ArchiveVersioned = agreed[0].place, agreed[0].versioned
 	} else if doubted {
-		return errors.Join(fmt.Errorf("no one archive is named by %d of the %d nodes of %s", Believed(l.Nodes),
+		return errors.Join(fmt.Errorf("no one archive is named by %d of the %d nodes of %s", believed(l.Nodes),
 			len(l.Nodes), l.Name), err)
 	}
 	return nil

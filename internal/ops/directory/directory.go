@@ -45,7 +45,7 @@ func Exchange(
 		return kept.add(answer)
 	})
 	answers := Answers{
-		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), Believed(nodes),
+		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), believed(nodes),
 	}
 	if !answers.enough(len(answers.list)) {
 		return answers, err
@@ -53,14 +53,9 @@ func Exchange(
 	return answers, nil
 }
 
-// Believed is the fewest of a ledger's nodes among which one must be honest. Several nodes with no consensus are
-// adapters, of which one may lie even among two or three.
-func Believed(nodes []netfile.Node) int {
-	faulty := quorum.Faulty(len(nodes))
-	if len(nodes) > 1 && nodes[0].ConsensusAddress == "" {
-		faulty = max(faulty, 1)
-	}
-	return faulty + 1
+// believed takes nodes with no consensus address for adapters. A simulated ledger has only one.
+func believed(nodes []netfile.Node) int {
+	return quorum.Believed(len(nodes), len(nodes) > 0 && nodes[0].ConsensusAddress == "")
 }
 
 func (a Answers) enough(nodes int) bool { return nodes >= max(a.needed, 1) }

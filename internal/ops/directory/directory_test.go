@@ -19,7 +19,7 @@ func TestRecordNeedsOverAThirdOfTheNodes(t *testing.T) {
 		1: {{forged, forged, stranger, stranger}, {older}, {older}, {later}},
 		2: {{older}, {older}, {later}, {later}},
 	} {
-		answers := Answers{needed: Believed(make([]netfile.Node, 4))}
+		answers := Answers{needed: believed(make([]netfile.Node, 4))}
 		for _, records := range said {
 			answers.list = append(answers.list, &memberv1.ExchangeResponse{Records: records})
 		}

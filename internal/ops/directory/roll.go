@@ -80,7 +80,7 @@ func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey)
 		}
 		said := [2]string{roll.Ledger, roll.Fingerprint()}
 		roll.Address, alike[said] = nodes[i].Address, append(alike[said], roll)
-		if len(alike[said]) == Believed(nodes) {
+		if len(alike[said]) == believed(nodes) {
 			agreed = append(agreed, alike[said][0])
 		}
 	}
@@ -92,7 +92,7 @@ func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey)
 	}
 	// Two rolls can both have the votes while a change spreads. That passes, like a node that is down.
 	return nil, connect.Errorf(connect.CodeUnavailable, "%v", errors.Join(fmt.Errorf(
-		"no one list of members comes from %d of the ledger's %d nodes", Believed(nodes), len(nodes)), err))
+		"no one list of members comes from %d of the ledger's %d nodes", believed(nodes), len(nodes)), err))
 }
 
 func rollIn(answer *memberv1.ExchangeResponse) (*Roll, error) {

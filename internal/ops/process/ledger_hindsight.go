@@ -112,7 +112,7 @@ func (p *process) askNode(ctx context.Context, peer, name string, tip hindsight.
 // fewer at work the ledger takes no calls either. Adapters all read one chain.
 func quorumOf(l *netfile.Ledger) int {
 	if attached := l.TrustRoot != nil; attached {
-		return quorum.Faulty(len(l.Nodes)) + 1
+		return quorum.Believed(len(l.Nodes), attached)
 	}
 	return quorum.Threshold(min(len(l.Nodes), len(l.LatestValidators())))
 }

@@ -59,3 +59,12 @@ func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
 		t.Errorf("it was shown the blocks %v", shown)
 	}
 }
+
+func TestOneOfAFewAdaptersDoesNotAnswerForItsLedger(t *testing.T) {
+	for adapters, want := range map[int]int{1: 1, 2: 2, 3: 2, 4: 2, 7: 3} {
+		peer := &netfile.Ledger{TrustRoot: new(netfile.TrustRoot), Nodes: make([]netfile.Node, adapters)}
+		if got := quorumOf(peer); got != want {
+			t.Errorf("%d of %d adapters are enough, want %d", got, adapters, want)
+		}
+	}
+}

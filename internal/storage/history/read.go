@@ -107,11 +107,7 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 	if err != nil {
 		return nil, err
 	}
-	var formers []string
-	if h.moving.Load() {
-		formers = h.formers
-	}
-	block, err := h.archive.Block(ctx, manifest, height, formers...)
+	block, err := h.blockIn(ctx, manifest, height)
 	if pinned && archive.IsLoss(err) && h.repin(ctx, span, manifest) {
 		return h.archivedBlock(ctx, height)
 	} else if err != nil {
@@ -122,4 +118,25 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 		return nil, err
 	}
 	return block, nil
+}
+
+func (h *History) blockIn(ctx context.Context, manifest archive.Manifest, height uint64) (*ledgerv1.Block, error) {
+	var formers []string
+	if h.moving.Load() {
+		formers = h.formers
+	}
+	return h.archive.Block(ctx, manifest, height, formers...)
+}
+
+// Vouched returns the archive's block that the siblings vouch for. It goes by neither the node's own block of that
+// height nor its pin, which may be of another history.
+func (h *History) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	if h.archive == nil {
+		return nil, errors.New("the ledger has no archive")
+	}
+	manifest, err := h.vouched(ctx, spanOf(height), true)
+	if err != nil {
+		return nil, err
+	}
+	return h.blockIn(ctx, manifest, height)
 }

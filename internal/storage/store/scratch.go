@@ -2,8 +2,11 @@ package store
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-// scratchName is a file that no store reads.
-const scratchName = "incoming-state"
+// No store reads these files.
+const scratchName, seamsName = "incoming-state", "seams"
 
 // Scratch names a file in the data directory, in which the caller may keep the chunks of an Import over a restart.
 func (s *Store) Scratch() (fs vfs.FS, path string) { return s.log.dir.fs, s.log.dir.join(scratchName) }
+
+// Seams names a file in the data directory, in which the caller may note the blocks that came before an Import.
+func (s *Store) Seams() (fs vfs.FS, path string) { return s.log.dir.fs, s.log.dir.join(seamsName) }

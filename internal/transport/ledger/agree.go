@@ -32,14 +32,11 @@ func thresholds(nodes []Node) (witnesses, working int) {
 	if nodes[0].Validators > 0 {
 		validators = nodes[0].Validators
 	}
-	// Adapters have no consensus to keep, so two are enough to catch a liar, and three to go on without it.
-	if nodes[0].Validators == 0 && (count == 2 || count == 3) {
-		return 2, 2
-	}
+	least := quorum.Believed(count, nodes[0].Validators == 0)
 	faulty, spares := quorum.Faulty(validators), max(0, count-validators)
-	working = min(validators-faulty, count-quorum.Faulty(count))
+	working = min(validators-faulty, count-least+1)
 	// The network file may not know that the spares have since been seated.
-	witnesses = max(min(faulty+1+spares, working), quorum.Faulty(count)+1)
+	witnesses = max(min(faulty+1+spares, working), least)
 	return witnesses, max(working, witnesses)
 }
 

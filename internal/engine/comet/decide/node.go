@@ -25,6 +25,8 @@ type Facts struct {
 	// Height is the last decided block. Any after Attested have awaited their attestations since Unattested.
 	Height, Attested int64
 	Unattested       time.Time
+	// TimeMs is the time of the last decided block, or zero if that is unknown.
+	TimeMs int64
 	// Unstored is when the last block was decided if the store still lacks it, and otherwise zero.
 	Unstored time.Time
 	// Loaded says that the host has a state, and Whole that the history has no gap.
@@ -85,6 +87,7 @@ func New(cfg Config) *Node {
 // Next returns what is to be done now. The list is valid until the next call.
 func (n *Node) Next(facts Facts) []any {
 	n.facts, n.effects, n.deadline = facts, n.effects[:0], facts.Now.Add(reportEvery)
+	n.last = Dated{facts.Height, facts.TimeMs}
 	n.lookAround()
 	if n.ballot != nil {
 		n.follow()

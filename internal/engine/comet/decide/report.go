@@ -21,6 +21,8 @@ type Report struct {
 	Oldest int64 `json:"oldest"`
 	// Decided is the last block that it has run. Another node may have shown that one already.
 	Decided int64 `json:"decided"`
+	// Last is the last block that it holds. Earlier releases leave it out.
+	Last Dated `json:"last"`
 	// Witness is false while the node knows that it may lack blocks that were shown to someone.
 	Witness bool `json:"witness"`
 	// OneShort says that the only such block is the next, which it has signed.
@@ -35,6 +37,12 @@ type Report struct {
 	Passed uint64 `json:"passed"`
 	// ClockUs is its machine's clock.
 	ClockUs int64 `json:"clock_us"`
+}
+
+// Dated is a decided block's height and time. The time is zero if it is unknown.
+type Dated struct {
+	Height int64 `json:"height"`
+	TimeMs int64 `json:"time_ms"`
 }
 
 // told is what a node last told its peers and its operator, and when.
@@ -65,7 +73,7 @@ func (n *Node) report() {
 	n.told.news, n.told.reportedAt = now, n.facts.Now
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
-		Signing: n.signing, Passed: n.passed.Number(),
+		Signing: n.signing, Passed: n.passed.Number(), Last: n.last,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))
@@ -92,13 +100,16 @@ func (n *Node) explain() {
 }
 
 func (n *Node) obstacle() string {
-	const remedy = "; it waits to copy the blocks from over a third of the nodes, and if fewer have them, " +
+	const remedy = "; it waits to copy the blocks from enough of the nodes, and if fewer have them, " +
 		"`ferry restore` brings the ledger back from one node's data"
 	if n.answering {
 		return ""
 	}
 	stored, absent := n.facts.Height, n.names(func(p *peer) bool { return !p.linked })
 	switch {
+	case n.isForsaken():
+		return "the other validators have gone on with another history than this node's: see \"Frozen peer\" in " +
+			"docs/runbook.md"
 	case n.proven > 0:
 		return n.proof.Explain(uint64(stored)) + remedy
 	case n.cfg.Marked > stored:

@@ -21,6 +21,8 @@ type peer struct {
 	testimony *Report
 	// turn is that of the other validator that it stands for. It stands for one at most.
 	turn int
+	// parted says that its last block was of another history, when this node could last tell on this link.
+	parted bool
 }
 
 // standing decides from peers' reports whether this node may sign and answer.
@@ -54,6 +56,8 @@ type standing struct {
 	height int64
 	turns  Turns
 	turnOf map[Address]int
+	// last is the last decided block.
+	last Dated
 
 	// cleared is set once it has caught up. It may have signed heights up to doubtful before it started.
 	cleared  bool
@@ -108,6 +112,10 @@ func (s *standing) Hear(from int, r Report) {
 		p.testimony = &r
 	}
 	p.Report, p.connected, p.heard, p.decided = r, true, true, max(p.decided, r.Height)
+	// Within one history, each block is dated after the one before.
+	if theirs, own := r.Last, s.last; theirs.Height <= own.Height && theirs.TimeMs != 0 && own.TimeMs != 0 {
+		p.parted = theirs != own && (theirs.Height == own.Height || theirs.TimeMs > own.TimeMs)
+	}
 	s.seat(p)
 	s.judge()
 }
@@ -120,7 +128,7 @@ func (s *standing) Heard(from int) (_ Report, connected bool) {
 // Lose says that a peer's link has ended.
 func (s *standing) Lose(from int) {
 	p := s.peers[from]
-	p.linked, p.connected, p.decided = false, false, 0
+	p.linked, p.connected, p.parted, p.decided = false, false, false, 0
 	s.judge()
 }
 
@@ -263,7 +271,15 @@ func (s *standing) maySign(height int64, inFreshRound bool) bool {
 func (s *standing) mayAnswer() bool {
 	size := len(s.turns)
 	caughtUp := s.cleared && s.current && !s.forgetful() && !s.lagging
-	return caughtUp && 3*(size-s.reached) <= 2*size && s.height > 0
+	return caughtUp && 3*(size-s.reached) <= 2*size && s.height > 0 && !s.isForsaken()
+}
+
+// isForsaken reports whether an honest validator has another history than this node, as after the ledger was put back
+// without it. Either their blocks' times show that, or a quorum is deciding a height that a quorum has long attested.
+func (s *standing) isForsaken() bool {
+	size := len(s.turns)
+	redoes := func(p *peer) bool { return isSigning(p) && max(p.Height, p.Decided) < s.height-s.maxLag }
+	return overAThird(s.count(func(p *peer) bool { return p.parted }), size) || 3*s.count(redoes) > 2*size
 }
 
 // isPast reports whether a peer has gone on, and can no longer give the next block whole.

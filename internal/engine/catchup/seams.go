@@ -1,0 +1,120 @@
+package catchup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/files"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A seam is the last block that a node had before it copied a state. The copy says nothing of the blocks up to there,
+// which may be of a false history. It is kept on the disk until they prove true, since the gap after it may close first.
+type seam struct {
+	Height     uint64
+	Commitment route.Hash
+	Digest     historyDigest
+}
+
+func seamAt(record *ledgerv1.Block) seam {
+	at := seam{Height: record.GetHeight(), Commitment: commitmentOf(record)}
+	at.Digest.add(record)
+	return at
+}
+
+func (n *Node) seams() ([]seam, error) {
+	stored, err := files.Read(n.store.Seams())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(stored) == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	seams := make([]seam, (len(stored)-1)/binary.Size(seam{})+1)
+	if _, err := binary.Decode(stored, binary.BigEndian, seams); err != nil {
+		_, path := n.store.Seams()
+		return nil, fmt.Errorf("%w: %s is cut short", store.ErrCorrupt, path)
+	}
+	return seams, nil
+}
+
+func (n *Node) setSeams(seams []seam) error {
+	disk, path := n.store.Seams()
+	encoded, _ := binary.Append(nil, binary.BigEndian, seams) // every field has a fixed size
+	return files.Replace(disk, path, encoded)
+}
+
+// noteSeam comes before a copy of the state.
+func (n *Node) noteSeam() error {
+	height := n.store.Attested()
+	own, err := n.store.Block(height)
+	for ; errors.Is(err, store.ErrCorrupt); own, err = n.store.Block(height) {
+		height--
+	}
+	if errors.Is(err, store.ErrNoBlock) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	seams, err := n.seams()
+	if err != nil || slices.Contains(seams, seamAt(own)) {
+		return err
+	}
+	return n.setSeams(append(seams, seamAt(own)))
+}
+
+// checkSeams returns once every seam has proved true, or one false. A ledger's only node has the only history.
+func (n *Node) checkSeams(ctx context.Context) error {
+	seams, err := n.seams()
+	if err != nil || len(seams) == 0 || len(n.config.Peers) == 0 {
+		return err
+	}
+	for _, own := range seams {
+		var holds bool
+		if err := n.persist(ctx, "check its own blocks", func(s *session) (err error) {
+			holds, err = s.bearsOut(ctx, own)
+			return err
+		}); err != nil {
+			return err
+		}
+		if !holds {
+			return foreignError(own.Height)
+		}
+	}
+	return n.setSeams(nil)
+}
+
+// bearsOut compares a seam with the peers' block of that height or the next, or else with the archive's.
+func (s *session) bearsOut(ctx context.Context, own seam) (bool, error) {
+	sources := []func(context.Context, uint64) (*ledgerv1.Block, error){s.agreedBlock}
+	if s.config.Vouched != nil {
+		sources = append(sources, s.config.Vouched)
+	}
+	var failures error
+	for _, read := range sources {
+		same, errSame := read(ctx, own.Height)
+		if errSame == nil {
+			return seamAt(same) == own, nil
+		}
+		next, errNext := read(ctx, own.Height+1)
+		if errNext == nil && chained(next) {
+			return reports(own.Commitment, next), nil
+		}
+		failures = errors.Join(failures, errSame, errNext)
+	}
+	return false, fmt.Errorf("nothing shows that its block %d is of the other nodes' history. If their copies of that "+
+		"block and the next are lost for good, %s: %w", own.Height, startAfresh, failures)
+}
+
+func (s *session) agreedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	records, err := s.history(ctx, height, height)
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil
+}

@@ -1,0 +1,96 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+const lastOwn, copiedHeight = 12, 150
+
+// copiedOver returns a ledger whose node 0 has copied the state over its own blocks, which may be false, and restarted.
+func copiedOver(t *testing.T, c *chain, isFalse bool) []*member {
+	nodes := newLedger(t, c, 4)
+	if forged := *c; isFalse {
+		forged.flavour, forged.forkAfter = 1, 5
+		forged.load = func(_ kv.Store, record *ledgerv1.Block) { record.TimeUnixMs++ }
+		nodes[0].chain = &forged
+	}
+	advance(lastOwn, nodes[0])
+	advance(copiedHeight, nodes[1:]...)
+	must(t, nodes[0].Level(t.Context(), copiedHeight))
+	nodes[0].restart()
+	return nodes
+}
+
+// archiveUpTo has node 0 cover its gap as the peers let go of their blocks. It returns what reads their archive.
+func archiveUpTo(t *testing.T, nodes []*member) func(context.Context, uint64) (*ledgerv1.Block, error) {
+	archive := newLedger(t, nodes[1].chain, 1)[0]
+	advance(lastOwn+1, archive)
+	for _, peer := range nodes[1:] {
+		peer.wipe()
+	}
+	_, err := nodes[0].store.Cover(copiedHeight)
+	must(t, err)
+	return func(_ context.Context, height uint64) (*ledgerv1.Block, error) { return archive.store.Block(height) }
+}
+
+func TestANodeKeepsItsEarlierBlocksOnlyIfTheyAreTrue(t *testing.T) {
+	damaged := func(height uint64) func(*testing.T, []*member) {
+		return func(_ *testing.T, nodes []*member) {
+			for _, peer := range nodes[1:] {
+				peer.scratch(height)
+			}
+		}
+	}
+	archived := func(t *testing.T, nodes []*member) { nodes[0].Node.config.Vouched = archiveUpTo(t, nodes) }
+	for name, c := range map[string]struct {
+		unchained uint64
+		prepare   func(*testing.T, []*member)
+	}{
+		"the next is damaged":   {0, damaged(lastOwn + 1)},
+		"its last is damaged":   {0, damaged(lastOwn)},
+		"rules 1":               {20, func(*testing.T, []*member) {}},
+		"archived":              {0, archived},
+		"archived, and rules 1": {20, archived},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, isFalse := range []bool{true, false} {
+				chain := newChain()
+				chain.unchained = c.unchained
+				nodes := copiedOver(t, chain, isFalse)
+				c.prepare(t, nodes)
+				for range 2 {
+					err := nodes[0].Backfill(t.Context())
+					if (err != nil) != isFalse || isFalse && !strings.Contains(err.Error(), "block 12 is of another") {
+						t.Errorf("its blocks are false: %v, and it gives %v", isFalse, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestANodeHasNoWholeHistoryUntilTheArchiveBearsItsBlocksOut(t *testing.T) {
+	nodes := copiedOver(t, newChain(), false)
+	node, archive := nodes[0], archiveUpTo(t, nodes)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	down := func(context.Context, uint64) (*ledgerv1.Block, error) {
+		cancel()
+		return nil, errors.New("the archive is down")
+	}
+	node.Node.config.Vouched = down
+	if err := node.Backfill(ctx); err == nil || !strings.Contains(err.Error(), "the archive is down") {
+		t.Fatalf("got %v", err)
+	}
+	node.Node.config.Vouched = archive
+	must(t, node.Backfill(t.Context()))
+	node.Node.config.Vouched = down
+	must(t, node.Backfill(ctx))
+}
