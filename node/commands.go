@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // The groups under which help can list an added command.
@@ -41,6 +42,9 @@ type Ledger struct {
 	// AdminKey loads the admin key of its genesis, if that is on this machine.
 	AdminKey func() (ed25519.PrivateKey, error)
 }
+
+// Believed is the fewest of its adapters, or of their full nodes, among which one must be sound.
+func (l *Ledger) Believed() int { return quorum.Believed(len(l.Nodes), true) }
 
 // LoadLedger finds a ledger of an engine, in the network that a command's global flags name.
 func LoadLedger(cmd *cobra.Command, engine, name string) (*Ledger, error) {

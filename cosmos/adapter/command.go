@@ -2,7 +2,6 @@ package adapter
 
 import (
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/spf13/cobra"
 
-	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 	"tidewater.example/ferry/cosmos/x/ferry"
@@ -106,19 +104,4 @@ func printJoin(ctx context.Context, s Session, args []string) error {
 		return err
 	}
 	return node.Print(s.Command, json.RawMessage(encoded), func(w io.Writer) { fmt.Fprintf(w, "%s\n", encoded) })
-}
-
-func printRoot(ctx context.Context, s Session, _ []string) error {
-	status, err := s.Node.Module.Status(ctx, &modulev1.StatusRequest{})
-	if err != nil {
-		return err
-	}
-	root, err := attestation.DecodeRoot(status.Root)
-	if err != nil {
-		return err
-	}
-	expires := time.UnixMilli(root.ExpiresMs).UTC().Format(time.RFC3339)
-	return node.Print(s.Command, map[string]any{"root": status.Root, "expires": expires}, func(w io.Writer) {
-		fmt.Fprintln(w, base64.StdEncoding.EncodeToString(status.Root))
-	})
 }

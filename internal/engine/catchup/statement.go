@@ -28,6 +28,17 @@ func StateStatement(
 	}.Statement()
 }
 
+// Seeded is false if a block's state statement shows that it was made from another seed, and so another proposal.
+func Seeded(record *ledgerv1.Block, seed route.Seed) bool {
+	if !chained(record) {
+		return true
+	}
+	statement := lastStatement(record)
+	value := statement[len(statement)-stateValueBytes:]
+	salt := seed.Conceal(route.Hash(value[route.SaltBytes:]))
+	return bytes.HasPrefix(value, salt[:route.SaltBytes])
+}
+
 // unsortedRules is the first version of the rules under which writes are digested in the order that they were made.
 const unsortedRules = 3
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
@@ -162,6 +163,10 @@ func (b *ballot) takeDecision(m message) error {
 		return nil
 	}
 	if forParent {
+		// After a ledger was put back, a peer may bring another history's decision of that height.
+		if !catchup.Seeded(b.last, d.choices.Seed) {
+			return nil
+		}
 		return b.disk.recent.decide(d)
 	}
 	if b.continues(d, m.peer) {

@@ -105,7 +105,7 @@ func (c *Client) keepSubmitting(ctx context.Context, raw []byte) error {
 			return nil
 		}
 		// A liar may take the batch and drop it.
-		if c.witnesses > 1 {
+		if c.Witnesses() > 1 {
 			c.Move()
 		}
 	}

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -20,25 +18,6 @@ const (
 	// Nodes that differ are asked again after pauses that double from firstRetry, so many times.
 	maxRounds = 8
 )
-
-// thresholds returns how many nodes must give an answer for a sound validator to be among them, and how many are
-// sure to be at work while the ledger makes blocks.
-//
-// A client cannot tell a spare from a validator. So each spare asks for one more witness, for as long as the sound
-// validators can still provide them all. See journal/verified-reads.md.
-func thresholds(nodes []Node) (witnesses, working int) {
-	names := namesOf(nodes)
-	count, validators := len(names), len(names)
-	if nodes[0].Validators > 0 {
-		validators = nodes[0].Validators
-	}
-	least := quorum.Believed(count, nodes[0].Validators == 0)
-	faulty, spares := quorum.Faulty(validators), max(0, count-validators)
-	working = min(validators-faulty, count-least+1)
-	// The network file may not know that the spares have since been seated.
-	witnesses = max(min(faulty+1+spares, working), least)
-	return witnesses, max(working, witnesses)
-}
 
 // namesOf has each node once. One that is moving is listed at both its addresses.
 func namesOf(nodes []Node) map[string]bool {
@@ -163,10 +142,10 @@ func (h *hearing[Answer]) take(t testimony[Answer]) ([]Answer, error) {
 		}
 	}
 	replied, awaited, refusal := h.lack()
-	if refusal != nil && replied >= c.quorum {
+	if refusal != nil && replied >= c.working() {
 		return nil, c.wrap(refusal)
 	}
-	if h.hopeless() && (refusal == nil || replied+awaited < c.quorum) {
+	if h.hopeless() && (refusal == nil || replied+awaited < c.working()) {
 		return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
 	}
 	return nil, nil
@@ -200,8 +179,8 @@ func (h *hearing[Answer]) hopeless() bool {
 			refused++
 		}
 	}
-	tooFewAnswers := answered+awaited < h.client.witnesses
-	return tooFewAnswers && (awaited == 0 || refused+awaited < h.client.witnesses)
+	tooFewAnswers := answered+awaited < h.client.Witnesses()
+	return tooFewAnswers && (awaited == 0 || refused+awaited < h.client.Witnesses())
 }
 
 // bearOut keeps an answer, and returns it with those like it if they are enough.
@@ -216,7 +195,7 @@ func (h *hearing[Answer]) bearOut(t testimony[Answer]) []Answer {
 			nodes, answers, names[name] = append(nodes, kept.node), append(answers, kept.answer), true
 		}
 	}
-	if len(nodes) < h.client.witnesses {
+	if len(nodes) < h.client.Witnesses() {
 		return nil
 	}
 	h.prompt.Store(&nodes)
@@ -237,9 +216,9 @@ func (h *hearing[Answer]) refusers(err error) int {
 // refusersNeeded asks more of a loss, since a sound node may lack a block that others still have.
 func (c *Client) refusersNeeded(err error) int {
 	if connect.CodeOf(err) == connect.CodeDataLoss {
-		return c.quorum
+		return c.working()
 	}
-	return c.witnesses
+	return c.Witnesses()
 }
 
 // worthAsking lists the idle nodes whose next answer may settle the question: all that have not refused, if enough
@@ -251,7 +230,7 @@ func (h *hearing[Answer]) worthAsking() (nodes []int) {
 			answered++
 		}
 	}
-	differ := answered >= h.client.witnesses
+	differ := answered >= h.client.Witnesses()
 	for node, failure := range h.failures {
 		if !h.waiting[node] && !Refusal(failure) && (differ || answered > 0 && failure != nil) {
 			nodes = append(nodes, node)
@@ -262,7 +241,7 @@ func (h *hearing[Answer]) worthAsking() (nodes []int) {
 
 // verdict says why there is no answer.
 func (h *hearing[Answer]) verdict() error {
-	why := fmt.Errorf("%d nodes must give the same answer from a recent block, and they do not", h.client.witnesses)
+	why := fmt.Errorf("%d nodes must give the same answer from a recent block, and they do not", h.client.Witnesses())
 	for node, failure := range h.failures {
 		if name := h.client.nodes[node].Name; failure != nil {
 			why = fmt.Errorf("%w; %s: %.200s", why, name, failure.Error())

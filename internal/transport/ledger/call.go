@@ -79,7 +79,7 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 				refusers[connect.CodeOf(why)]++
 			}
 			switch {
-			case refusers[connect.CodeOf(why)] >= c.witnesses, ctx.Err() != nil:
+			case refusers[connect.CodeOf(why)] >= c.Witnesses(), ctx.Err() != nil:
 				return none, c.wrap(why)
 			case waiting == 0 && asked == len(c.nodes):
 				return none, c.wrap(unconfirmed(why))

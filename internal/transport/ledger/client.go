@@ -94,8 +94,7 @@ type Client struct {
 	close   context.CancelFunc
 	watcher sync.WaitGroup
 
-	// witnesses and quorum are as thresholds returns them.
-	witnesses, quorum int
+	thresholds atomic.Pointer[thresholds]
 	// prompt has the nodes that agreed first last time, which are the first to be asked.
 	prompt atomic.Pointer[[]int]
 	// seen is the greatest height that the ledger is known to have reached.
@@ -142,8 +141,9 @@ func Dial(config Config) (*Client, error) {
 	}
 	config.Logger, config.Patience = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Patience, patience)
 	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
-	c.witnesses, c.quorum = thresholds(config.Nodes)
-	for _, at := range drawOrder(len(config.Nodes), max(entryNodes, c.witnesses)) {
+	listed := thresholdsOf(len(namesOf(config.Nodes)), config.Nodes[0].Validators)
+	c.thresholds.Store(listed.orShrunk())
+	for _, at := range drawOrder(len(config.Nodes), max(entryNodes, listed.witnesses)) {
 		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping, Unprobed: config.Unprobed,
@@ -157,7 +157,7 @@ func Dial(config Config) (*Client, error) {
 			left: new(atomic.Pointer[time.Time]), doubted: new(atomic.Pointer[time.Time]),
 		})
 	}
-	c.prompt.Store(new(rand.Perm(c.witnesses)))
+	c.prompt.Store(new(rand.Perm(c.Witnesses())))
 	c.shunned.Store(new([]int))
 	c.verifiers, c.pulse.beats = attest.NewVerifiers(), make([]beat, len(c.nodes))
 	c.life, c.close = context.WithCancel(context.Background())
@@ -204,9 +204,6 @@ func (c *Client) Close() {
 // Name is the ledger's name.
 func (c *Client) Name() string { return c.config.Name }
 
-// Witnesses is how many of the nodes are sure to include a sound one. It is 1 if the ledger tolerates no liar.
-func (c *Client) Witnesses() int { return c.witnesses }
-
 // Node is the node now in use.
 func (c *Client) Node() Node { return c.nodes[c.stay.Load().index].Node }
 
@@ -240,7 +237,7 @@ func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%le
 func (c *Client) shun(from *stay, to int, why string) {
 	shunned := slices.DeleteFunc(slices.Clone(*c.shunned.Load()), func(index int) bool { return index == from.index })
 	shunned = append(shunned, from.index)
-	c.shunned.Store(new(shunned[max(0, len(shunned)-c.witnesses+1):]))
+	c.shunned.Store(new(shunned[max(0, len(shunned)-c.Witnesses()+1):]))
 	c.moveTo(from, to%len(c.nodes), errors.New(why))
 }
 

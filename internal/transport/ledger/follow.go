@@ -110,7 +110,7 @@ func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err er
 	var response committed
 	live := f.to == 0 && c.pulse.listening.Load()
 	switch {
-	case c.witnesses == 1:
+	case c.Witnesses() == 1:
 		return f.fromNodeInUse(ctx, f.wanted)
 	case !live:
 		response, err = f.agreed(ctx, f.wanted)
@@ -126,6 +126,9 @@ func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err er
 	c.see(block.Height)
 	if root, rotates := rotationIn(block); rotates {
 		f.root = &root
+		if c.thresholds.Load().height > 0 { // An old block's rotation may otherwise pass for the latest.
+			c.learn(block.Height, root)
+		}
 	}
 	f.previous = nil
 	if live && stateOf(block) != nil {

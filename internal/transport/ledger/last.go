@@ -98,7 +98,7 @@ func (v *canvass) await(ctx context.Context, late <-chan struct{}, isEnough func
 		select {
 		case d := <-v.answers:
 			v.denials = append(v.denials, d)
-			if c.witnesses == 1 && d.height > v.height {
+			if c.Witnesses() == 1 && d.height > v.height {
 				at := slices.IndexFunc(c.nodes, func(n node) bool { return n.Node == d.node })
 				c.moveTo(c.stay.Load(), at, errors.New("another node has a later block"))
 			}

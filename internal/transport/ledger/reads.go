@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // queryPatience outlasts the time after which a node refuses a Query that has not returned, so that such a one
@@ -38,13 +39,13 @@ type reading[Request any, Response stated] struct {
 // all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
 func (r reading[Request, Response]) all(ctx context.Context, c *Client, request Request) ([]Response, error) {
 	wait := cmp.Or(r.patience, c.config.Patience)
-	if c.witnesses == 1 {
+	if c.Witnesses() == 1 {
 		response, err := callWithin(ctx, c, wait, r.method, request)
 		return []Response{response}, err
 	}
 	if c.seen.Load() == 0 {
 		// A liar could otherwise side with a sound node that has been cut off for long.
-		c.see(uint64(max(0, c.believed(c.probe(ctx, c.quorum)))))
+		c.see(uint64(max(0, c.believed(c.probe(ctx, c.working())))))
 	}
 	seen := c.seen.Load()
 	agreed, err := agree(ctx, c, question[Response]{
@@ -120,7 +121,7 @@ func (c *Client) Find(ctx context.Context, request *ledgerv1.FindRequest) (*ledg
 			return a.Through == b.Through && slices.Equal(a.Heights, b.Heights)
 		},
 	}.all(ctx, c, request)
-	if c.witnesses > 1 && connect.CodeOf(err) == connect.CodeUnavailable {
+	if c.Witnesses() > 1 && connect.CodeOf(err) == connect.CodeUnavailable {
 		return c.findAny(ctx, request)
 	} else if err != nil {
 		return nil, err
@@ -182,10 +183,17 @@ func (c *Client) Inbox(ctx context.Context, request *ledgerv1.InboxRequest) (*le
 
 // Registry returns the ledger's registry. The build is one node's word.
 func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
-	return reading[*ledgerv1.RegistryRequest, *ledgerv1.RegistryResponse]{
+	response, err := reading[*ledgerv1.RegistryRequest, *ledgerv1.RegistryResponse]{
 		method: service.Registry,
 		alike:  func(a, b *ledgerv1.RegistryResponse) bool { return bytes.Equal(a.Registry, b.Registry) },
 	}.one(ctx, c, request)
+	if err != nil {
+		return nil, err
+	}
+	if settings, invalid := registry.Decode(response.Registry); invalid == nil {
+		c.learn(response.Height, settings.Root)
+	}
+	return response, nil
 }
 
 // Query runs a contract's read-only handler. No node is asked again while it is still at work.
@@ -197,7 +205,7 @@ func (c *Client) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*le
 
 // Evidence returns what a peer was last frozen for.
 func (c *Client) Evidence(ctx context.Context, request *ledgerv1.EvidenceRequest) (*ledgerv1.EvidenceResponse, error) {
-	if c.witnesses == 1 {
+	if c.Witnesses() == 1 {
 		return call(ctx, c, service.Evidence, request)
 	}
 	// Its height is that of the freeze, and tells nothing of the answer's age.

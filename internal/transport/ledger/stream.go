@@ -56,7 +56,7 @@ func (l *lease) failed(err error) error {
 	case l.caller.Err() != nil:
 	case Refusal(err):
 		// It may be a liar's.
-		if l.client.witnesses > 1 {
+		if l.client.Witnesses() > 1 {
 			l.client.leave(l.stay, err)
 		}
 	case l.stay.ctx.Err() != nil:

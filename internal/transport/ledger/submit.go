@@ -36,7 +36,7 @@ func (c *Client) SubmitWithin(
 	if agreed, ok := errors.AsType[invalid](err); ok {
 		response, err = agreed.response, nil
 	}
-	if err == nil && c.witnesses > 1 && c.pulse.listening.Load() {
+	if err == nil && c.Witnesses() > 1 && c.pulse.listening.Load() {
 		response.CutsInUs = c.temperPlan(sent, response.CutsInUs)
 	}
 	return response, err

@@ -87,7 +87,7 @@ func (c *Client) SurveyAll(ctx context.Context) []*ledgerv1.SurveyResponse {
 	ask := func(node service, ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 		return briefOnly(node.Survey(ctx, request))
 	}
-	surveys := poll(ctx, c, c.quorum, ask, &ledgerv1.SurveyRequest{Brief: true})
+	surveys := poll(ctx, c, c.working(), ask, &ledgerv1.SurveyRequest{Brief: true})
 	return slices.DeleteFunc(surveys, func(survey *ledgerv1.SurveyResponse) bool { return survey == nil })
 }
 
@@ -133,7 +133,7 @@ func signed(height uint64) int64 { return int64(min(height, 1<<62)) }
 // believed is the greatest of the nodes' figures that a sound validator is sure to have reached, so liars
 // cannot draw clients by claiming to be ahead.
 func (c *Client) believed(figures []int64) int64 {
-	return slices.Sorted(slices.Values(figures))[len(figures)-c.witnesses]
+	return slices.Sorted(slices.Values(figures))[len(figures)-c.Witnesses()]
 }
 
 // choose returns the node to use.

@@ -14,7 +14,8 @@ func TestChoose(t *testing.T) {
 		{"silent", []int64{-1, -1, -1, 5}, 3},
 		{"all silent", []int64{-1, -1}, 0},
 	} {
-		client := Client{witnesses: (len(c.heights)-1)/3 + 1}
+		var client Client
+		client.thresholds.Store(&thresholds{witnesses: (len(c.heights)-1)/3 + 1})
 		if got := client.choose(0, c.heights); got != c.want {
 			t.Errorf("%s: chose node %d, want %d", c.name, got, c.want)
 		}
