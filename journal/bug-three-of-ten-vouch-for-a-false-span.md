@@ -11,8 +11,7 @@ That also ends a halt. With ten nodes and five spares off, two empty nodes each 
 
 I first meant just to want over a third everywhere. Six spares that are off would then have kept an empty validator from its pins for good. Wanting the most that any number of
 validators could need, about half of the nodes, assumes no knowledge at all, but `TestASpareThatIsStartedEmptyIsNotWaitedFor` would need three spares started. So a node that is behind still goes by the sets that
-its file and its state know of. If the set has shrunk unknown to both, it may not allow for the new spares.
-That is still open, and `TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk` shows it as an expected failure. A higher count would not end it, since the two may hold [retired keys](bug-grown-set-supplies-false-state.md) too.
+its file and its state know of. It has since come to allow for [every smaller set](bug-shrunk-set-leaves-a-spare-uncounted.md) too.
 
 The cost falls on ledgers with spares. Four validators with one or two spares need three witnesses in place of two, and seven with spares need four or five. Two proven validators of four still
 serve a node that is only behind, under rules 3, but not an empty one. For pins it [reads the archive](bug-spares-that-are-off-keep-a-validator-from-its-pins.md). So with the spare off and a validator down, a second validator that has lost its disk waits for either.

@@ -207,11 +207,17 @@ func TestOneNodeCannotHideAnOpenCall(t *testing.T) {
 		}
 	}
 
-	// The admin now takes three of the nodes for adapters, and then reaches only the liar.
+	// The admin now takes three of the nodes for adapters, and then reaches all but the liar, and only the liar.
 	f.port.Engine, f.port.Validators, f.port.Nodes = "attached", nil, f.port.Nodes[:3]
 	if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); len(calls) != 1 || calls[0].GetKey() != "lost" {
 		t.Errorf("three adapters give %v, %v", calls, err)
 	}
+	liar := f.port.Nodes[0].Key
+	f.port.Nodes[0].Key = identity.Public(identity.NewKey())
+	if calls, err := f.dial().OpenCalls(f.Ctx, "bank"); len(calls) != 1 {
+		t.Errorf("two adapters of three give %v, %v", calls, err)
+	}
+	f.port.Nodes[0].Key = liar
 	f.impersonate(0, standIn{hidesAll: true})
 	for node := 1; node < 3; node++ {
 		f.port.Nodes[node].Key = identity.Public(identity.NewKey())

@@ -89,7 +89,7 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 }
 
 // openPairs lists the pairs that a sound node says have such calls. Faulty nodes can neither add one nor hide one.
-// One of two adapters can add one, in which the reads that follow find no call.
+// Where only two adapters answer, one can add a pair, in which the reads that follow find no call.
 func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pair, _ error) {
 	lists, err := directory.AskEach(ctx, a.Ledger.Nodes, a.config.Key,
 		func(ctx context.Context, link *directory.Link) (*memberv1.OpenPairsResponse, error) {
@@ -105,7 +105,7 @@ func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pa
 	nodes := len(lists)
 	faulty := quorum.Believed(nodes, a.Ledger.Traits().Attached) - 1
 	lists = slices.DeleteFunc(lists, func(list *memberv1.OpenPairsResponse) bool { return list == nil })
-	if len(lists) < min(2*faulty+1, nodes) {
+	if len(lists) <= faulty || len(lists) < min(2*faulty+1, nodes-faulty) {
 		return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
 	}
 	listers := map[route.Pair][]int{}
