@@ -15,7 +15,7 @@ import (
 )
 
 // A seam is the last block that a node had before it copied a state. The copy says nothing of the blocks up to there,
-// which may be of a false history. It is kept on the disk until they prove true, since the gap after it may close first.
+// which may be of a false history. It stays on the disk until they prove true, since the gap after it may close first.
 type seam struct {
 	Height     uint64
 	Commitment route.Hash

@@ -24,7 +24,7 @@ func besideLiars(t *testing.T, size, liars, proved int, own uint64) (*member, *S
 	return nodes[0], seats
 }
 
-// The node takes every node for a validator. Some have since become spares, which may lie too and still have their keys.
+// The node takes every node for a validator. Some have become spares, which may lie too and still have their keys.
 func TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk(t *testing.T) {
 	for size, liars := range map[int]int{5: 2, 6: 2, 8: 3, 10: 4} {
 		for _, own := range []uint64{0, 2} {
