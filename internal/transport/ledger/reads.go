@@ -45,7 +45,13 @@ func (r reading[Request, Response]) all(ctx context.Context, c *Client, request 
 	}
 	if c.seen.Load() == 0 {
 		// A liar could otherwise side with a sound node that has been cut off for long.
-		c.see(uint64(max(0, c.believed(c.probe(ctx, c.working())))))
+		heights := c.probe(ctx, c.working())
+		floor := max(0, c.believed(heights))
+		if slices.Contains(heights, -1) && slices.Max(heights) > floor+1 {
+			// A slower node may bear out the one that is ahead.
+			floor = max(floor, c.believed(c.probe(ctx, len(c.nodes))))
+		}
+		c.see(uint64(floor))
 	}
 	seen := c.seen.Load()
 	agreed, err := agree(ctx, c, question[Response]{
