@@ -136,6 +136,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [attach-step-fails-with-three-adapters](bug-attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
 - [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
 - [attached-ledger-cannot-gain-an-adapter](bug-attached-ledger-cannot-gain-an-adapter.md): An attached ledger could not gain an adapter.
+- [audit-counts-payloads-after-their-receipts](bug-audit-counts-payloads-after-their-receipts.md): The audit counted a payload against its window after its receipt had come.
 - [audit-misses-a-full-half](bug-audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
 - [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
 - [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
@@ -154,6 +155,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [change-of-nodes-restarts-them-all](bug-change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
+- [checker-misses-a-margin](bug-checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
 - [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
@@ -185,17 +187,21 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-wait-for-each-other](bug-empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
+- [example-full-node-stays-behind](bug-example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](bug-failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
 - [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
 - [false-blocks-outlive-a-copy-of-the-state](bug-false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
+- [false-decision-passes-for-a-parent](bug-false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](bug-false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
+- [false-node-stays-ready](bug-false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
 - [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [first-read-passes-over-a-slow-node](bug-first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-pin-is-published-last](bug-former-pin-is-published-last.md): A span's former manifest could be published after its new one.
@@ -268,6 +274,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-watermark-waits-for-every-peer](bug-old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [one-apps-reads-stop-every-app](bug-one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
+- [one-full-node-supplies-the-root](bug-one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
 - [one-node-destroys-archived-history](bug-one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
@@ -334,6 +341,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
+- [shrunk-set-leaves-a-spare-uncounted](bug-shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
@@ -359,6 +367,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
 - [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
+- [tests-that-failed-now-and-then](bug-tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
 - [thaw-needs-the-archive](bug-thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
 - [three-of-ten-vouch-for-a-false-span](bug-three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.

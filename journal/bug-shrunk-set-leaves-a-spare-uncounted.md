@@ -20,3 +20,6 @@ knows of under four validators. `TestValidatorsAndSparesSupplyNoFalseStateAfterT
 I built the count that allows for every size, which is one changed argument. It brings back halts that were mended: `TestASpareThatIsStartedEmptyIsNotWaitedFor`, `TestTwoEmptyNodesCopyTheHistoryBesideFiveSparesThatAreOff` and
 `TestAnEmptyValidatorCopiesTheHistoryFromThreeOfTenNodes` never end. In each a node sees four of ten answer and five stay silent, which is just what four liars would show it, so no rule passes those and this one.
 The choice is between this and a ledger of four validators that cannot replace a disk while five spares are off.
+
+The count was not kept, though safety otherwise comes first. Readers would need it too, and then four sound validators beside five spares that are off could start no gateway, and take no command, not even the one that
+removes a spare. That needs no liar, and the count would still leave such a node open to [retired keys](bug-grown-set-supplies-false-state.md#what-remains).
