@@ -220,6 +220,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hole-replaces-a-sound-block](bug-hole-replaces-a-sound-block.md): A hole took the place of a sound block.
 - [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
+- [hung-archive-takes-a-tokens-reads](bug-hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](bug-idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
@@ -245,14 +246,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
 - [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
-- [long-round-trip-keeps-runs-of-one](bug-long-round-trip-keeps-runs-of-one.md): A handler with a long round trip gets one offer at a time.
+- [long-round-trip-keeps-runs-of-one](bug-long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
 - [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [look-up-fails-while-nodes-differ-in-what-they-hold](bug-look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
 - [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lost-span-fails-todays-listing](bug-lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
 - [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
 - [made-key-reorders-a-sender-before-rules-4](bug-made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
-- [many-relays-exhaust-a-node-together](bug-many-relays-exhaust-a-node-together.md): Many faulty relays together can exhaust a node's memory.
+- [many-relays-exhaust-a-node-together](bug-many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
@@ -296,6 +297,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [python-caller-dies-on-an-outcome](bug-python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
 - [python-worker-cannot-keep-up](bug-python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
 - [queries-of-one-service-stop-every-app](bug-queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
+- [queries-wait-in-no-order](bug-queries-wait-in-no-order.md): Queries waited in no order, and some were never served.
 - [quick-calls-make-a-worker-stall-slow-ones](bug-quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
 - [quiet-route-keeps-old-key](bug-quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
 - [raised-accept-lets-stuck-callee-take-reserve](bug-raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
