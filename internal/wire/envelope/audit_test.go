@@ -31,7 +31,8 @@ func TestR18ASecondImplementationsEnvelopesOpen(t *testing.T) {
 	}
 
 	segment := wire.Segment{wire.Call("pay", "gate", 1, 2, []byte("tea"))}
-	lie := wire.Delivery{Network: "net", Source: "bank", Destination: "port", Head: wire.Cursor{Number: 1}, Count: 1}
+	seal := wire.Seal{Network: "net", Source: "bank", Destination: "port", Head: wire.Cursor{Number: 1}}
+	lie := wire.Delivery{Seal: seal, Count: 1}
 	lie.Head.Link = lie.Link(segment)
 	opened := open(lie.Holding(key, segment))
 	delivery, err := route.DecodeDelivery(opened)
