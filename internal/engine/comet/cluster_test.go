@@ -47,6 +47,8 @@ type cluster struct {
 	ended []atomic.Bool
 	log   sharedLog
 	sent  int
+	// savedAt is the block of the last call that save sent.
+	savedAt atomic.Uint64
 	// twins says that two nodes hold one key, so that it may sign twice.
 	twins bool
 }
@@ -292,6 +294,7 @@ func (c *cluster) save(node int) (height uint64) {
 	if got := results[0]; got.Code != event.Saved || got.Index != uint64(c.sent) {
 		c.t.Fatalf("call %d through node %d: %+v", c.sent, node, got)
 	}
+	c.savedAt.Store(height)
 	return height
 }
 

@@ -33,7 +33,7 @@ func (s *switchboard) cutPowerAt(step, key string, op txn.Op) {
 	var height int64
 	senders := map[int]bool{}
 	s.drop(func(p *comet.Packet) bool {
-		if height == 0 && p.Kind() == "draft" && p.Transactions() > 0 {
+		if height == 0 && s.draftsNewCall(p) {
 			height = p.Height()
 		}
 		if height == 0 || p.Lane != 0 || p.Height() != height {
@@ -167,7 +167,7 @@ func TestAValidatorThatLostItsDataFinishesTheBlockInHand(t *testing.T) {
 			var height int64
 			sent := false
 			s.drop(func(p *comet.Packet) bool {
-				if height == 0 && p.Kind() == "draft" && p.Transactions() > 0 {
+				if height == 0 && s.draftsNewCall(p) {
 					height = p.Height()
 				}
 				if height == 0 || p.Lane != 0 || p.Height() != height {

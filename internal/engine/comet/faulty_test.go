@@ -105,7 +105,7 @@ func TestAProposerThatWithholdsTransactions(t *testing.T) {
 			s.settle()
 			var proposed int64
 			s.drop(func(p *comet.Packet) bool {
-				if p.From == 3 && p.Kind() == "draft" && p.Transactions() > 0 {
+				if p.From == 3 && s.draftsNewCall(p) {
 					proposed = p.Height()
 				}
 				// Node 0 is given it only on request, so it is in no other mempool.
@@ -208,7 +208,7 @@ func TestANodeThatLacksAnUpgradeFollowsAQuorumThatBackedIt(t *testing.T) {
 	var height int64
 	locked := map[int]bool{}
 	s.drop(func(p *comet.Packet) bool {
-		if p.Kind() == "draft" && p.Transactions() > 0 {
+		if s.draftsNewCall(p) {
 			height = p.Height()
 		}
 		if p.Kind() != "precommit" || p.Height() != height || p.ForNothing() {

@@ -81,6 +81,11 @@ func (s *switchboard) drop(dropped func(*comet.Packet) bool) { s.follow(dropping
 
 func (s *switchboard) heal() { s.drop(func(*comet.Packet) bool { return false }) }
 
+// draftsNewCall is false for the draft of a saved call's block, which may still be on its way to a slow node.
+func (s *switchboard) draftsNewCall(p *comet.Packet) bool {
+	return p.Kind() == "draft" && p.Transactions() > 0 && uint64(p.Height()) > s.savedAt.Load()
+}
+
 // await waits for a condition on what a rule has noted.
 func (s *switchboard) await(what string, condition func() bool) {
 	s.t.Helper()
