@@ -10,3 +10,13 @@ A node that keeps every block likewise goes without those that all these sibling
 It costs one reading of the missed spans, where a node would have waited for a sibling. A validator that missed spans of rules 1 still waits.
 
 `TestAValidatorGetsItsHistoryWhileAnotherAndTheSparesAreOff` shows it, and I saw it fail without the fix. `TestTooFewSiblingsSettleNothingThatTheBlocksDoNotProve` guards the two limits.
+
+## When the archive cannot stand in
+
+A second tester, a model, got the same halt with one spare off or two, in three ways. With no empty blocks the node never came to have a block that starts a span, from which to read back. Or one old object was lost, or the archive was down.
+
+So two validators' pins now do after all, and their proofs of old blocks too. A node that is level knows the present seats, and under a third of their holders lie, whatever the spares do. Each seat counts once. A node that is behind still wants three.
+
+It costs nothing, and needs rules 3 for the proofs of seats. An archive that is down still keeps such a node from answering, for [another reason](bug-false-blocks-outlive-a-copy-of-the-state.md#where-the-next-block-says-nothing).
+
+`TestTwoValidatorsOfFourGiveAThirdItsHistoryWithoutTheArchive` shows it, and I saw it fail without the fix. `TestAValidatorAndASpareVouchForNoSpan` and `TestOnlyANodeThatIsLevelKnowsWhoIsSeated` guard its limits.

@@ -1,6 +1,10 @@
 package catchup
 
-import "tidewater.example/ferry/internal/wire/attest/quorum"
+import (
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+)
 
 // Witnesses is how many peers must now agree for one of them to be honest, on a state, a block or an archived span.
 //
@@ -13,6 +17,18 @@ func (n *Node) Witnesses() int {
 		return max(quorum.Liars(peers+1, seats.validators())+1, min(peers/3+1, leastBesideSpares))
 	}
 	return n.witnessesAmong(peers)
+}
+
+// Seated reports whether some peers hold more of the present seats than may lie, whatever the spares do. Only a node
+// that is level can tell.
+func (n *Node) Seated(peers []string) bool {
+	seats, held := n.seats(), 0
+	for _, seated := range seats.Peers {
+		if slices.Contains(peers, seated) {
+			held++
+		}
+	}
+	return seats.Level && held > quorum.Faulty(seats.validators())
 }
 
 // leastBesideSpares is how far the count may fall for spares.

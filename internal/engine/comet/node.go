@@ -144,6 +144,7 @@ func (n *node) openHost() (err error) {
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	past.Witnesses = func() int { return n.catchup.Witnesses() }
+	past.Seated = func(siblings []string) bool { return n.catchup.Seated(siblings) }
 	cfg.Stuck.Signed = n.disk.store.Signed
 	tell := cfg.Stuck.Tell
 	cfg.Stuck.Tell = func(run string) {

@@ -71,6 +71,8 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	// Witnesses is how many siblings must agree for one of them to be honest. Nil means over a third of the nodes.
 	Witnesses func() int
+	// Seated, if set, reports whether the named siblings are more validators than may lie. They are then enough too.
+	Seated func(siblings []string) bool
 	// Verify, if set, checks the attestation of a block's statements.
 	Verify func(*ledgerv1.Block) error
 	// Follows checks that a block's statements cover its events and the block before. A node with siblings needs it.

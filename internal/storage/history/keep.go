@@ -106,17 +106,18 @@ func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 
 // keepVouched keeps a proof whose statements enough siblings agree on.
 func (h *History) keepVouched(ctx context.Context, height uint64) error {
-	same := map[route.Hash]int{}
-	for answer := range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*historyv1.ProofResponse, error) {
+	askProof := func(ctx context.Context, s sibling) (*historyv1.ProofResponse, error) {
 		return s.Proof(ctx, &historyv1.ProofRequest{Height: height})
-	}) {
+	}
+	same := map[route.Hash][]string{}
+	for answer, from := range askSiblings(ctx, h, askProof) {
 		block := answer.GetBlock()
 		if block.GetHeight() != height || h.verify(block) != nil {
 			continue
 		}
 		commitment := route.Commit(block.GetStatements()).Root()
-		same[commitment]++
-		if same[commitment] >= h.witnesses() {
+		same[commitment] = append(same[commitment], from)
+		if h.areEnough(same[commitment]) {
 			return h.keep(block)
 		}
 	}

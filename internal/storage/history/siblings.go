@@ -41,34 +41,44 @@ func (h *History) witnesses() int {
 	return h.config.Witnesses()
 }
 
-// askSiblings asks all at once, and yields the answers as they come. It leaves out those that fail.
+// areEnough reports whether one of the named siblings must be honest.
+func (h *History) areEnough(siblings []string) bool {
+	return len(siblings) >= h.witnesses() || h.config.Seated != nil && h.config.Seated(siblings)
+}
+
+// askSiblings asks all at once, and yields the answers as they come, each with its sibling's name. It leaves out those
+// that fail.
 func askSiblings[Answer any](
 	ctx context.Context, h *History, ask func(context.Context, sibling) (*Answer, error),
-) iter.Seq[*Answer] {
-	return func(yield func(*Answer) bool) {
+) iter.Seq2[*Answer, string] {
+	type reply struct {
+		answer *Answer
+		from   string
+	}
+	return func(yield func(*Answer, string) bool) {
 		var asking sync.WaitGroup
 		defer asking.Wait()
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		answers := make(chan *Answer, len(h.links))
-		for _, link := range h.links {
+		answers := make(chan reply, len(h.links))
+		for i, link := range h.links {
 			asking.Go(func() {
 				answer, err := ask(ctx, historyv1connect.NewHistoryServiceClient(link.Client))
 				if err != nil {
 					answer = nil
 				}
-				answers <- answer
+				answers <- reply{answer, h.config.Siblings[i].Name}
 			})
 		}
 		for range h.links {
-			if answer := <-answers; answer != nil && !yield(answer) {
+			if r := <-answers; r.answer != nil && !yield(r.answer, r.from) {
 				return
 			}
 		}
 	}
 }
 
-func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq[*historyv1.SpanResponse] {
+func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq2[*historyv1.SpanResponse, string] {
 	return askSiblings(ctx, h, func(ctx context.Context, s sibling) (*historyv1.SpanResponse, error) {
 		answer, err := s.Span(ctx, &historyv1.SpanRequest{Span: span})
 		if connect.CodeOf(err) == connect.CodeUnimplemented {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -228,8 +229,8 @@ func TestP7AStrangerIsToldNoKey(t *testing.T) {
 	awaitForgotten(t, n, d)
 	for key, allowed := range map[*ed25519.PrivateKey]bool{&g.keys[1]: true, new(identity.NewKey()): false} {
 		asker := startOn(t, Config{Siblings: g.places[:1], Key: *key}, d, nil)
-		spans := slices.Collect(asker.askSpan(t.Context(), 0))
-		proofs := slices.Collect(askSiblings(t.Context(), asker.History,
+		spans := maps.Collect(asker.askSpan(t.Context(), 0))
+		proofs := maps.Collect(askSiblings(t.Context(), asker.History,
 			func(ctx context.Context, s sibling) (*historyv1.ProofResponse, error) {
 				return s.Proof(ctx, &historyv1.ProofRequest{Height: 3})
 			}))

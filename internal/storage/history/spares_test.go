@@ -54,3 +54,37 @@ func TestTooFewSiblingsSettleNothingThatTheBlocksDoNotProve(t *testing.T) {
 		}
 	}
 }
+
+// seating has the named siblings be validators of a set of four.
+func seating(config *Config, validators ...string) {
+	for i, name := range []string{"a", "b"} {
+		config.Siblings[i].Name = name
+	}
+	config.Seated = func(siblings []string) bool {
+		return len(slices.DeleteFunc(slices.Clone(siblings), func(name string) bool {
+			return !slices.Contains(validators, name)
+		})) > 1
+	}
+}
+
+func TestTwoValidatorsOfFourGiveAThirdItsHistoryWithoutTheArchive(t *testing.T) {
+	_, n, d := besideSparesThatAreOff(t, func(g *group, config *Config) {
+		away := g.dir + "-away"
+		must(t, os.Rename(g.dir, away))
+		t.Cleanup(func() { must(t, os.Rename(away, g.dir)) })
+		config.Versioned, config.Needed = true, func() ([]uint64, error) { return []uint64{3}, nil }
+		seating(config, "a", "b")
+	})
+	until(t, "it has covered the gap", func() bool { return d.covered.Load() == forgettable })
+	until(t, "it has the proof that it needs", func() bool {
+		_, err := n.Keep(3)
+		return err == nil
+	})
+}
+
+func TestAValidatorAndASpareVouchForNoSpan(t *testing.T) {
+	_, n, _ := besideSparesThatAreOff(t, func(_ *group, config *Config) { seating(config, "a") })
+	if _, err := n.vouched(t.Context(), 0, false); err == nil {
+		t.Error("their pin was taken")
+	}
+}

@@ -19,17 +19,23 @@ import (
 // mostCopiedBlockBytes is the heaviest block that nodes can copy from each other.
 const mostCopiedBlockBytes = 512 << 20
 
+// siblingPin is a manifest that a sibling says it has pinned.
+type siblingPin struct {
+	archive.Manifest
+	from string
+}
+
 // vouched returns a true manifest of a span without the node's own blocks. Any one node can write what it likes to
 // the archive, so enough siblings must have pinned the same. If they have pinned different copies, and the caller
 // may wait for the archive, the copies are read and compared. See journal/archive-trust.md.
 func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none archive.Manifest, err error) {
-	var pins []archive.Manifest
+	var pins []siblingPin
 	answered, unarchived := 0, 0
-	for answer := range h.askSpan(ctx, span) {
+	for answer, from := range h.askSpan(ctx, span) {
 		answered++
 		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
 		if err == nil {
-			pins = append(pins, pin)
+			pins = append(pins, siblingPin{pin, from})
 		} else if answer.GetHeld() {
 			unarchived++
 		}
@@ -38,9 +44,9 @@ func (h *History) vouched(ctx context.Context, span uint64, mayRead bool) (none 
 		}
 	}
 	for _, pin := range pins {
-		if h.isAgreed(pin, pins, false) {
+		if h.isAgreed(pin.Manifest, pins, false) {
 			pin.Note = nil // The indexer reads the blocks instead.
-			return pin, nil
+			return pin.Manifest, nil
 		}
 	}
 	switch {
@@ -77,23 +83,23 @@ func (h *History) provedByChain(ctx context.Context, span uint64) (archive.Manif
 }
 
 // isAgreed reports whether enough pins have a manifest's parts, and if asked its note too.
-func (h *History) isAgreed(manifest archive.Manifest, pins []archive.Manifest, withNote bool) bool {
-	same := 0
+func (h *History) isAgreed(manifest archive.Manifest, pins []siblingPin, withNote bool) bool {
+	var same []string
 	for _, pin := range pins {
-		if h.archive.SameParts(manifest, pin) && (!withNote || bytes.Equal(manifest.Note, pin.Note)) {
-			same++
+		if h.archive.SameParts(manifest, pin.Manifest) && (!withNote || bytes.Equal(manifest.Note, pin.Note)) {
+			same = append(same, pin.from)
 		}
 	}
-	return same >= h.witnesses()
+	return h.areEnough(same)
 }
 
 func (h *History) agreeByContent(
-	ctx context.Context, span uint64, pins []archive.Manifest,
+	ctx context.Context, span uint64, pins []siblingPin,
 ) (none archive.Manifest, err error) {
 	failures, same := errors.New("too few of the other nodes' copies are alike"), map[route.Hash]int{}
 	for _, pin := range pins {
 		digest := sha256.New()
-		pin.Note, err = h.summarize(ctx, span, pin, func(block *ledgerv1.Block) error {
+		pin.Note, err = h.summarize(ctx, span, pin.Manifest, func(block *ledgerv1.Block) error {
 			for _, field := range agreedFields(block) {
 				digest.Write(codec.AppendUints(nil, uint64(len(field))))
 				digest.Write(field)
@@ -107,7 +113,7 @@ func (h *History) agreeByContent(
 		content := route.Hash(digest.Sum(nil))
 		same[content]++
 		if same[content] >= h.witnesses() {
-			return pin, nil
+			return pin.Manifest, nil
 		}
 	}
 	return none, failures
