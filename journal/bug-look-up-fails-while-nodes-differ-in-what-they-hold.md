@@ -8,3 +8,10 @@ That refusal now stands once as many nodes as are sure to be at work have given 
 It costs a second request for such a look-up, and seldom for one whose nodes answered from different blocks.
 
 `TestALookUpGoesToTheArchiveIfTooFewNodesHoldItsBlock` shows it, and I saw it fail without the fix.
+
+## On a ledger that has halted
+
+A second tester, a model, killed two nodes of four. One survivor had an archived block in its cache and the other did not, and three could never reply. I first blamed a wiped node's shorter history, but it took no wipe.
+
+The refusal now also stands once as many have replied as an answer takes, and the rest have failed or had their patience. It costs a second request where a liar refuses while sound nodes are that slow.
+The same test has both cases, and I saw them fail without the fix.

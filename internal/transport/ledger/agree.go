@@ -36,7 +36,8 @@ type question[Answer any] struct {
 	// stale, if set, reports that an answer is too old to count.
 	stale func(Answer) bool
 	// lacking, if set, is a refusal that some sound nodes may give while others answer, and that the caller has
-	// another way round. It stands once all that are sure to be at work have done one or the other.
+	// another way round. It stands once all that are sure to be at work have done one or the other, or enough to be
+	// believed have, and the rest have failed or had their patience.
 	lacking connect.Code
 	// prompt has the nodes to ask first, and is set to those that agreed. They have patience before the others
 	// are asked too.
@@ -86,7 +87,7 @@ func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]An
 	began, round := time.Now(), 0
 	widen := time.NewTimer(q.patience)
 	defer widen.Stop()
-	var again <-chan time.Time
+	var again, lacked <-chan time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,9 +107,16 @@ func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]An
 			for _, node := range h.worthAsking() {
 				ask(node)
 			}
+		case <-lacked:
+			if _, _, refusal := h.lack(); refusal != nil {
+				return nil, c.wrap(refusal)
+			}
 		case t := <-testimonies:
 			if agreed, err := h.take(t); agreed != nil || err != nil {
 				return agreed, err
+			}
+			if replied, _, refusal := h.lack(); lacked == nil && refusal != nil && replied >= c.Witnesses() {
+				lacked = time.After(q.patience)
 			}
 			if t.err != nil {
 				widen.Reset(0)
@@ -142,10 +150,10 @@ func (h *hearing[Answer]) take(t testimony[Answer]) ([]Answer, error) {
 		}
 	}
 	replied, awaited, refusal := h.lack()
-	if refusal != nil && replied >= c.working() {
+	if refusal != nil && (replied >= c.working() || replied >= c.Witnesses() && awaited == 0) {
 		return nil, c.wrap(refusal)
 	}
-	if h.hopeless() && (refusal == nil || replied+awaited < c.working()) {
+	if h.hopeless() && (refusal == nil || replied+awaited < c.Witnesses()) {
 		return nil, c.wrap(connect.NewError(connect.CodeUnavailable, h.verdict().Error()))
 	}
 	return nil, nil
