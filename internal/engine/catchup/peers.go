@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
@@ -23,6 +25,8 @@ type link struct {
 	// turn is the session's limit on one request. It doubles whenever it is reached, so it comes to fit any block and
 	// link. It is nil if no peer may lie.
 	turn *atomic.Int64
+	// hung says that the peer was waited for in vain in this attempt, which then asks it nothing more.
+	hung atomic.Bool
 }
 
 // session is one Level or Backfill, with its connections.
@@ -51,7 +55,9 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 			return err
 		}
 		defer client.Close()
-		s.links = append(s.links, &link{catchupv1connect.NewCatchUpServiceClient(client.Client), peer.Name, turn})
+		s.links = append(s.links, &link{
+			CatchUpServiceClient: catchupv1connect.NewCatchUpServiceClient(client.Client), name: peer.Name, turn: turn,
+		})
 	}
 	complained := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
@@ -74,6 +80,7 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 // try makes an attempt, and makes it again with fewer witnesses where that is allowed.
 func (s *session) try(ctx context.Context, attempt func(*session) error) error {
 	s.witnesses = s.Witnesses()
+	forgetHangs(s.links)
 	err := attempt(s)
 	for _, narrow := range []func(context.Context) *session{s.amongValidators, s.amongStocked} {
 		if err == nil || s.store.Err() != nil {
@@ -86,8 +93,20 @@ func (s *session) try(ctx context.Context, attempt func(*session) error) error {
 	return err
 }
 
+func forgetHangs(peers []*link) {
+	for _, peer := range peers {
+		peer.hung.Store(false)
+	}
+}
+
+// tooFewError hides the codes of several peers' failures, which are not those of a source that needed them.
+type tooFewError struct{ error }
+
 // ask makes one request, and names the peer in its error.
-func ask[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (T, error) {
+func ask[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (none T, _ error) {
+	if peer.hung.Load() {
+		return none, fmt.Errorf("node %s does not answer", peer.name)
+	}
 	ctx, cancel := context.WithCancel(mux.WithSilence(ctx, requestSilence))
 	defer cancel()
 	if peer.turn != nil {
@@ -97,7 +116,11 @@ func ask[T any](ctx context.Context, peer *link, request func(context.Context, *
 			cancel()
 		}).Stop()
 	}
+	began := time.Now()
 	answer, err := request(ctx, peer)
+	if connect.CodeOf(err) == connect.CodeUnavailable && time.Since(began) > ping {
+		peer.hung.Store(true)
+	}
 	if err != nil {
 		err = fmt.Errorf("node %s: %w", peer.name, err)
 	}
@@ -133,7 +156,8 @@ func askAll[T any](
 	}
 	asking.Wait()
 	if len(answers) < enough {
-		return nil, fmt.Errorf("%d nodes answered, and %d must: %w", len(answers), enough, errors.Join(failures...))
+		err := fmt.Errorf("%d nodes answered, and %d must: %w", len(answers), enough, errors.Join(failures...))
+		return nil, tooFewError{err}
 	}
 	return answers, nil
 }
@@ -170,7 +194,7 @@ func (s *session) confirmBy(ctx context.Context, missing int, source *link, clai
 		}
 	}
 	if missing > 0 {
-		return fmt.Errorf("%d more nodes must confirm it: %w", missing, errors.Join(failures...))
+		return tooFewError{fmt.Errorf("%d more nodes must confirm it: %w", missing, errors.Join(failures...))}
 	}
 	return nil
 }

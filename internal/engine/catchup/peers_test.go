@@ -2,9 +2,13 @@ package catchup
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -51,4 +55,46 @@ func TestAPeerThatDawdlesLosesItsTurn(t *testing.T) {
 	if spent != firstTurn {
 		t.Errorf("it held the node up for %v", spent)
 	}
+}
+
+// Only two peers have what three must confirm, so every source fails.
+func TestAPeerThatHangsIsWaitedForOnceInEachAttempt(t *testing.T) {
+	const handshake = 10 * time.Second
+	s := &session{Node: newLedger(t, newChain(), 1)[0].Node}
+	read := func(ctx context.Context, peer *link) ([]byte, error) {
+		switch peer.name {
+		case "hung":
+			wake.Sleep(ctx, handshake)
+			return nil, connect.NewError(connect.CodeUnavailable, "no handshake")
+		case "behind":
+			return nil, connect.NewError(connect.CodeNotFound, "no such block")
+		}
+		return []byte("digest"), nil
+	}
+	isHung := func(peer *link) bool { return peer.hung.Load() }
+	synctest.Test(t, func(t *testing.T) {
+		s.links = []*link{{name: "hung"}, {name: "sound"}, {name: "other"}, {name: "behind"}}
+		for range 2 {
+			began := time.Now()
+			err := s.try(t.Context(), func(s *session) error {
+				s.witnesses = 3
+				_, errAny := fromAny(t.Context(), s, func(ctx context.Context, source *link) ([]byte, error) {
+					digest, err := read(ctx, source)
+					if err != nil {
+						return nil, err
+					}
+					return digest, s.confirm(ctx, source, claim{digest, read})
+				})
+				if unmarked := slices.DeleteFunc(slices.Clone(s.links), isHung); len(unmarked) != 3 {
+					t.Errorf("%d of three peers that answer are still asked", len(unmarked))
+				}
+				_, errAll := askAll(t.Context(), s.links, s.witnesses, read)
+				return errors.Join(errAny, errAll)
+			})
+			if spent := time.Since(began); err == nil || spent != handshake {
+				t.Fatalf("an attempt took %v, and gave %v", spent, err)
+			}
+			s.demote(s.links[0]) // The next time, it is first asked to confirm.
+		}
+	})
 }

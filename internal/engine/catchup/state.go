@@ -69,6 +69,7 @@ func (s *session) whilePinned(ctx context.Context, height uint64, step func() er
 		}
 		select {
 		case <-time.After(lastRetry):
+			forgetHangs(s.links)
 		case <-ctx.Done():
 			return err
 		}
@@ -104,6 +105,7 @@ func (s *session) pin(ctx context.Context, height uint64) (unpin func(), err err
 		for {
 			select {
 			case <-time.After(pinRenewal):
+				forgetHangs(peers)
 				_ = pin(pinned, height, s.witnesses) // a lost pin shows when it is read
 			case <-pinned.Done():
 				return
