@@ -222,6 +222,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](bug-hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-peer-is-waited-for-at-every-step](bug-hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](bug-idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
@@ -255,6 +256,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [made-key-reorders-a-sender-before-rules-4](bug-made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [many-relays-exhaust-a-node-together](bug-many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
+- [many-slow-sends-begin-together](bug-many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
 - [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](bug-members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
@@ -386,6 +388,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [validator-names-a-silent-node-as-holder](bug-validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
+- [validator-that-missed-a-handover-stays-out](bug-validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
