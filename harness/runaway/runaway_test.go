@@ -61,6 +61,8 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	case order == "behave":
 	case os.Getenv(corrected) != "":
 		return nil, fmt.Errorf("will not %s", order)
+	case order == "panic":
+		panic("will not")
 	case order == "hang":
 		time.Sleep(time.Hour)
 	case order == "overflow":

@@ -271,3 +271,21 @@ func TestTheAdminSkipsASendWhoseKeyHasANUL(t *testing.T) {
 		o.Fatalf("the call ended with %v", err)
 	}
 }
+
+// R23. A waiver does not say which handler it was for, and a verdict does not say why a call failed.
+func TestASkipOfOneHandlerIsNotReportedOfAnother(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("call customs/desk port/echo hang-after --detach", 0, "saved")
+	command := obey(o, "Callback customs/desk port/echo 1")
+	o.Expect(strings.Replace(command, "Callback", "Rollback", 1), 1, "not skipped")
+	o.Expect(command, 0, "skipped")
+
+	// Both calls come in one delivery.
+	o.Stop("relay-0")
+	o.Expect("call port/echo customs/desk panic --key failed --detach", 0, "saved")
+	o.Expect("call port/echo customs/desk hang --detach", 0, "saved")
+	o.Start()
+	command = obey(o, "Execute port/echo customs/desk 2")
+	o.Eventually("trace failed", "stage settled", "will not")
+	o.Expect(strings.Replace(command, "desk 2", "desk 1", 1), 1, "not skipped")
+}

@@ -10,7 +10,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -237,8 +236,8 @@ func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
 	if err != nil {
 		return err
 	}
-	// Only the notice's sentence names a refused call.
-	if w.order.Handler == "Send" && slices.Contains(skips, w.order.String()) {
+	// Only the notice's sentence names a refused call, or tells a skipped one from one that panicked.
+	if slices.Contains(skips, w.order.String()) {
 		w.skippedIn = block.GetHeight()
 		return errFound
 	}
@@ -247,17 +246,13 @@ func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
 		Pair: route.Pair{From: pair.From.Service, To: pair.To.Service, Lane: pair.Lane},
 	}
 	for verdict, err := range event.Verdicts(block.GetVerdicts()) {
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case verdict.Place != place:
-			continue
-		case len(skips) > 0 && verdict.Reason == contract.Failed:
-			w.skippedIn = block.GetHeight()
-		default:
-			w.passedIn = block.GetHeight()
 		}
-		return errFound
+		if verdict.Place == place {
+			w.passedIn = block.GetHeight()
+			return errFound
+		}
 	}
 	return nil
 }
@@ -272,10 +267,10 @@ func (w *skipWatch) lookUp(ctx context.Context) error {
 	}
 	found, err := w.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}})
 	for _, call := range found.GetCalls() {
-		switch {
+		switch executed := call.GetVerdict() == ferryv1.Verdict_VERDICT_EXECUTED; {
 		case w.order.Handler == "Send":
 			w.passedIn = call.GetSavedHeight()
-		case call.GetWaived():
+		case call.GetWaived() && executed == (w.order.Handler == "Callback"):
 			w.skippedIn = call.GetSettledHeight()
 		default:
 			w.passedIn = call.GetSettledHeight()
