@@ -1,8 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"iter"
+	"log/slog"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -38,6 +41,15 @@ func (c Config) Archived(ctx context.Context, height uint64) iter.Seq2[*ledgerv1
 			}
 		}
 	}
+}
+
+// ResumeCover covers in a stopped node's store the blocks that it has already answered without.
+func (c Config) ResumeCover(local Local, logger *slog.Logger) (err error) {
+	h := &History{local: local}
+	if h.pins, err = openPins(c, cmp.Or(logger, slog.Default())); err != nil {
+		return err
+	}
+	return errors.Join(h.resumeCover(), h.pins.db.Close())
 }
 
 // offered returns those of the archive's manifests for a span that this node can open.

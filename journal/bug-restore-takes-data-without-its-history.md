@@ -1,0 +1,14 @@
+# `restore` took data that lacked old blocks
+
+An independent tester, a model, stopped a ledger while a new spare had the state and was still copying the history. That data was the latest, so `restore` gave it to
+every node, over a whole copy. The nodes signed new blocks and none ever answered, since each waited for the history. The whole copy was then refused as old.
+
+**Cause.** `restore` compared only last blocks.
+
+**Fix.** It closes the gaps in its staged copy from the data of this machine's nodes, if that leads to the block after the gap. What is left must be in the archive, or be
+what the node had already answered without, as after the archive lost a span. Otherwise it changes nothing. A plain refusal was the first idea, but such data can be the only
+copy of the last block.
+
+**Cost.** Data with a gap is refused while the archive does not answer, and on a machine that lacks the old blocks, though nodes elsewhere might have supplied them.
+
+`TestRestoreGivesOutNoDataThatLacksOldBlocks` failed without the fix. It has no archive: those cases were run only with the tester's script.
