@@ -11,4 +11,5 @@ copy of the last block.
 
 **Cost.** Data with a gap is refused while the archive does not answer, and on a machine that lacks the old blocks, though nodes elsewhere might have supplied them.
 
-`TestRestoreGivesOutNoDataThatLacksOldBlocks` failed without the fix. It has no archive: those cases were run only with the tester's script.
+`TestRestoreGivesOutNoDataThatLacksOldBlocks` failed without the fix. It has no archive. The tester's script passes with one that lacks the end of the gap.
+No run has yet had a gap that the archive holds whole, or one that the node had answered without.
