@@ -13,3 +13,6 @@ copy of the last block.
 
 `TestRestoreGivesOutNoDataThatLacksOldBlocks` failed without the fix. It has no archive. The tester's script passes with one that lacks the end of the gap.
 No run has yet had a gap that the archive holds whole, or one that the node had answered without.
+
+While this was tested, `TestALedgerComesBackFromOneNodesDataAndFromNoOlder` failed once, in a check that comes before the new one. It wants the first node's watermark named, but
+the other three could make every block while that node caught up. The test now stops one of them for that call, and its later checks are as they were.
