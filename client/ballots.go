@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxVoteRequests bounds the requests that wait for finality. Each holds thousands of votes.
-	maxVoteRequests = 64
+	// maxVotingBytes bounds the requests that wait for finality, of which each counts for at least leastVoteBytes.
+	// A busy worker sends a small one every voteLinger, and has room for 100 s of those.
+	maxVotingBytes, leastVoteBytes = 64 << 20, 32 << 10
 	// maxUnsentBallots is how far the handler may run ahead of those.
 	maxUnsentBallots = 64
 	// voteLinger is how long a vote waits for others to share its request, while the worker is busy.
@@ -47,44 +48,44 @@ func (w *work) hand(ballot *ferryv1.Ballot) {
 
 // sendVotes submits each vote until a finalized block has it. Repeating one is harmless.
 func (w *work) sendVotes() error {
-	voting := semaphore.NewWeighted(maxVoteRequests)
-	for voting.Acquire(w.ctx, 1) == nil {
-		req := w.gather()
-		if req == nil {
-			break
+	voting := semaphore.NewWeighted(maxVotingBytes)
+	for {
+		req, size := w.gather()
+		weight := int64(max(size, leastVoteBytes))
+		if req == nil || voting.Acquire(w.ctx, weight) != nil {
+			return nil // Whatever ended the work says why.
 		}
 		w.group.Go(func() error {
-			defer voting.Release(1)
+			defer voting.Release(weight)
 			_, err := ask(w.ctx, w.client, req, service.Vote)
 			return err
 		})
 	}
-	return nil // Whatever ended the work says why.
 }
 
-// gather returns the next request, or nil once the work has ended.
-func (w *work) gather() *ferryv1.VoteRequest {
-	req := &ferryv1.VoteRequest{}
+// gather returns the next request and about its size, or nil once the work has ended.
+func (w *work) gather() (req *ferryv1.VoteRequest, size int) {
+	req = &ferryv1.VoteRequest{}
 	var due <-chan time.Time
-	for size := 0; size < maxRequestBytes; {
+	for size < maxRequestBytes {
 		select {
 		case <-w.ctx.Done():
-			return nil
+			return nil, 0
 		case <-due:
-			return req
+			return req, size
 		case ballot := <-w.ballots:
 			if ballot != nil {
 				req.Ballots = appendBallot(req.Ballots, ballot)
 				size += proto.Size(ballot) + len(ballot.Votes)*callOverheadBytes
 			} else if size > 0 && len(w.ballots) == 0 {
-				return req
+				return req, size
 			}
 			if due == nil && size > 0 {
 				due = time.After(voteLinger)
 			}
 		}
 	}
-	return req
+	return req, size
 }
 
 // appendBallot joins a ballot to the last one, if that is of the same pair and round.
