@@ -16,6 +16,7 @@ type flight struct {
 	call    *Pending
 	attempt int
 	after   string
+	sent    time.Time
 }
 
 func (f flight) message() *ferryv1.Call {
@@ -31,11 +32,11 @@ func (f flight) message() *ferryv1.Call {
 // callStream is one stream's share of the pipeline's work.
 type callStream struct {
 	*pipeline
-	wire     ferryv1connect.GatewayServiceCallStreamClientStream
-	patience time.Duration
-	pace     pace.Stream
+	wire ferryv1connect.GatewayServiceCallStreamClientStream
+	pace pace.Stream
 
 	// The rest is guarded by the pipeline's mutex.
+	attempt *attempt
 	// flights holds the unanswered attempts by their position in the stream.
 	flights map[uint64]flight
 	sent    uint64
@@ -59,7 +60,7 @@ func (l *pipeline) stream(ctx context.Context, a *attempt) (err error) {
 	}
 	a.answered()
 
-	c := &callStream{pipeline: l, wire: stream, patience: a.patience, flights: map[uint64]flight{}}
+	c := &callStream{pipeline: l, wire: stream, attempt: a, flights: map[uint64]flight{}}
 	c.silence = time.AfterFunc(a.patience, func() { cancel(errSilent) })
 	c.silence.Stop()
 	defer c.silence.Stop()
@@ -96,13 +97,14 @@ func (c *callStream) send(ctx context.Context) {
 		if len(flights) == 0 {
 			continue
 		}
-		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights)), WantPlan: c.pace.Ask(time.Now())}
+		now := time.Now()
+		req := &ferryv1.CallStreamRequest{Calls: make([]*ferryv1.Call, len(flights)), WantPlan: c.pace.Ask(now)}
 		c.mu.Lock()
 		if len(c.flights) == 0 {
-			c.silence.Reset(c.patience)
+			c.silence.Reset(c.attempt.patience)
 		}
 		for i, f := range flights {
-			req.Calls[i] = f.message()
+			req.Calls[i], f.sent = f.message(), now
 			c.flights[c.sent] = f
 			c.sent++
 		}
@@ -142,7 +144,7 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trouble = nil
-	progress := false
+	progress, now := false, time.Now()
 	for _, a := range answers {
 		f, ok := c.flights[a.Position]
 		if !ok {
@@ -152,6 +154,7 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		c.answer(f, a)
 		if a.Height > 0 {
 			progress = true
+			c.attempt.took(now.Sub(f.sent))
 		}
 		cause := a.Failure.GetCause()
 		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
@@ -162,7 +165,7 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 	if len(c.flights) == 0 {
 		c.silence.Stop()
 	} else if progress {
-		c.silence.Reset(c.patience)
+		c.silence.Reset(c.attempt.patience)
 	}
 	return err
 }

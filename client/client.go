@@ -32,8 +32,8 @@ type Config struct {
 	Gateways []Gateway
 	Token    string
 	// Patience is how long a gateway may leave a request unanswered before the request goes to the
-	// next. It doubles while nothing is answered, so a ledger with slow finality still works.
-	// It is 10 seconds if zero.
+	// next. It doubles while nothing is answered, so a ledger with slow finality still works, and quick answers
+	// bring it back. It is 10 seconds if zero.
 	Patience time.Duration
 }
 
@@ -41,6 +41,8 @@ const (
 	defaultPatience = 10 * time.Second
 	// maxPatience is over the longest that a ledger may take to make a block final.
 	maxPatience = 3 * time.Hour
+	// Patience that has grown falls to patienceSlack times the wait for an answer.
+	patienceSlack = 4
 	// The pause after a failure doubles between these bounds.
 	minPause = 10 * time.Millisecond
 	maxPause = time.Second
@@ -110,9 +112,15 @@ func (c *Client) bind(ctx context.Context) (context.Context, context.CancelCause
 // attempt is one try at one gateway. The gateway must answer within the client's patience.
 type attempt struct {
 	ferryv1connect.GatewayServiceClient
-	patience time.Duration
-	silence  *time.Timer
-	heard    bool
+	// patience passes to the next attempt, and is never under leastPatience.
+	patience, leastPatience time.Duration
+	silence                 *time.Timer
+	heard                   bool
+}
+
+// took notes the wait for an answer. A stream may last for months, and must not keep the patience of each outage.
+func (a *attempt) took(wait time.Duration) {
+	a.patience = min(a.patience, max(a.leastPatience, patienceSlack*wait))
 }
 
 // answered lifts the time limit and forgets earlier failures: for a stream that has opened, and for a
@@ -134,6 +142,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 		a := &attempt{
 			GatewayServiceClient: c.links[turn%uint64(len(c.links))],
 			patience:             patience,
+			leastPatience:        c.patience,
 			silence:              time.AfterFunc(patience, func() { cancel(errSilent) }),
 		}
 		err := try(tryCtx, a)
@@ -150,7 +159,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 		if !transient(err, failure) {
 			return explain(err, failure)
 		}
-		last = err
+		last, patience = err, a.patience
 		c.turn.CompareAndSwap(turn, turn+1)
 		if a.heard && time.Since(began) > maxPause {
 			pause = minPause
@@ -189,6 +198,7 @@ func follow[Request, Response any, Stream responses[Response]](ctx context.Conte
 	method func(service, context.Context, Request) (Stream, error),
 	handle func(Response) error,
 ) error {
+	began := time.Now()
 	stream, err := method(a, ctx, req)
 	if err != nil {
 		return err
@@ -198,6 +208,9 @@ func follow[Request, Response any, Stream responses[Response]](ctx context.Conte
 		res, err := stream.Receive()
 		if err != nil {
 			return err
+		}
+		if !a.heard {
+			a.took(time.Since(began))
 		}
 		a.answered()
 		if err := handle(res); err != nil {
