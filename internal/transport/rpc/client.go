@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
@@ -107,8 +109,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	tlsConfig.NextProtos = []string{"h2", PinningProtocol}
-	conns := &connections{open: map[*clientConn]struct{}{}}
 	ping := cmp.Or(config.Ping, defaultPing)
+	conns := &connections{open: map[*clientConn]struct{}{}, silence: ping + min(ping, socket.CutTimeout)}
 	transport := &http.Transport{
 		DialContext:         conns.dial,
 		TLSClientConfig:     tlsConfig,
@@ -122,7 +124,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 			MaxReadFrameSize:          FrameBytes,
 			MaxReceiveBufferPerStream: StreamWindowBytes,
 			SendPingTimeout:           ping,
-			PingTimeout:               min(ping, socket.CutTimeout),
+			// On a slow link the answer waits behind data, so it is clientConn.Read that judges silence.
+			PingTimeout: time.Hour,
 		},
 	}
 	transport.Protocols.SetHTTP2(true)
@@ -139,6 +142,9 @@ var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive,
 
 // connections tracks those of an HTTP client, because a transport can close only its idle ones.
 type connections struct {
+	// silence is how long a server may send nothing.
+	silence time.Duration
+
 	mu     sync.Mutex
 	open   map[*clientConn]struct{}
 	closed bool
@@ -165,7 +171,7 @@ func (c *connections) dial(ctx context.Context, network, address string) (net.Co
 		_ = raw.Close()
 		return nil, net.ErrClosed
 	}
-	conn := &clientConn{socket.Tune(raw), c}
+	conn := &clientConn{Conn: socket.Tune(raw), owner: c}
 	c.open[conn] = struct{}{}
 	return conn, nil
 }
@@ -173,6 +179,24 @@ func (c *connections) dial(ctx context.Context, network, address string) (net.Co
 type clientConn struct {
 	net.Conn
 	owner *connections
+	heard bool
+}
+
+// silentLooks divide a silence. They are counted, so that a pause of this process does not pass for one.
+const silentLooks = 8
+
+// Read fails once the server has been silent for too long. The wait for its first byte is the handshake's to bound.
+func (c *clientConn) Read(into []byte) (int, error) {
+	for range silentLooks {
+		if c.heard {
+			_ = c.SetReadDeadline(time.Now().Add(c.owner.silence / silentLooks)) // Read reports a closed connection.
+		}
+		if n, err := c.Conn.Read(into); !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.heard = true
+			return n, err
+		}
+	}
+	return 0, fmt.Errorf("%s has sent nothing for %v", c.RemoteAddr(), c.owner.silence)
 }
 
 func (c *clientConn) Close() error {
