@@ -53,7 +53,7 @@ func (w *work) sendVotes() error {
 		req, size := w.gather()
 		weight := int64(max(size, leastVoteBytes))
 		if req == nil || voting.Acquire(w.ctx, weight) != nil {
-			return nil // Whatever ended the work says why.
+			break
 		}
 		w.group.Go(func() error {
 			defer voting.Release(weight)
@@ -61,6 +61,7 @@ func (w *work) sendVotes() error {
 			return err
 		})
 	}
+	return nil // Whatever ended the work says why.
 }
 
 // gather returns the next request and about its size, or nil once the work has ended.
