@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -83,7 +84,7 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 		labelQuery(ctx, service, id)
 		output, refusal = q.broker.View(state).QueryContract(service, input)
 	}()
-	for range queryLooks {
+	for looked := 0; looked < queryLooks; {
 		select {
 		case <-ended:
 			if unreadable != nil {
@@ -91,6 +92,9 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 			}
 			return output, refusal
 		case <-looks.C:
+			if !state.heldUp() {
+				looked++
+			}
 		}
 	}
 	q.change(service, func(overdue map[queryID]bool) {
@@ -162,6 +166,16 @@ func (q *queries) change(service string, edit func(overdue map[queryID]bool)) {
 type lentState struct {
 	mu     sync.Mutex
 	reader kv.Reader
+	// steps is odd during a read, and seen is what it was at the last look.
+	steps atomic.Uint64
+	seen  uint64
+}
+
+// heldUp reports whether one read has lasted since the last look. That is the fault of a disk or a chain's node.
+func (s *lentState) heldUp() bool {
+	before := s.seen
+	s.seen = s.steps.Load()
+	return s.seen == before && s.seen%2 == 1
 }
 
 func (s *lentState) Get(key []byte) []byte {
@@ -170,6 +184,8 @@ func (s *lentState) Get(key []byte) []byte {
 	if s.reader == nil {
 		panic(kv.Failure{Err: errors.New("the query is overdue")})
 	}
+	s.steps.Add(1)
+	defer s.steps.Add(1)
 	return s.reader.Get(key)
 }
 
