@@ -49,11 +49,10 @@ func (w *work) hand(ballot *ferryv1.Ballot) {
 // sendVotes submits each vote until a finalized block has it. Repeating one is harmless.
 func (w *work) sendVotes() error {
 	voting := semaphore.NewWeighted(maxVotingBytes)
-	for {
-		req, size := w.gather()
+	for req, size := w.gather(); req != nil; req, size = w.gather() {
 		weight := int64(max(size, leastVoteBytes))
-		if req == nil || voting.Acquire(w.ctx, weight) != nil {
-			break
+		if voting.Acquire(w.ctx, weight) != nil {
+			return context.Cause(w.ctx)
 		}
 		w.group.Go(func() error {
 			defer voting.Release(weight)
