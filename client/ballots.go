@@ -56,11 +56,24 @@ func (w *work) sendVotes() error {
 		}
 		w.group.Go(func() error {
 			defer voting.Release(weight)
-			_, err := ask(w.ctx, w.client, req, service.Vote)
-			return err
+			return w.submit(req)
 		})
 	}
 	return nil // Whatever ended the work says why.
+}
+
+// submit turns first to the gateway that makes the offers, which paces them by the votes that it sees. The client
+// may have left that one only because its ledger is slow.
+func (w *work) submit(req *ferryv1.VoteRequest) error {
+	if a := w.offering.Load(); a != nil && a.GatewayServiceClient != w.client.linkAt(w.client.turn.Load()) {
+		ctx, cancel := context.WithTimeout(w.ctx, w.client.patience)
+		defer cancel()
+		if _, err := a.Vote(ctx, req); err == nil {
+			return nil
+		}
+	}
+	_, err := ask(w.ctx, w.client, req, service.Vote)
+	return err
 }
 
 // gather returns the next request and about its size, or nil once the work has ended.

@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -52,5 +56,60 @@ func TestVotesThatAreNotAnsweredTakeBoundedMemory(t *testing.T) {
 	result := make([]byte, 128<<10)
 	if held := votesWithin(t, time.Minute, time.Hour, result) * len(result); held > 80<<20 {
 		t.Errorf("the worker holds %d bytes of results", held)
+	}
+}
+
+// A mute stream is open, and has nothing to say.
+type mute struct {
+	connect.ClientStream
+	ctx context.Context
+}
+
+func (mute) NewClientStream(ctx context.Context, _ connect.Spec) (connect.ClientStream, error) {
+	return mute{ctx: ctx}, nil
+}
+
+func (mute) Send(any) error   { return nil }
+func (mute) CloseSend() error { return nil }
+func (mute) Close() error     { return nil }
+
+func (s mute) Receive(any) error {
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+// A teller counts the requests with votes that it gets.
+type teller struct {
+	service
+	refusal error
+	got     atomic.Int64
+}
+
+func (g *teller) Vote(context.Context, *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
+	g.got.Add(1)
+	return &ferryv1.VoteResponse{}, g.refusal
+}
+
+func TestVotesGoFirstToTheGatewayThatMakesTheOffers(t *testing.T) {
+	for refusal, wantOther := range map[error]int64{nil: 0, errSilent: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			offering := &teller{service: ferryv1connect.NewGatewayServiceClient(connect.NewClient(mute{}))}
+			offering.refusal = refusal
+			other := new(teller)
+			c := &Client{ctx: t.Context(), patience: defaultPatience, links: []*Link{
+				{GatewayServiceClient: offering}, {GatewayServiceClient: other},
+			}}
+			w := c.newWork(t.Context(), Worker{})
+			w.group.Go(func() error { return c.retry(w.ctx, w.followOffers) })
+			w.group.Go(w.sendVotes)
+			synctest.Wait()
+			c.turn.Add(1) // Another request has outlasted its patience.
+			w.cast(&ferryv1.Run{Offers: []*ferryv1.Offer{{}}}, []Vote{{}})
+			time.Sleep(time.Second)
+			if offering.got.Load() != 1 || other.got.Load() != wantOther {
+				t.Errorf("answering %v, that gateway got %d requests and the other %d",
+					refusal, offering.got.Load(), other.got.Load())
+			}
+		})
 	}
 }

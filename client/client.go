@@ -102,6 +102,8 @@ func (c *Client) Close() {
 	}
 }
 
+func (c *Client) linkAt(turn uint64) *Link { return c.links[turn%uint64(len(c.links))] }
+
 // bind returns a context that also ends when the client is closed.
 func (c *Client) bind(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -140,7 +142,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 		turn, began := c.turn.Load(), time.Now()
 		tryCtx, cancel := context.WithCancelCause(ctx)
 		a := &attempt{
-			GatewayServiceClient: c.links[turn%uint64(len(c.links))],
+			GatewayServiceClient: c.linkAt(turn),
 			patience:             patience,
 			leastPatience:        c.patience,
 			silence:              time.AfterFunc(patience, func() { cancel(errSilent) }),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -96,6 +97,8 @@ type work struct {
 	ctx     context.Context
 	group   *errgroup.Group
 	ballots chan *ferryv1.Ballot
+	// offering is the attempt that has the stream of offers, if there is one.
+	offering atomic.Pointer[attempt]
 
 	// mu is held while a handler runs.
 	mu     sync.Mutex
@@ -157,6 +160,8 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	w.mu.Unlock()
 	// No offer outlives its stream. The next stream's runs give back what its votes reserved.
 	offers := newWaiting()
+	w.offering.Store(a)
+	defer w.offering.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		req := &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}
