@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
 )
@@ -23,18 +24,6 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		nodes = append(nodes,
 			comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
-	earlier := 0
-	for _, other := range p.Network.Ledgers {
-		// Members' files may list ledgers in different orders.
-		if other.Engine == comet.Name &&
-			cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
-			earlier++
-		}
-	}
-	phase := comet.Phase(earlier, l.Interval())
-	if l.PhaseMS != nil {
-		phase = time.Duration(*l.PhaseMS) * time.Millisecond
-	}
 	mostValidators := len(l.Validators)
 	for _, rotation := range l.Rotations {
 		mostValidators = max(mostValidators, len(rotation.Validators))
@@ -43,7 +32,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
 		GenesisTime: time.UnixMilli(l.GenesisUnixMS),
 		Contracts:   p.Contracts, Verifiers: p.Verifiers,
-		Interval: l.Interval(), Phase: phase, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
+		Interval: l.Interval(), Phase: phaseOf(p.Network, l), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
 		EmptyBlocks: l.MakesEmptyBlocks(),
 		Nodes:       nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
 		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: p.Disk,
@@ -55,4 +44,21 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,
 	})
+}
+
+// phaseOf spreads ledgers over the interval in the order in which they joined. It leaves out one that is known only
+// from its record, since that came later whatever it says, and nodes that started before it came must keep in step.
+func phaseOf(network *netfile.Network, l *netfile.Ledger) time.Duration {
+	if l.PhaseMS != nil {
+		return time.Duration(*l.PhaseMS) * time.Millisecond
+	}
+	earlier := 0
+	for _, other := range network.Written().Ledgers {
+		// Members' files may list ledgers in different orders.
+		if other.Engine == comet.Name &&
+			cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
+			earlier++
+		}
+	}
+	return comet.Phase(earlier, l.Interval())
 }
