@@ -102,6 +102,16 @@ func (f *feed) setLost(lost bool) bool {
 	return lost != wasLost
 }
 
+// endWaits ends all that waits for blocks, as a loss of contact that is over at once.
+func (f *feed) endWaits() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.contact.Err() == nil {
+		f.lose()
+		f.contact, f.lose = context.WithCancel(context.Background())
+	}
+}
+
 func blockBytes(b *ledgerv1.Block) int { return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) }
 
 func (f *feed) publish(block *ledgerv1.Block) {

@@ -169,6 +169,7 @@ func Run(ctx context.Context, cfg Config) error {
 		quiet := time.NewTimer(g.quietWait())
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
+		group.Go(func() error { g.watchLag(running); return nil })
 		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
 		return persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
 	})

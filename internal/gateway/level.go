@@ -14,6 +14,9 @@ import (
 // levelEvery spaces the checks, which anyone with a wrong token can cause.
 const levelEvery = 10 * time.Millisecond
 
+// lagEvery spaces the checks that no request causes.
+const lagEvery = time.Second
+
 // leveling lets requests share a check that the gateway has followed its ledger to the end.
 type leveling struct {
 	// turn has a value during a check, and guards began, which is when the last successful one did.
@@ -61,6 +64,28 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 		g.feed.confirm(info, began)
 	}
 	return failure
+}
+
+// watchLag ends the streams and waits of a gateway that gets blocks and yet cannot catch up, as it refuses new ones.
+// They would otherwise fall ever further behind, and their apps would never turn to another gateway.
+func (g *gateway) watchLag(ctx context.Context) {
+	for height, failures := g.feed.height(), 0; wake.Sleep(ctx, lagEvery); {
+		before := height
+		if height = g.feed.height(); height == before {
+			continue // That is for watchContact.
+		}
+		if g.level(ctx) == nil {
+			failures = 0
+			continue
+		}
+		// One failure may only mean that this process was paused.
+		if failures++; failures > 1 && ctx.Err() == nil {
+			g.feed.endWaits()
+			if failures == 2 {
+				g.log.Warn("cannot keep up with the ledger; ending streams and waits", "ledger", g.name)
+			}
+		}
+	}
 }
 
 // vet refuses the entries that the request's token may no longer be good for, and takes back a refusal that a later
