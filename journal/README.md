@@ -232,12 +232,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
 - [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
+- [lagging-gateway-keeps-its-streams](bug-lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
 - [lagging-gateway-obeys-a-revoked-token](bug-lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
 - [lagging-spare-keeps-ledger-halted](bug-lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
 - [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
 - [large-certificates-exhaust-node-memory](bug-large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
 - [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
+- [large-result-never-crosses-an-apps-slow-link](bug-large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
 - [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](bug-liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
@@ -270,6 +272,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
 - [newcomer-by-files-has-other-fingerprints](bug-newcomer-by-files-has-other-fingerprints.md): A newcomer that joined by files showed another fingerprint.
 - [newcomer-has-other-fingerprints](bug-newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
+- [newcomer-shifts-a-founders-phase](bug-newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
 - [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [old-outage-holds-a-prompt-pair](bug-old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -285,6 +288,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-validators-vote-time-spoils-proofs](bug-one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [patience-never-comes-back](bug-patience-never-comes-back.md): The Go client's patience never came back.
+- [paused-full-node-makes-query-blame-the-contract](bug-paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-obeys-a-revoked-token](bug-paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](bug-paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
 - [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
@@ -332,6 +337,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
 - [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
+- [restore-takes-data-without-its-history](bug-restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
@@ -349,9 +355,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
+- [skip-reports-another-handler](bug-skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.
 - [skip-with-a-high-height-is-denied](bug-skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-archive-fails-every-look-up](bug-slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
+- [slow-callbacks-make-an-outage-an-overload](bug-slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload (open).
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
+- [slow-finality-leaves-a-worker-idle](bug-slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-proxy-breaks-a-moving-link](bug-slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
