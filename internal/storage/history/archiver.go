@@ -39,6 +39,8 @@ type archiver struct {
 	// gathered says that the node has sought the proofs in the blocks which it never had.
 	gathered  bool
 	forgotten uint64
+	// confirmed counts the spans that confirmCovered has passed.
+	confirmed uint64
 	// accounted counts the spans that a node which deletes nothing has, or cannot fetch from its siblings.
 	accounted uint64
 	// again wakes the archiver while it waits for others, since there may be no further block to do so.

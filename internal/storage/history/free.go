@@ -36,9 +36,30 @@ func (a *archiver) free(ctx context.Context) error {
 		return errors.Join(a.coverForgotten(), a.coverDropped(ctx, height))
 	}
 	freeable, err := a.cover(height)
-	if err != nil || freeable <= a.forgotten {
+	if err == nil && freeable > a.forgotten {
+		err = a.forget(ctx, freeable)
+	}
+	if err != nil {
 		return err
 	}
+	return a.confirmCovered(ctx, height)
+}
+
+// confirmCovered confirms the spans that wait for their file to fill. A node that comes back empty does not fetch
+// them, so replacing the nodes in turn would delete them as surely.
+func (a *archiver) confirmCovered(ctx context.Context, height uint64) error {
+	for a.confirmed = max(a.confirmed, a.forgotten/SpanBlocks); lastOf(a.confirmed) <= height; a.confirmed++ {
+		if !a.holdsWhole(a.confirmed) {
+			continue
+		}
+		if err := a.confirm(ctx, a.confirmed, height); err != nil {
+			return spanError(a.confirmed, err)
+		}
+	}
+	return nil
+}
+
+func (a *archiver) forget(ctx context.Context, freeable uint64) error {
 	for span := spanOf(a.forgotten + 1); span <= spanOf(freeable); span++ {
 		if err := a.confirm(ctx, span, freeable); err != nil {
 			a.lostFrom.Store(firstOf(span))

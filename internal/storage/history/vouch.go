@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -211,10 +212,15 @@ func (h *History) unpinnedBlock(ctx context.Context, m archive.Manifest, height 
 	return h.archive.Block(ctx, m.Allowing(mostCopiedBlockBytes), height)
 }
 
-// repin takes another copy of a span in place of a lost one, if the other nodes have written one.
+// repin takes another copy of a span in place of a lost one, if the other nodes have written one. That must be
+// whole: theirs may be an earlier copy that is lost for good, and this node's the only one that can be restored.
 func (h *History) repin(ctx context.Context, span uint64, lost archive.Manifest) bool {
 	manifest, err := h.vouched(ctx, span, false)
-	return err == nil && !h.archive.SameParts(manifest, lost) && h.pins.pin(span, manifest) == nil
+	if err != nil || h.archive.SameParts(manifest, lost) {
+		return false
+	}
+	missing, err := h.archive.Lost(ctx, manifest.Allowing(math.MaxUint32), firstOf(span), lastOf(span))
+	return err == nil && len(missing) == 0 && h.pins.pin(span, manifest) == nil
 }
 
 func (h *History) verify(block *ledgerv1.Block) error {
