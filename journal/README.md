@@ -325,6 +325,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](bug-replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
+- [replaced-nodes-lose-what-the-archive-lost](bug-replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
 - [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
 - [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
