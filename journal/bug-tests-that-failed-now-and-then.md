@@ -1,11 +1,24 @@
 # Tests that failed now and then on a busy machine
 
-A model ran every package again and again, at loads of 100 to 370 on 32 cores. In these the product was right, and each was seen to fail before its change. **Cost:** nothing.
+A model ran every package again and again, at loads of 100 to 400 on 32 cores. In these the product was right, and each was seen to fail before its change. **Cost:** nothing.
 
 | Test | Cause | Change |
 |---|---|---|
 | `TestNodesWhoseDataIsGoneSaySo` | A node that is shown a later block before it first answers keeps the proof beside its keys. It then gave that as its reason, and not the watermark. | The proof goes with the data. |
 | `TestALedgerComesBackFromOneNodesDataAndFromNoOlder` | The same proof made `restore` refuse in a sibling's name, where the test wants the peer ledger's. | The proof goes with the watermark. |
 | `TestARelayDoesNotPollHealthyNodes` | Round trips over 10 ms make a relay measure a node up to ten times, which outlasted the four sweeps that the test allowed. | It waits for the measuring to end, bounds its requests, and then watches five sweeps, not three. |
+| `TestALedgerComesBackFromOneNodesDataAndFromNoOlder`, again | A node that was slow to restart had later blocks, and had marked none. | It waits for that node to answer before the next call. |
+| `TestTheAdminSkipsAnExecuteThatHangs` | One node hung in a block that lost to another, started afresh, and never met the call again. The test wanted all four stuck. | Each node must be stuck, or have logged that it left that very handler. Its neighbours share the wait. |
+| `TestPowerCutAtEachStepOfABlock` | Probably the late draft of the last saved call was taken for the new call's. The failure was seen once, and this cause was not confirmed. | Only a draft after the last saved call counts. |
 
 A first guess for the first was a node that starts late. At genesis the others wait for it, so it has to be slow after it has reported.
+
+These failed only at loads over 240, by running out of time, and are unchanged:
+
+| Test | What took too long |
+|---|---|
+| `TestPromises` | Two rotations, for which it pauses every relay. That time counts towards the 20 s that a call may wait, which assume a live relay. |
+| `TestBatchesSurviveDropsReorgsAndRestarts` | By the look of it a node's restart, so that its gateway refused calls as unavailable. |
+| `TestSuspendListAndRetire` | A change did not become final in its 2 s. |
+| `TestStormUnderTheOldestRules` | The chain's blocks were seconds apart, and it had not pruned in five minutes. |
+| `TestTheSecondReleaseUpgradesUnderLoad`, `TestTheThirdReleaseUpgradesUnderLoad` | A node of the old release kept its first history for over a minute, and the whole test took over six. |
