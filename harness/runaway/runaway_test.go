@@ -109,14 +109,15 @@ func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {
 		send(o, "hang")
 		o.Eventually("doctor", "stuck handler: customs", culprit)
-		for _, node := range nodes(o) {
+		_, stuck := awaitStuck(o, culprit)
+		for _, node := range stuck {
 			until(o, "its readiness", func() string {
 				return readiness(o, node)
 			}, "503 not ready: a handler has not returned: "+culprit)
 			until(o, "its log", func() string { return logOf(o, node) },
 				`makes no block until it does" process=`+node.Name+` handler="`+culprit)
 		}
-		for _, node := range nodes(o) {
+		for _, node := range stuck {
 			o.Must(node.Signal(syscall.SIGTERM))
 			until(o, "its log", func() string { return logOf(o, node) }, "stopped without waiting for "+culprit)
 			<-node.Done()

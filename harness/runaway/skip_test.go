@@ -20,15 +20,33 @@ import (
 
 var printedOrder = regexp.MustCompile("`ferry (admin skip [^`]+)`")
 
-// obey waits for doctor to find every node of a ledger stuck, and runs the command that it prints.
+var stuckNodes = regexp.MustCompile(`on (\d) of its (\d) nodes: "([^"]+, in block )`)
+
+// awaitStuck returns doctor's report once every node of a ledger has hung in a handler, and the nodes that must be
+// there still. One that hung in a block which then lost to another has started afresh, and may not meet the call again.
+func awaitStuck(o *testnet.Operator, words string) (report string, stuck []*launch.Process) {
+	o.Helper()
+	until(o, "doctor", func() string {
+		report, _, _ = o.Try("doctor")
+		found := stuckNodes.FindStringSubmatch(report)
+		if found == nil {
+			return ""
+		}
+		stuck = slices.DeleteFunc(nodes(o), func(node *launch.Process) bool {
+			return strings.Contains(logOf(o, node), `be rid of a handler" process=`+node.Name+` handler="`+found[3])
+		})
+		if count, _ := strconv.Atoi(found[1]); count < len(stuck) || found[2] != strconv.Itoa(len(nodes(o))) {
+			return ""
+		}
+		return report
+	}, words)
+	return report, stuck
+}
+
+// obey waits for doctor to find a ledger stuck, and runs the command that it prints.
 func obey(o *testnet.Operator, call string) (command string) {
 	o.Helper()
-	all := "1 of its 1 nodes"
-	if len(nodes(o)) > 1 {
-		all = "4 of its 4 nodes"
-	}
-	o.Eventually("doctor", all, call+"`")
-	report, _, _ := o.Try("doctor")
+	report, _ := awaitStuck(o, call+"`")
 	command = printedOrder.FindStringSubmatch(report)[1]
 	o.Expect(command, 0, "recorded by")
 	return command
@@ -118,8 +136,7 @@ func ending(node *launch.Process) string {
 func TestANodeThatMissedTheOrderFollowsTheBlockThatHoldsIt(t *testing.T) {
 	o := running(t, "comet")
 	send(o, "hang")
-	o.Eventually("doctor", "4 of its 4 nodes")
-	report, _, _ := o.Try("doctor")
+	report, _ := awaitStuck(o, culprit)
 	absent := nodes(o)[0]
 	absent.Kill()
 	o.Expect(printedOrder.FindStringSubmatch(report)[1], 0, "recorded by 3 of 4")
