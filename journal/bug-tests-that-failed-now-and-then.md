@@ -10,6 +10,7 @@ A model ran every package again and again, at loads of 100 to 400 on 32 cores. I
 | `TestALedgerComesBackFromOneNodesDataAndFromNoOlder`, again | A node that was slow to restart had later blocks, and had marked none. | Another is stopped, so that this one must sign. |
 | `TestTheAdminSkipsAnExecuteThatHangs` | One node hung in a block that lost to another, started afresh, and never met the call again. The test wanted all four stuck. | Each node must be stuck, or have logged that it left that very handler. Its neighbours share the wait. |
 | `TestPowerCutAtEachStepOfABlock` | Probably the late draft of the last saved call was taken for the new call's. The failure was seen once, and this cause was not confirmed. | Only a draft after the last saved call counts. |
+| The CometBFT engine's `TestConformance` | Its checks waited for a turn among the package's parallel tests, and the nodes stopped with the cluster's three minutes. | It runs before the others. |
 
 A first guess for the first was a node that starts late. At genesis the others wait for it, so it has to be slow after it has reported.
 

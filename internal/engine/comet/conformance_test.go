@@ -10,8 +10,8 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// It runs alone, or its checks would queue behind the other tests while the cluster's time runs.
 func TestConformance(t *testing.T) {
-	t.Parallel()
 	ledgertest.Run(t, func(t *testing.T, spec ledgertest.Spec) ledgertest.Ledger {
 		c := startCluster(t, 4, func(_ int, cfg *comet.Config) {
 			root := cfg.Genesis.Root
