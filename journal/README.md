@@ -198,6 +198,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-history-ends-the-sound-nodes](bug-false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
 - [false-node-stays-ready](bug-false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
+- [false-precommits-halt-the-true-history](bug-false-precommits-halt-the-true-history.md): A node that returns with a false history's precommits halts the true one.
 - [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
