@@ -451,3 +451,35 @@ Three runs at a time, on 32 cores that others kept busy. Load is the five-minute
 
 **R5.** The earlier examples were not kept, and no run here gave one for the clock. By reading, the check of long stalls held a deadline against block time, as the others did. The one example here was on a starved `sim-0`, whose blocks
 took up to 3 s and were not full. It fits a limit on a slow service, which the judge cannot see.
+
+## On reserved cores
+
+Each run had four cores to itself, unless it says eight. Every run is listed, in order within its schedule. The last column is the last reading's time, of its limit.
+
+| Schedule | At | Calls | Result | Reading |
+|---|---|---|---|---|
+| none | `e56223e`, with the old check of R8 | 555,984 | Passed. | |
+| none | `26b3173` | 557,623 | Passed. | 39 of 60 s |
+| none, on eight cores | `abe0962` | 584,302 | Passed. | 27 of 60 s |
+| none | `2618186` | 656,474 | Passed. | 41 of 60 s |
+| `--collect` | `26b3173` | 545,526 | Passed. | 34 of 60 s |
+| `--disks` | `e56223e`; `e7641bc` with the archive's fix | 348,377; 348,664 | Passed twice. | The second, 22 of 120 s |
+| `--storm` | `26b3173`; `2618186` | 294,042; 294,153 | Passed twice. | 24 and 28 of 120 s |
+| `--large-blocks` | `26b3173` | 497,696 | Passed, with a longest wait of 16.6 s of the 20 allowed. | 42 of 180 s |
+| `--overload` | `26b3173` | 316,375 | Passed. | 20 of 180 s |
+| `--liars` | `26b3173` | 268,561 | Passed. | 18 of 120 s |
+| `--snapshots` | `26b3173`; `2618186` | 272,628; 271,276 | Passed twice. | 20 and 26 of 120 s |
+| `--aimed` | `9de62a8` | 943,309 | Passed. | 71 of 120 s |
+| `--bad-disks` | `9de62a8` | 248,970 | Passed. | 21 of 120 s |
+| `--bucket` | `9de62a8` | 281,664 | **Failed: [both CometBFT ledgers lost old blocks](bug-replaced-nodes-lose-what-the-archive-lost.md).** | Never ended |
+| `--bucket` | `e7641bc` with the fix; `2618186` | 281,517; 281,526 | Passed twice. | 20 and 23 of 120 s |
+| `--upgrade` | `9de62a8`; `2618186` | 263,388; 263,446 | Passed twice. | 23 of 120 s in both |
+| `--uneven` | `9de62a8` | 201,429 | Passed. | 19 of 120 s |
+| `--skip-syncs` | `9de62a8` | | Failed, as it must: `sim-0` refused its damaged log. | |
+| `--skip-block-syncs` | `abe0962` | | Failed, as it must: both CometBFT ledgers halted. | |
+
+- **R8.** [The judge was wrong](bug-audit-counts-payloads-after-their-receipts.md), and now dates receipts. The old check also passes the histories of the three later default runs and of `--collect`. So these runs did not meet
+  the case that it misjudged, which only its test and the earlier traces show.
+- **The last reading** held, with 1,308,499 listed calls in 41 s. Neither it nor its limit was changed, and it was not timed against `f61d537`.
+- **The load.** Four cores were about 80% busy between peaks. `--large-blocks` saved under half of what it has on an idle machine, and four of the five runs of the default faults 11 to 17% less.
+- `--upgrade-second` was not run.
