@@ -15,3 +15,6 @@ A second tester, a model, killed two nodes of four. One survivor had an archived
 
 The refusal now also stands once as many have replied as an answer takes, and the rest have failed or had their patience. It costs a second request where a liar refuses while sound nodes are that slow.
 The same test has both cases, and I saw them fail without the fix.
+
+Where enough nodes hold the block, the test's client now has a minute's patience in place of 20 ms, since a holder that outlasts it is no longer awaited. A second reader, a model, added
+a holder that answers after the refusal and within that patience. That case was seen to fail on a build that waits only 10 ms for it.

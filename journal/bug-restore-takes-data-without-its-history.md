@@ -15,4 +15,5 @@ copy of the last block.
 No run has yet had a gap that the archive holds whole, or one that the node had answered without.
 
 While this was tested, `TestALedgerComesBackFromOneNodesDataAndFromNoOlder` failed once, in a check that comes before the new one. It wants the first node's watermark named, but
-the other three could make every block while that node caught up. The test now stops one of them for that call, and its later checks are as they were.
+the other three could make every block while that node caught up. The test now stops one of them for a further call, and its checks are as they were.
+A first version did so for the call that it already had, and tried that until it passed. A second reader, a model, put back its one try and its exit code.

@@ -38,9 +38,10 @@ func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
 	o.Expect("restore customs "+old, 1, "holds ledger port")
 	o.Expect("restore port "+kept, 1, "holds no block")
 	o.Start()
-	// The first node must sign the next blocks, which the other three could make while it catches up.
+	o.Expect("call port/echo customs/echo pay --key invoice", 0, "executed", "index 2")
+	// The first node must sign some later blocks, and the other three could make those while it catches up.
 	o.Stop(nodes[1])
-	o.Eventually("call port/echo customs/echo pay --key invoice", "executed", "index 2")
+	o.Eventually("call port/echo customs/echo aside --key aside --lane 1", "executed")
 	o.Start()
 
 	// The last node to stop has every block that another has attested.

@@ -41,6 +41,10 @@ func TestALookUpGoesToTheArchiveIfTooFewNodesHoldItsBlock(t *testing.T) {
 	holds, down := finder{witness: says(7, "")}, finder{witness: refuses(connect.CodeUnavailable)}
 	archived := finder{witness: refuses(connect.CodeOutOfRange)}
 	hung := finder{says(7, ""), true}
+	slow := finder{witness: &witness{say: func(context.Context) (uint64, string, error) {
+		time.Sleep(50 * time.Millisecond)
+		return 7, "", nil
+	}}}
 	for name, c := range map[string]struct {
 		nodes    []finder
 		answered bool
@@ -50,6 +54,7 @@ func TestALookUpGoesToTheArchiveIfTooFewNodesHoldItsBlock(t *testing.T) {
 		"one of two survivors holds it": {[]finder{holds, archived, down, down}, false},
 		"one holds it and two hang":     {[]finder{holds, archived, hung, hung}, false},
 		"enough hold it":                {[]finder{holds, holds, archived, down}, true},
+		"enough hold it, one slowly":    {[]finder{holds, slow, archived, down}, true},
 	} {
 		nodes := serve(t, 4, c.nodes...)
 		for range orders {
