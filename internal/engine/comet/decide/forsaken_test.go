@@ -40,3 +40,28 @@ func TestR15ANodeAnswersNothingOnceTheOthersHaveAnotherHistory(t *testing.T) {
 		}
 	}
 }
+
+// Node a alone has the attestation of block 9, which b and c have signed. Node d has a longer, false history.
+func TestR15ANodeCopiesNothingWhilePeersAwaitItsLastAttestation(t *testing.T) {
+	s := newStanding(len(peerNames), 9, 2)
+	s.advance(9, fourValidators, []Address{"a"})
+	far := from("d", 400, true)
+	far.Oldest = 380
+	s.hear("d", far)
+	for _, peer := range []string{"b", "c"} {
+		short := from(peer, 8, false)
+		short.Decided, short.OneShort = 9, true
+		s.hear(peer, short)
+	}
+	if s.tooFarBehind() || !s.canFollow() {
+		t.Errorf("it copies: %v; it stops copying: %v", s.tooFarBehind(), s.canFollow())
+	}
+	for _, peer := range []string{"b", "c"} {
+		emptied := from(peer, 0, false)
+		emptied.Decided = 9
+		s.hear(peer, emptied)
+	}
+	if !s.tooFarBehind() {
+		t.Error("peers that have lost their data keep it from copying")
+	}
+}

@@ -293,20 +293,26 @@ func (s *standing) offersNext(p *peer) bool {
 	return p.connected && (p.Height > s.height || p.Height == s.height && p.Decided == s.height+1)
 }
 
+// awaitsAttestation reports whether a peer has run one of this node's last blocks, and lacks its attestation. A node
+// that copies gives none, and may not be cleared until that peer has it.
+func (s *standing) awaitsAttestation(p *peer) bool {
+	return p.connected && p.Decided == p.Height+1 && p.Decided <= s.height && p.Decided >= s.height-1
+}
+
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
 // its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
 // validators, or of the nodes, whose keys may all have changed since this node's last block. As many spares may
 // lie as validators.
 func (s *standing) tooFarBehind() bool {
-	nodes, past, offered := 1, 0, false
+	nodes, past, hasWork := 1, 0, false
 	for _, p := range s.peers {
 		if p.heard {
 			nodes++
 		}
 		if s.isPast(p) {
 			past++
-		} else if s.offersNext(p) {
-			offered = true
+		} else if s.offersNext(p) || s.awaitsAttestation(p) {
+			hasWork = true
 		}
 	}
 	if past == 0 {
@@ -315,7 +321,7 @@ func (s *standing) tooFarBehind() bool {
 	size := len(s.turns)
 	mayLie := quorum.Faulty(size) + min(quorum.Faulty(size), max(0, nodes-size))
 	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, nodes)) && past > mayLie
-	idle := !offered && (!s.cleared || s.lagging)
+	idle := !hasWork && (!s.cleared || s.lagging)
 	return trulyLeft || idle
 }
 
