@@ -9,6 +9,7 @@ One exception is unchanged: an empty node takes the word of a quorum of its firs
 
 Ledgers of up to four nodes, or of seven, pay nothing. Five or six validators need three witnesses in place of two, ten need five in place of four, and large sets about half in place of a third.
 So `ferry restore` must reach over half of five nodes or more, a command needs so many to read a halted ledger, and a relay's checks ask so many.
+It also [halted ledgers that had only crashed](bug-seven-of-ten-validators-stay-halted.md), and one such case is open.
 
 I saw `TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk` and `TestAValidatorAndASpareMisleadNoReaderAfterTheSetHasShrunk` fail without the fix.
 

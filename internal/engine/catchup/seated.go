@@ -61,6 +61,9 @@ func (s *session) amongValidators(ctx context.Context) *session {
 	if s.store.Height() == 0 {
 		// It knows only the first validators, whose keys may have been retired long ago.
 		enough = quorum.Threshold(seats.validators())
+	} else if signers := quorum.Threshold(seats.validators()); len(seats.Peers)+1 >= signers {
+		// A quorum is in touch, and may share no more validators with the one that made the last block.
+		enough = min(enough, 2*signers-seats.validators())
 	}
 	if enough >= s.witnesses || len(seats.Peers) < enough {
 		return nil
