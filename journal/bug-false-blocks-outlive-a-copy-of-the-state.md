@@ -17,7 +17,7 @@ or a next one that commits to it. The first check stays, for a gap that an earli
 
 Checking before the copy needs no file, but an archive that is down would then keep a validator from voting. Dropping the node's own blocks needs no check, but they may be the last sound copies, and its index and pins rest on them.
 
-It costs one synced write and one more question for each copy. A node whose peers have let go of that block now answers only once the archive does, and votes meanwhile. If the block and the next are lost everywhere else,
-it answers nothing until its data is moved aside, and its log says so.
+It costs one synced write and one more question for each copy. A node whose peers have let go of that block at first answered only once the archive did, which [stopped live calls](bug-unchecked-seam-stops-live-calls.md).
+If the block and the next are lost everywhere else, and no pins date it, the node answers nothing until its data is moved aside, and its log says so.
 
 `TestANodeKeepsItsEarlierBlocksOnlyIfTheyAreTrue` takes the place of the expected failure. I saw it and `TestANodeHasNoWholeHistoryUntilTheArchiveBearsItsBlocksOut` fail without the fix.

@@ -153,3 +153,8 @@ func (h *Host) Kept(height uint64) (*ledgerv1.Block, error) { return h.history.K
 func (h *Host) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	return h.history.Vouched(ctx, height)
 }
+
+// VouchedTime is history.History.VouchedTime. It works before Start.
+func (h *Host) VouchedTime(ctx context.Context, height uint64) (int64, error) {
+	return h.history.VouchedTime(ctx, height)
+}

@@ -11,7 +11,7 @@
 //   - An attestation is enough for a block only while no peer reports another trust root. Anything
 //     else, which includes all state and older history, needs f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
-//   - After a copy of the state, the history is not whole until the node's earlier blocks have proved to be part of it.
+//   - After a copy of the state, the history is not whole until the peers bear out the node's earlier blocks.
 //   - Only the ledger's own nodes are answered, and nothing runs while none of them is catching up.
 //
 // docs/storage.md is the operator's view. See journal/catching-up.md.
@@ -64,7 +64,9 @@ type Config struct {
 	Kept func(height uint64) (*ledgerv1.Block, error)
 	// Vouched, if set, returns the archive's block that the peers vouch for, whatever the store has at that height.
 	Vouched func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
-	Logger  *slog.Logger
+	// Dated, if set, returns the time of an archived block that the peers vouch for. It waits for no archive.
+	Dated  func(ctx context.Context, height uint64) (timeMs int64, err error)
+	Logger *slog.Logger
 
 	// batchBytes is set by tests, whose ledgers are small.
 	batchBytes int

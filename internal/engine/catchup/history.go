@@ -20,7 +20,7 @@ func (n *Node) Backfill(ctx context.Context) error {
 	if err := n.closeGaps(ctx); err != nil {
 		return err
 	}
-	return n.checkSeams(ctx)
+	return n.checkSeams(ctx, true)
 }
 
 func (n *Node) closeGaps(ctx context.Context) error {

@@ -18,12 +18,13 @@ import (
 // which may be of a false history. It stays on the disk until they prove true, since the gap after it may close first.
 type seam struct {
 	Height     uint64
+	TimeMs     int64
 	Commitment route.Hash
 	Digest     historyDigest
 }
 
 func seamAt(record *ledgerv1.Block) seam {
-	at := seam{Height: record.GetHeight(), Commitment: commitmentOf(record)}
+	at := seam{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)}
 	at.Digest.add(record)
 	return at
 }
@@ -68,16 +69,21 @@ func (n *Node) noteSeam() error {
 	return n.setSeams(append(seams, seamAt(own)))
 }
 
-// checkSeams returns once every seam has proved true, or one false. A ledger's only node has the only history.
-func (n *Node) checkSeams(ctx context.Context) error {
+// CheckSeams follows Backfill, which may have gone by a block's time alone. It returns once every seam has proved true,
+// or one false.
+func (n *Node) CheckSeams(ctx context.Context) error { return n.checkSeams(ctx, false) }
+
+// checkSeams forgets the seams if all prove true. A ledger's only node has the only history.
+func (n *Node) checkSeams(ctx context.Context, timeWillDo bool) error {
 	seams, err := n.seams()
 	if err != nil || len(seams) == 0 || len(n.config.Peers) == 0 {
 		return err
 	}
+	proved := true
 	for _, own := range seams {
-		var holds bool
+		var holds, exact bool
 		if err := n.persist(ctx, "check its own blocks", func(s *session) (err error) {
-			holds, err = s.bearsOut(ctx, own)
+			holds, exact, err = s.bearsOut(ctx, own, timeWillDo)
 			return err
 		}); err != nil {
 			return err
@@ -85,30 +91,47 @@ func (n *Node) checkSeams(ctx context.Context) error {
 		if !holds {
 			return foreignError(own.Height)
 		}
+		proved = proved && exact
+	}
+	if !proved {
+		return nil
 	}
 	return n.setSeams(nil)
 }
 
-// bearsOut compares a seam with the peers' block of that height or the next, or else with the archive's.
-func (s *session) bearsOut(ctx context.Context, own seam) (bool, error) {
-	sources := []func(context.Context, uint64) (*ledgerv1.Block, error){s.agreedBlock}
+// bearsOut compares a seam with the peers' block, or else with the archive's. If its time will do, that is compared in
+// the archive's place, since no live call may wait for the archive.
+func (s *session) bearsOut(ctx context.Context, own seam, timeWillDo bool) (holds, exact bool, failures error) {
+	if holds, failures = own.fits(ctx, s.agreedBlock); failures == nil {
+		return holds, true, nil
+	}
+	if timeWillDo && s.config.Dated != nil {
+		if timeMs, err := s.config.Dated(ctx, own.Height); err == nil {
+			return timeMs == own.TimeMs, false, nil
+		}
+	}
 	if s.config.Vouched != nil {
-		sources = append(sources, s.config.Vouched)
-	}
-	var failures error
-	for _, read := range sources {
-		same, errSame := read(ctx, own.Height)
-		if errSame == nil {
-			return seamAt(same) == own, nil
+		holds, err := own.fits(ctx, s.config.Vouched)
+		if err == nil {
+			return holds, true, nil
 		}
-		next, errNext := read(ctx, own.Height+1)
-		if errNext == nil && chained(next) {
-			return reports(own.Commitment, next), nil
-		}
-		failures = errors.Join(failures, errSame, errNext)
+		failures = errors.Join(failures, err)
 	}
-	return false, fmt.Errorf("nothing shows that its block %d is of the other nodes' history. If their copies of that "+
-		"block and the next are lost for good, %s: %w", own.Height, startAfresh, failures)
+	return false, false, fmt.Errorf("nothing shows that its block %d is of the other nodes' history. If their copies "+
+		"of that block and the next are lost for good, %s: %w", own.Height, startAfresh, failures)
+}
+
+// fits compares a seam with a source's block of that height or the next.
+func (own seam) fits(ctx context.Context, read func(context.Context, uint64) (*ledgerv1.Block, error)) (bool, error) {
+	same, errSame := read(ctx, own.Height)
+	if errSame == nil {
+		return seamAt(same) == own, nil
+	}
+	next, errNext := read(ctx, own.Height+1)
+	if errNext == nil && chained(next) {
+		return reports(own.Commitment, next), nil
+	}
+	return false, errors.Join(errSame, errNext)
 }
 
 func (s *session) agreedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {

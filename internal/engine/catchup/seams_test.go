@@ -94,3 +94,35 @@ func TestANodeHasNoWholeHistoryUntilTheArchiveBearsItsBlocksOut(t *testing.T) {
 	node.Node.config.Vouched = down
 	must(t, node.Backfill(ctx))
 }
+
+func TestANodeGoesByItsLastBlocksTimeUntilTheArchiveAnswers(t *testing.T) {
+	for name, c := range map[string]struct{ isFalse, datedAlike bool }{
+		"true": {false, true}, "false": {true, false}, "false, and of the same time": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := copiedOver(t, newChain(), c.isFalse)
+			node, archive := nodes[0], archiveUpTo(t, nodes)
+			own, err := node.store.Block(lastOwn)
+			must(t, err)
+			node.Node.config.Dated = func(context.Context, uint64) (int64, error) {
+				if c.datedAlike {
+					return own.GetTimeUnixMs(), nil
+				}
+				return own.GetTimeUnixMs() - 1, nil
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			node.Node.config.Vouched = func(context.Context, uint64) (*ledgerv1.Block, error) {
+				cancel()
+				return nil, errors.New("the archive is down")
+			}
+			if err := node.Backfill(ctx); (err == nil) != c.datedAlike || ctx.Err() != nil {
+				t.Fatalf("while the archive is down it gives %v", err)
+			}
+			node.Node.config.Vouched = archive
+			if err := node.CheckSeams(t.Context()); (err != nil) != c.isFalse {
+				t.Errorf("once the archive answers it gives %v", err)
+			}
+		})
+	}
+}

@@ -102,5 +102,11 @@ func (n *node) backfill() {
 			n.whole = true
 			return err
 		})
+		if err != nil {
+			return
+		}
+		if err := n.catchup.CheckSeams(ctx); err != nil {
+			n.post(ctx, func() error { return err })
+		}
 	})
 }

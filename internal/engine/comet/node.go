@@ -181,7 +181,7 @@ func (n *node) openCatchup() (err error) {
 		GenesisRoot: cfg.Genesis.Root, Validators: cfg.MostValidators,
 		Seats:      func() catchup.Seats { return *n.seats.Load() },
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
-		Kept:       n.host.Kept, Vouched: n.host.Vouched, Logger: cfg.Logger,
+		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
 	}
 	for _, other := range cfg.others() {
 		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})

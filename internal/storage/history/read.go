@@ -22,6 +22,8 @@ var (
 	ErrOutOfReach = errors.New("in an archive that cannot be read now")
 	// ErrArchived means that a block is not on the node, and the reader will not wait for the archive.
 	ErrArchived = errors.New("not on this node")
+
+	errNoArchive = errors.New("the ledger has no archive")
 )
 
 type withoutArchive struct{}
@@ -132,11 +134,25 @@ func (h *History) blockIn(ctx context.Context, manifest archive.Manifest, height
 // height nor its pin, which may be of another history.
 func (h *History) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	if h.archive == nil {
-		return nil, errors.New("the ledger has no archive")
+		return nil, errNoArchive
 	}
 	manifest, err := h.vouched(ctx, spanOf(height), true)
 	if err != nil {
 		return nil, err
 	}
 	return h.blockIn(ctx, manifest, height)
+}
+
+// VouchedTime returns the time of the block that Vouched would, from the siblings' pins alone.
+func (h *History) VouchedTime(ctx context.Context, height uint64) (timeMs int64, err error) {
+	if h.archive == nil {
+		return 0, errNoArchive
+	}
+	span := spanOf(height)
+	manifest, err := h.vouched(ctx, span, false)
+	if err != nil {
+		return 0, err
+	}
+	whole, err := decodeSummary(manifest.Note)
+	return whole.timesMs[height-firstOf(span)], err
 }

@@ -20,3 +20,17 @@ func TestTheVouchedBlockIsNotTheNodesOwn(t *testing.T) {
 		t.Errorf("got %v", block)
 	}
 }
+
+func TestTheVouchedTimeIsNotTheNodesOwn(t *testing.T) {
+	const height = 7
+	g := newGroup(t)
+	g.startThree()
+	own := slices.Clone(g.blocks)
+	own[height] = proto.CloneOf(own[height])
+	own[height].TimeUnixMs++
+	timeMs, err := g.startOn(3, &disk{blocks: own}).VouchedTime(t.Context(), height)
+	must(t, err)
+	if want := g.blocks[height].GetTimeUnixMs(); timeMs != want {
+		t.Errorf("got %d, want %d", timeMs, want)
+	}
+}
