@@ -17,16 +17,20 @@ import (
 // traceOf stands for a place in the memory of a node's machine.
 func traceOf(dataDir string) string { return filepath.Join(dataDir+".memory", "trace") }
 
+func giveMemory(t *testing.T, cfg *comet.Config) {
+	cfg.Trace = traceOf(cfg.DataDir)
+	if err := os.MkdirAll(filepath.Dir(cfg.Trace), 0o700); err != nil {
+		t.Error(err)
+	}
+}
+
 // tracedCluster has machines with a memory, whose validators are allowed to sign two histories.
 func tracedCluster(t *testing.T, edits ...func(int, *comet.Config)) *cluster {
 	c := newCluster(t, 4, func(node int, cfg *comet.Config) {
 		for _, edit := range edits {
 			edit(node, cfg)
 		}
-		cfg.Trace = traceOf(cfg.DataDir)
-		if err := os.MkdirAll(filepath.Dir(cfg.Trace), 0o700); err != nil {
-			t.Error(err)
-		}
+		giveMemory(t, cfg)
 	})
 	c.twins = true
 	return c
