@@ -1,20 +1,23 @@
-# A node that returns with a false history's precommits halts the true one
+# A node that returned with a false history's precommits halted the true one
 
-This is open. A model that ran the tests again and again saw `TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther` fail once, at a load near 400 on 32 cores. The three sound validators
-stopped at the height just past the false node's last block, and CometBFT logged parts of a block that it did not expect.
+A model that ran the tests again and again saw `TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther` fail once, at a load near 400 on 32 cores. The three sound validators
+stopped at the height just past the false node's last block.
 
-At its start a node takes the votes for its next height from its log, and passes them to its peers. On a false history those are the same validators' votes for a false block, and a vote
-does not name its block's parent. If they are a quorum's precommits, the sound nodes take that block for decided, and wait for it for ever. This is from reading, and from these runs in one process:
+At its start a node took the votes for its next height from its log, and passed them to its peers. On a false history those are the same validators' votes for a false block, and a vote
+does not name its block's parent. Given a quorum's precommits, the sound nodes took that block for decided, and waited for it for ever. The first guess was a quorum's prevotes,
+but those, with two precommits, stopped none of three runs.
 
-| The false node's log has, for its next height | The true history passed that height |
+A node now takes from its log no other validator's precommit for a block. Its own machine still replays them, and a decision that it reaches goes out with the block, whose parent its peers check.
+The protocol already allows for a log that has lost them. Prevotes are still passed on, since a lock may rest on those of a validator that has gone.
+
+| Tried on paper | Fails because |
 |---|---|
-| No votes | 3 runs of 3 |
-| A quorum's prevotes, and two precommits | 3 of 3 |
-| The others' precommits, while it was kept from the proposal and the decision | 1 of 6 |
+| Drop the votes of a peer that reports another history | The report comes after the votes, and sound nodes pass on those that they hold for later heights. |
+| Give the machine no precommit for a block that has no proposal | The round's other precommits may then be too few to end it. |
 
-Those runs did not log the unexpected parts, so the first failure may differ in some detail.
+Read and not seen: a false node that is never stopped still has such precommits in memory, if it got them and not their block just as the others were stopped.
 
-No fix was tried. Dropping the votes of a peer that has shown another history is not enough, since sound nodes pass on the votes that they hold for later heights.
-No test shows it for certain. Wiping a node that ran a false history before it starts again avoids it.
+**Cost:** after every validator has restarted, a block that a quorum had precommitted and nobody had stored may take another round.
 
-**Cost:** nothing, since nothing was changed.
+`TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther` was seen to fail without the fix, in ten runs of ten. The first failure also logged parts of a block that CometBFT did not expect, which
+the runs that were looked at did not, so it may differ in some detail.
