@@ -20,7 +20,7 @@ import (
 
 var printedOrder = regexp.MustCompile("`ferry (admin skip [^`]+)`")
 
-var stuckNodes = regexp.MustCompile(`on (\d) of its (\d) nodes: "([^"]+, in block )`)
+var stuckNodes = regexp.MustCompile(`on (\d) of its (\d) nodes: "([^"]+, in block )(\d+")`)
 
 // awaitStuck returns doctor's report once every node of a ledger has hung in a handler, and the nodes that must be
 // there still. One that hung in a block which then lost to another has started afresh, and may not meet the call again.
@@ -33,9 +33,11 @@ func awaitStuck(o *testnet.Operator, words string) (report string, stuck []*laun
 			return ""
 		}
 		stuck = slices.DeleteFunc(nodes(o), func(node *launch.Process) bool {
-			return strings.Contains(logOf(o, node), `be rid of a handler" process=`+node.Name+` handler="`+found[3])
+			log, left := logOf(o, node), `be rid of a handler" process=`+node.Name+` handler="`+found[3]
+			return strings.Contains(log, left) && !strings.Contains(log, left+found[4])
 		})
-		if count, _ := strconv.Atoi(found[1]); count < len(stuck) || found[2] != strconv.Itoa(len(nodes(o))) {
+		count, _ := strconv.Atoi(found[1])
+		if len(stuck) == 0 || count < len(stuck) || found[2] != strconv.Itoa(len(nodes(o))) {
 			return ""
 		}
 		return report
