@@ -197,8 +197,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-decision-passes-for-a-parent](bug-false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](bug-false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
 - [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
+- [false-node-keeps-three-from-starting](bug-false-node-keeps-three-from-starting.md): One node with a false history kept three sound validators from starting.
 - [false-node-stays-ready](bug-false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
-- [false-precommits-halt-the-true-history](bug-false-precommits-halt-the-true-history.md): A node that returns with a false history's precommits halts the true one.
+- [false-precommits-halt-the-true-history](bug-false-precommits-halt-the-true-history.md): A node that returned with a false history's precommits halted the true one.
 - [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
@@ -352,6 +353,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
+- [seven-of-ten-validators-stay-halted](bug-seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](bug-shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
@@ -393,6 +395,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
+- [unchecked-seam-stops-live-calls](bug-unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [unread-refusals-exhaust-memory](bug-unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
