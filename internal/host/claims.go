@@ -61,6 +61,9 @@ func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Clai
 	if procedure == sightingv1connect.SightingServiceAttestationsProcedure {
 		claim.Bytes = max(claim.Bytes, 2*h.sightings.AnswerBytes())
 	}
-	claim.Known, claim.Owner = role == Relay || sibling, owner
+	claim.Known = role == Relay || sibling
+	if !sibling { // Any member's record can list a node's key as a relay's.
+		claim.Owner = owner
+	}
 	return claim
 }

@@ -1,8 +1,11 @@
 package host
 
 import (
+	"slices"
 	"testing"
 
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -18,6 +21,27 @@ func TestARelaysMemoryCountsAgainstItsMember(t *testing.T) {
 	for _, relay := range current.Relays {
 		if found[relay.Key] != owners[relay.Name] {
 			t.Errorf("%s counts against %q", relay.Name, found[relay.Key])
+		}
+	}
+}
+
+func TestAMemberCannotTakeAnothersKeyOntoItsAccount(t *testing.T) {
+	own, relay, node := registry.Key{1}, registry.Key{2}, registry.Key{3}
+	relays := []registry.Node{
+		{Name: "bank.a", Key: own}, {Name: "port.a", Key: relay}, {Name: "bank.b", Key: relay},
+		{Name: "bank.c", Key: node}, {Name: "bank.d", Key: own},
+	}
+	for range 2 {
+		slices.Reverse(relays)
+		h := &Host{}
+		h.config.Keyring.Siblings = []ledger.Node{{Key: identity.PublicKey(node)}}
+		h.chain.latest.Store(&Publication{roles: newRoles(&registry.Registry{
+			Members: []*member.Record{{Name: "bank"}, {Name: "port"}}, Relays: relays,
+		})})
+		for key, want := range map[registry.Key]string{own: "bank", relay: "bank port", node: ""} {
+			if owner := h.Claim(identity.PublicKey(key), "").Owner; owner != want {
+				t.Errorf("key %d counts against %q, and not %q", key[0], owner, want)
+			}
 		}
 	}
 }

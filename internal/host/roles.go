@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -58,7 +59,8 @@ type roles struct {
 	registry *registry.Registry
 	byKey    map[registry.Key]Role
 	relays   map[registry.Key]string
-	// owners has each relay's member, or its own name if no record owns it.
+	// owners has each relay's member, or its own name if no record owns it. A record can list another's key, so a key
+	// that several list is on an account of them all together, which none of them can fill alone.
 	owners map[registry.Key]string
 	// recordIDs are in the order of the registry's members.
 	recordIDs func() []uint64
@@ -78,14 +80,21 @@ func newRoles(current *registry.Registry) *roles {
 	for _, gateway := range current.Gateways {
 		r.byKey[gateway.Key] |= Gateway
 	}
+	listers := map[registry.Key][]string{}
 	for _, relay := range current.Relays {
 		r.byKey[relay.Key] |= Relay
-		r.relays[relay.Key], r.owners[relay.Key] = relay.Name, relay.Name
+		r.relays[relay.Key] = relay.Name
+		lister := relay.Name
 		for _, record := range current.Members {
 			if member.Owns(record.Name, relay.Name) {
-				r.owners[relay.Key] = record.Name
+				lister = record.Name
 			}
 		}
+		listers[relay.Key] = append(listers[relay.Key], lister)
+	}
+	for key, names := range listers {
+		slices.Sort(names)
+		r.owners[key] = strings.Join(slices.Compact(names), " ")
 	}
 	return r
 }
