@@ -50,6 +50,8 @@ type queryLane struct {
 	// began has the start of each run, and took is the time of the last that ended.
 	began map[queryID]time.Time
 	took  time.Duration
+	// crowdedUntil is a while after a query last waited too long.
+	crowdedUntil time.Time
 }
 
 // A waitingQuery gets one value on turn, which is nil if it may run.
@@ -147,8 +149,17 @@ func (q *queries) enter(ctx context.Context, service string, id queryID) error {
 }
 
 // admit puts last those whose answers would come too late. In a long queue, every run would otherwise be in vain.
+// The next oldest has no time to spare for a distant gateway or a slower run, so then younger ones go first.
 func (lane *queryLane) admit(service string) {
-	lane.admitSince(service, time.Now().Add(lane.took-queryWanted))
+	now := time.Now()
+	late := now.Add(lane.took - queryWanted)
+	if len(lane.waiting) > 0 && lane.waiting[0].came.Before(late) {
+		lane.crowdedUntil = now.Add(queryWanted)
+	}
+	if now.Before(lane.crowdedUntil) {
+		lane.admitSince(service, late.Add(queryWanted/2))
+	}
+	lane.admitSince(service, late)
 	lane.admitSince(service, time.Time{})
 }
 

@@ -62,7 +62,8 @@ func TestAQueryThatWaitsForItsInputOrHasGoneHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) {
+// overloadQueries wants nearly every run's answer to be in time for a gateway that is so far away.
+func overloadQueries(t *testing.T, roundTrip time.Duration) {
 	const askers, lasts, gatewayWaits = 64, time.Minute, 3 * time.Second
 	for _, run := range []time.Duration{110 * time.Millisecond, 700 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
@@ -74,7 +75,8 @@ func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) {
 					for time.Since(began) < lasts {
 						ctx, cancel := context.WithTimeout(t.Context(), gatewayWaits)
 						if q.enter(ctx, "desk", queryID{asker}) == nil {
-							if time.Sleep(run); ctx.Err() == nil {
+							deadline, _ := ctx.Deadline()
+							if time.Sleep(run); time.Until(deadline) > roundTrip {
 								answered.Add(1)
 							}
 							q.change("desk", func(overdue map[queryID]bool) { delete(overdue, queryID{asker}) })
@@ -90,4 +92,10 @@ func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) { overloadQueries(t, 0) }
+
+func TestALongQueueOfQueriesLeavesTimeToReachADistantGateway(t *testing.T) {
+	overloadQueries(t, 600*time.Millisecond)
 }
