@@ -11,6 +11,8 @@ const (
 	chanceParts = 16
 	// A cost from leastSpared to longestTurn is remembered for mostSpared offers that do without it.
 	leastSpared, mostSpared = 2 * time.Millisecond, 24
+	// That ends for unsparedOffers once a run has cost more, as it does if each call pays for itself.
+	unsparedOffers = 2048
 )
 
 // A speed is what the handler has shown on one pair, which says nothing of another. Calls may turn slow at any time,
@@ -27,15 +29,17 @@ type speed struct {
 	trial  int
 	// spared counts the offers since the last run that took about that long, or longer.
 	spared int
-	// lone says that the last run had one offer. Otherwise further is what each of its others added to single.
-	lone    bool
+	// sparesAt is the count of timed offers from which a cost is remembered.
+	sparesAt int
+	// length is that of the last run, and further is what each offer after its first added to single.
+	length  int
 	further time.Duration
 	// timed counts the offers of all runs. No run is longer, unless lone offers are slow.
 	timed int
 }
 
 func (s speed) after(spent time.Duration, offers int) speed {
-	if s.spared += offers; spent >= s.single/2 {
+	if s.spared += offers; spent >= s.single/2 || s.timed < s.sparesAt {
 		s.spared = 0
 	}
 	switch {
@@ -49,13 +53,16 @@ func (s speed) after(spent time.Duration, offers int) speed {
 		s.trial = offers * 3 / 2
 	default:
 		s.trial = offers / 2
+		if s.single >= leastSpared {
+			s.sparesAt = s.timed + unsparedOffers
+		}
 	}
 	if s.alone == 0 || spent < s.alone {
 		s.alone = max(spent, 1)
 	}
 	s.perOffer = max(spent/time.Duration(offers), s.perOffer/2, 1)
 	s.further = max(max(spent-s.single, s.single/chanceParts)/time.Duration(max(offers-1, 1)), 1)
-	s.timed, s.lone = s.timed+offers, offers == 1
+	s.timed, s.length = s.timed+offers, offers
 	return s
 }
 
@@ -72,14 +79,25 @@ func (s speed) runLength(turn time.Duration) int {
 	return max(1, min(s.needed(), int(turn/s.perOffer), s.timed))
 }
 
+// nextLength is the most offers for a pair with this share of a lap.
+func (s speed) nextLength(share time.Duration, mayTry bool) int {
+	if s.single < leastRunTime/2 || s.single > lapTime/2 {
+		return s.runLength(max(share, leastRunTime))
+	}
+	return max(s.runLength(share), s.slowRunLength(share, mayTry))
+}
+
 // slowRunLength is for a pair whose lone offer may fill its turn. The others of a run may add share to that. Whether
-// they would is unknown after a lone offer, and only a run of two can tell.
+// they would, only a longer run can tell, and it may find each further offer as slow as a lone one.
 func (s speed) slowRunLength(share time.Duration, mayTry bool) int {
+	fits := min(s.needed(), 1+int(share/s.further))
 	switch {
-	case s.single < leastRunTime/2 || s.single > lapTime/2 || s.lone && !mayTry:
-		return 1
-	case s.lone:
+	case !mayTry && s.length == 3: // If slow and quick calls alternate, the next three have two slow ones.
+		return min(fits, 2)
+	case !mayTry:
+		return min(fits, s.length)
+	case s.length == 1:
 		return 2
 	}
-	return min(s.needed(), 1+int(share/s.further))
+	return min(fits, s.length+max(s.length, int(lapTime/s.single)))
 }

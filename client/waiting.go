@@ -50,7 +50,7 @@ type waiting struct {
 	turnTook time.Duration
 	ahead    bool
 	speeds   map[pairName]speed
-	// tryAt is when a slow pair may next try a run of two.
+	// tryAt is when a slow pair may next try a longer run.
 	tryAt time.Time
 }
 
@@ -113,9 +113,7 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 	for len(q.turns) > 0 {
 		p, share := q.turns[0], q.share()
 		if len(p.runs) > 0 && q.turnTook <= min(share, longestTurn) {
-			s := q.speeds[p.name]
-			most := max(s.runLength(max(share, leastRunTime)), s.slowRunLength(share, !now.Before(q.tryAt)))
-			return q.take(p, most, now), q.height
+			return q.take(p, q.speeds[p.name].nextLength(share, !now.Before(q.tryAt)), now), q.height
 		}
 		q.endTurn(now)
 	}
@@ -138,8 +136,9 @@ func (q *waiting) took(run *ferryv1.Run, spent time.Duration) {
 	name := nameOf(run.Pair)
 	s := q.speeds[name].after(spent, len(run.Offers))
 	q.speeds[name] = s
-	inVain := !s.lone && spent > leastRunTime && s.further > min(q.share(), s.single/2)
-	if next := q.takenAt.Add(trialParts * min(spent-s.single, lapTime)); inVain && next.After(q.tryAt) {
+	added, share := spent-s.single, q.share()
+	inVain := s.length > 1 && spent > leastRunTime && (s.further > min(share, s.single/2) || added > 2*share)
+	if next := q.takenAt.Add(trialParts * min(added, lapTime)); inVain && next.After(q.tryAt) {
 		q.tryAt = next
 	}
 }
