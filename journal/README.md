@@ -147,6 +147,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
+- [busy-queries-are-all-answered-too-late](bug-busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
 - [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](bug-call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
 - [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
@@ -314,6 +315,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [record-hides-later-blocks-of-another-ledger](bug-record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](bug-record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
+- [record-takes-anothers-key-onto-its-account](bug-record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [refusals-that-hide-a-saved-call](bug-refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
 - [refused-skip-waives-callback-later](bug-refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [relay-reads-exhaust-source-memory](bug-relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
@@ -396,6 +398,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unchecked-seam-stops-live-calls](bug-unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
+- [uneven-calls-get-long-runs](bug-uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
 - [unread-refusals-exhaust-memory](bug-unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
