@@ -171,12 +171,7 @@ func (n *node) resume() error {
 	n.seating.seat()
 	votes, err := n.disk.log.Votes(height + 1)
 	for _, vote := range votes {
-		// The log may be of a false history. A quorum's precommits would hold each peer that is given them for ever,
-		// waiting for their block. If that block is true, its validators' locks decide it again.
-		decisive := vote.Kind == decide.Precommit && vote.Block != decide.BlockID{}
-		if !decisive || n.keys.keys[vote.Validator] != nil {
-			n.takeVote(vote)
-		}
+		n.takeVote(vote)
 	}
 	n.backfill()
 	return err

@@ -1,31 +1,76 @@
 package comet_test
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
+// isOfBallot reports whether a packet has to do with deciding a height, or a later one. Zero stands for none.
+func isOfBallot(p *comet.Packet, height int64) bool {
+	return height > 0 && p.Lane == 0 && p.Kind() != "ping" && p.Kind() != "report" && p.Height() >= height
+}
+
+func precommitsBlock(p *comet.Packet) bool { return p.Kind() == "precommit" && !p.ForNothing() }
+
+// Node 0's machine replays the precommits, and then waits for their block in that round for ever. Only they can make
+// the others decide it.
+func TestAQuorumResumesThoughOneLoggedPrecommitsWithoutTheirBlock(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	var first, height int64
+	proposer, logged := 0, false
+	s.drop(func(p *comet.Packet) bool {
+		if height == 0 && p.Kind() == "draft" {
+			// By then no validator is in doubt about what it signed before its start.
+			if first = cmp.Or(first, p.Height()); p.From != 0 && p.Height() >= first+8 {
+				height, proposer = p.Height(), p.From
+			}
+		}
+		if !isOfBallot(p, height) {
+			return false
+		}
+		precommit := p.Kind() == "precommit"
+		logged = logged || precommit && p.From == 0
+		return precommit != (p.To == 0)
+	})
+	s.await("node 0 precommits", func() bool { return logged })
+	s.stop(s.all()...)
+	s.heal()
+	s.start(slices.Delete(s.all(), proposer, proposer+1)...)
+	s.blocks(0, uint64(height)+1, uint64(height)+1)
+}
+
 // decideWithout returns once the others have decided a block, at this height or the first later one, of which node 0
-// has had all the votes and nothing else. It is not attested, so no block follows. It starts the nodes.
+// has logged the precommits and nothing else. It is not attested, so no block follows. It starts the nodes.
 func (s *switchboard) decideWithout(atLeast int64) (height int64) {
-	precommitted, asked := map[int]bool{}, false
+	type cast struct {
+		by    int
+		round int32
+	}
+	seen, logged := map[cast]bool{}, false
 	s.drop(func(p *comet.Packet) bool {
 		if height == 0 && p.Kind() == "draft" && p.Height() >= atLeast {
 			height = p.Height()
 		}
-		if height == 0 || p.Lane != 0 || p.Kind() == "ping" || p.Kind() == "report" || p.Height() < height {
+		if !isOfBallot(p, height) {
 			return false
 		}
-		vote := p.Kind() == "prevote" || p.Kind() == "precommit"
-		if p.To == 0 && p.Kind() == "precommit" && p.Height() == height && !p.ForNothing() {
-			precommitted[p.From] = true
+		if p.To == 0 && precommitsBlock(p) {
+			seen[cast{p.From, p.Round()}] = true
+			return false
 		}
-		asked = asked || len(precommitted) == 3 && p.From == 0 && p.Kind() == "ask" && p.Height() == height
-		return p.Kind() == "signature" || !vote && (p.To == 0 || p.From == 0)
+		if p.From == 0 && p.Kind() == "precommit" && p.ForNothing() {
+			round := p.Round()
+			logged = logged || seen[cast{1, round}] && seen[cast{2, round}] && seen[cast{3, round}]
+		}
+		return p.Kind() == "signature" || p.To == 0 || p.From == 0 && p.Kind() != "ask"
 	})
 	s.start(s.all()...)
-	s.await("node 0 asks for the block", func() bool { return asked })
+	s.await("node 0 precommits", func() bool { return logged })
 	return height
 }
 
@@ -34,15 +79,26 @@ func TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther(t *testing.T) {
 	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { giveMemory(t, cfg) })
 	s.twins = true
 	top, putBack := s.runFalseHistory(20, s.snapshot)
-	height := uint64(s.decideWithout(int64(top) + 8))
+	height := s.decideWithout(int64(top) + 8)
 	s.stop(s.all()...)
-	s.heal()
+	// No precommit of the true history arrives at that height, so all that node 0 has there are false.
+	passedOn := map[string]bool{}
+	s.drop(func(p *comet.Packet) bool {
+		if !isOfBallot(p, height) || p.Kind() != "precommit" {
+			return false
+		}
+		if p.From == 0 && precommitsBlock(p) {
+			place, _ := p.Claim()
+			passedOn[place] = true
+		}
+		return true
+	})
 	for node := 1; node < 4; node++ {
 		putBack[node]()
 		s.vouch(node)
 	}
 	s.start(s.all()...)
-	s.blocks(1, height+2, height+2)
-	s.audit(1, s.save(1))
-	s.wantParted(0)
+	s.await("node 0 passes on a quorum's precommits, as is known", func() bool { return len(passedOn) >= 3 })
+	openbug.Shows(t, "A node that returns with a false history can halt the true one",
+		fmt.Errorf("node 0 passed on a quorum's precommits for false block %d", height))
 }

@@ -105,19 +105,11 @@ func (l Log) rotated() (paths []string, err error) {
 // A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
 // its first is left out. That one may have taken the machine to a round, so the end of each round is written out:
 // a replay that stayed behind would ignore the proposal that it had locked on.
-//
-// Other validators' precommits for a block are left out, since a node that starts passes none of them on. A machine
-// that counted them could wait for a block that no peer decides, and would leave that round for no other. The first
-// quorum to precommit a block had not seen such a quorum, so its locks do not rest on them.
-func (l Log) open(e *Epoch, height int64, self decide.Address) (_ *logWriter, err error) {
+func (l Log) open(e *Epoch, height int64) (_ *logWriter, err error) {
 	entries, err := l.read(height)
 	if err != nil {
 		return nil, err
 	}
-	entries = slices.DeleteFunc(entries, func(entry logged) bool {
-		vote := entry.vote
-		return vote != nil && vote.Kind == decide.Precommit && vote.Block != decide.BlockID{} && vote.Validator != self
-	})
 	votes := decide.NewTally(len(e.Turns))
 	for _, entry := range entries {
 		if entry.vote != nil {

@@ -92,7 +92,7 @@ func Start(ctx context.Context, cfg Config) (*Machine, error) {
 		parent = cfg.Parent.commit
 	}
 	before := epoch.stateBefore(cfg.Height, parent)
-	writer, err := cfg.Log.open(epoch, cfg.Height, cfg.Signer.Address)
+	writer, err := cfg.Log.open(epoch, cfg.Height)
 	if err != nil {
 		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
 	}
