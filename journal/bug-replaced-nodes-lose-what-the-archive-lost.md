@@ -18,3 +18,12 @@ as it must on a busy ledger, whose nodes would have deleted it by then.
 **Cost:** where a span's file outlives it, each node reads the span from the archive once more, and again after a restart. Taking another pin costs one reading of that span.
 
 `TestALostSpanIsWrittenAgainOnceAnEmptyNodeWouldNotFetchIt` and `TestANodeKeepsItsPinIfTheSiblingsCopyIsLostToo` were both seen to fail without the fix.
+
+## Behind an object that cannot be read
+
+A second tester, a model, made one object unreadable, and then lost the next span. It was never written again, since the new check stopped at its first failure, and replacing the validators lost it.
+An object that hung also cost every later span 30 s, so archiving fell ever further behind.
+
+A span that fails now waits behind all the others, and the check runs once after each round of archiving, even if nothing could be deleted. It costs nothing. Beside a hung object, archiving is up to 30 s late.
+
+`TestAnUnreadableObjectKeepsNoLaterSpanFromBeingWrittenAgain` was seen to fail without the fix. The hang was run only with the tester's script.

@@ -39,8 +39,9 @@ type archiver struct {
 	// gathered says that the node has sought the proofs in the blocks which it never had.
 	gathered  bool
 	forgotten uint64
-	// confirmed counts the spans that confirmCovered has passed.
-	confirmed uint64
+	// confirmed counts the spans that confirmCovered has tried, and unconfirmed has those that failed.
+	confirmed   uint64
+	unconfirmed []uint64
 	// accounted counts the spans that a node which deletes nothing has, or cannot fetch from its siblings.
 	accounted uint64
 	// again wakes the archiver while it waits for others, since there may be no further block to do so.
@@ -82,7 +83,7 @@ func (a *archiver) run(ctx context.Context) error {
 		_ = a.pins.flush() // The table logs its own failure, and nothing is freed before a sync.
 	}
 	wake.Raise(a.pinnedMore)
-	return errors.Join(a.unlessWaiting(failure), a.unlessWaiting(a.free(ctx)))
+	return errors.Join(a.unlessWaiting(failure), a.unlessWaiting(a.free(ctx)), a.unlessWaiting(a.confirmCovered(ctx)))
 }
 
 func (a *archiver) unlessWaiting(err error) error {

@@ -36,27 +36,36 @@ func (a *archiver) free(ctx context.Context) error {
 		return errors.Join(a.coverForgotten(), a.coverDropped(ctx, height))
 	}
 	freeable, err := a.cover(height)
-	if err == nil && freeable > a.forgotten {
-		err = a.forget(ctx, freeable)
-	}
-	if err != nil {
+	if err != nil || freeable <= a.forgotten {
 		return err
 	}
-	return a.confirmCovered(ctx, height)
+	return a.forget(ctx, freeable)
 }
 
 // confirmCovered confirms the spans that wait for their file to fill. A node that comes back empty does not fetch
-// them, so replacing the nodes in turn would delete them as surely.
-func (a *archiver) confirmCovered(ctx context.Context, height uint64) error {
-	for a.confirmed = max(a.confirmed, a.forgotten/SpanBlocks); lastOf(a.confirmed) <= height; a.confirmed++ {
-		if !a.holdsWhole(a.confirmed) {
+// them, so replacing the nodes in turn would delete them as surely. One that fails waits behind all the others.
+func (a *archiver) confirmCovered(ctx context.Context) error {
+	if a.keepsAll() {
+		return nil
+	}
+	for a.confirmed = max(a.confirmed, a.forgotten/SpanBlocks); ; {
+		span := a.confirmed
+		switch {
+		case lastOf(span) <= min(a.covered.Load(), a.archived.Load()*SpanBlocks):
+			a.confirmed++
+		case len(a.unconfirmed) > 0:
+			span, a.unconfirmed = a.unconfirmed[0], a.unconfirmed[1:]
+		default:
+			return nil
+		}
+		if !a.holdsWhole(span) {
 			continue
 		}
-		if err := a.confirm(ctx, a.confirmed, height); err != nil {
-			return spanError(a.confirmed, err)
+		if err := a.confirm(ctx, span, lastOf(span)); err != nil {
+			a.unconfirmed = append(a.unconfirmed, span)
+			return spanError(span, err)
 		}
 	}
-	return nil
 }
 
 func (a *archiver) forget(ctx context.Context, freeable uint64) error {

@@ -1,9 +1,13 @@
 package history
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // quiet is a disk whose first file is far from full, so that it can delete nothing.
@@ -28,6 +32,49 @@ func TestALostSpanIsWrittenAgainOnceAnEmptyNodeWouldNotFetchIt(t *testing.T) {
 	})
 	n.stop()
 	checkReads(t, start(t, Config{Archive: openArchive(t, dir)}, &disk{blocks: blocks, forgotten: forgettable}), blocks)
+}
+
+func TestAnUnreadableObjectKeepsNoLaterSpanFromBeingWrittenAgain(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	dir := t.TempDir()
+	n := startOn(t, Config{Archive: openArchive(t, dir)}, quiet{&disk{blocks: blocks}}, blocks[keptBlocks-1])
+	until(t, "two spans are archived", func() bool { return n.archived.Load() == 2 })
+	lost, err := n.pins.pinned(1)
+	must(t, err)
+	parts := objects(dir, "blocks")
+	must(t, errors.Join(os.Remove(parts[0]), os.Mkdir(parts[0], 0o700), os.Remove(parts[1])))
+	n.Published(blocks[chainBlocks])
+	isWrittenAgain := func(span uint64, former archive.Manifest) func() bool {
+		return func() bool {
+			pin, err := n.pins.pinned(span)
+			return err == nil && !n.archive.SameParts(pin, former)
+		}
+	}
+	until(t, "the second is written again", isWrittenAgain(1, lost))
+
+	unread, err := n.pins.pinned(0)
+	must(t, errors.Join(err, os.Remove(parts[0])))
+	until(t, "the first is written again", isWrittenAgain(0, unread))
+}
+
+func TestAnEmptyNodeReadsTheCopyThatOnlyOneSiblingHasPinned(t *testing.T) {
+	g := newGroup(t)
+	nodes := g.startThree()
+	must(t, os.Remove(objects(g.dir, "blocks")[0]))
+	again := g.archiveOf(0).Begin(1)
+	for _, block := range g.blocks[1 : 1+SpanBlocks] {
+		must(t, again.Add(t.Context(), block))
+	}
+	must(t, errors.Join(again.Finish(t.Context(), nil), nodes[0].pins.pin(0, again.Manifest())))
+	_, err := nodes[0].Block(t.Context(), 1)
+	must(t, err)
+
+	empty, d := g.start(3, 2*SpanBlocks)
+	awaitForgotten(t, empty, d)
+	if _, err = empty.Block(t.Context(), 1); !errors.Is(err, ErrLost) {
+		must(t, err)
+	}
+	openbug.Shows(t, "Replacing nodes can leave them all reading a lost copy of old blocks", err)
 }
 
 func TestANodeKeepsItsPinIfTheSiblingsCopyIsLostToo(t *testing.T) {
