@@ -7,3 +7,8 @@ A ledger's phase goes by how many joined before it. Since [the fix to fingerprin
 Only the ledgers in the node's own file now count. Every earlier one is there, since the genesis is made from it. It costs nothing.
 
 `TestANewcomersRecordLeavesAFoundersPhaseAsItWas` failed without the fix.
+
+## In a fetched file
+
+Open. A second tester, a model, gave two machines their file with `member fetch` after such a newcomer had joined. That file lists it as a founder, since its record says no more, and those nodes cut at another moment. No block was lost.
+The fetch would have to learn from elsewhere when the newcomer joined. I changed no code. `TestAFetchedFileLeavesAFoundersPhaseAsItWas` shows it, as an expected failure.
