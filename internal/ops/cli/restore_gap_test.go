@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -47,5 +48,48 @@ func TestRestoreGivesOutNoDataThatLacksOldBlocks(t *testing.T) {
 	o.Expect("restore port "+young, 0, "Restored port")
 	o.Start()
 	o.Eventually("calls port/echo", "invoice")
+	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
+}
+
+// Promise 1: the only copy of the old blocks has one of them damaged.
+func TestRestoreTakesOldBlocksFromAroundADamagedOne(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	nodes := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	young := t.TempDir()
+	o.Expect("call port/echo customs/echo pay --key invoice", 0, "executed")
+	o.Expect("call port/echo customs/echo later", 0, "executed")
+	o.Stop(nodes...)
+	var highest uint64
+	var whole string
+	for _, node := range nodes {
+		blocks, err := store.Open(filepath.Join(o.Layout.NodeData(node), "ledger"), store.Options{})
+		o.Must(err)
+		if blocks.Attested() > highest {
+			highest, whole = blocks.Attested(), node
+		}
+		o.Must(blocks.Close())
+	}
+	copyStateAlone(o, o.Layout.NodeData(whole), young)
+	damaged := t.TempDir()
+	copyStateAlone(o, o.Layout.NodeData(whole), damaged)
+	sound, errSound := store.Open(filepath.Join(o.Layout.NodeData(whole), "ledger"), store.Options{})
+	holed, errHoled := store.Open(filepath.Join(damaged, "ledger"), store.Options{})
+	o.Must(errors.Join(errSound, errHoled))
+	records := []*ledgerv1.Block{store.Hole(1)}
+	for height := uint64(2); height < highest; height++ {
+		record, err := sound.Block(height)
+		o.Must(err)
+		records = append(records, record)
+	}
+	o.Must(errors.Join(holed.Backfill(records), holed.Close(), sound.Close()))
+	for _, node := range nodes {
+		o.Must(os.RemoveAll(o.Layout.NodeData(node)))
+	}
+	copyDir(o, damaged, o.Layout.NodeData(nodes[2]))
+
+	o.Expect("restore port "+young, 0, "Restored port")
+	o.Start()
+	o.Eventually("call port/echo customs/echo pay --key invoice", "executed", "index 1")
 	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
 }

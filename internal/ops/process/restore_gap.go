@@ -35,20 +35,33 @@ func closeGaps(ctx context.Context, reader *process, takers []*process) (err err
 		return err
 	}
 	past.PinDir = filepath.Join(staged, filepath.Base(past.PinDir))
-	if err := past.ResumeCover(blocks, reader.Logger); err != nil {
+	if err := past.Cover(blocks, 0, reader.Logger); err != nil {
 		return err
 	}
 	for first, last, found := blocks.Gap(); found && ctx.Err() == nil; first, last, found = blocks.Gap() {
-		for _, p := range takers {
-			fillFrom(ctx, blocks, p.Layout.NodeData(p.Name), last)
+		isOpen := func() bool {
+			_, end, found := blocks.Gap()
+			return found && end == last
 		}
-		if _, end, found := blocks.Gap(); found && end == last && !isArchived(ctx, past, last) {
+		for _, p := range takers {
+			fillFrom(ctx, blocks, p.Layout.NodeData(p.Name), last, false)
+		}
+		archived := isOpen() && isArchived(ctx, past, last)
+		for _, p := range takers {
+			if isOpen() && !archived {
+				fillFrom(ctx, blocks, p.Layout.NodeData(p.Name), last, true)
+			}
+		}
+		if isOpen() && !archived {
 			return hint.Next(errors.Join(blocks.Err(), ctx.Err(), fmt.Errorf("this data lacks blocks %d to %d, which "+
 				"its node had yet to copy, and neither a node here nor the archive gives them", first, last)),
 				"restore from data that has them; if that is older, make it the data directory of a node here, run "+
 					"this again, and restore the other machines from that node")
 		}
-		if _, err := blocks.Cover(last); err != nil {
+		if !archived {
+			continue
+		}
+		if err := past.Cover(blocks, last, reader.Logger); err != nil {
 			return err
 		}
 	}
@@ -64,8 +77,8 @@ func openBlocks(dataDir string) (*store.Store, error) {
 }
 
 // fillFrom adds what a data directory has of the gap that ends at a block, if it leads to the next. A failure leaves
-// the gap open.
-func fillFrom(ctx context.Context, blocks *store.Store, dataDir string, last uint64) {
+// the gap open, unless it is a damaged block and withHoles is set.
+func fillFrom(ctx context.Context, blocks *store.Store, dataDir string, last uint64, withHoles bool) {
 	other, err := openBlocks(dataDir)
 	if err != nil {
 		return
@@ -82,7 +95,10 @@ func fillFrom(ctx context.Context, blocks *store.Store, dataDir string, last uin
 		var records []*ledgerv1.Block
 		for height := first; height <= min(last, first+blocksAtOnce-1) && err == nil; height++ {
 			var record *ledgerv1.Block
-			if record, err = other.Block(height); err == nil {
+			if record, err = other.Block(height); withHoles && errors.Is(err, store.ErrCorrupt) {
+				record, err = store.Hole(height), nil
+			}
+			if err == nil {
 				records = append(records, record)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // furthestSpan is how far past a lost span the archive is searched. It cannot be listed, so the steps double.
@@ -43,13 +44,17 @@ func (c Config) Archived(ctx context.Context, height uint64) iter.Seq2[*ledgerv1
 	}
 }
 
-// ResumeCover covers in a stopped node's store the blocks that it has already answered without.
-func (c Config) ResumeCover(local Local, logger *slog.Logger) (err error) {
-	h := &History{local: local}
+// Cover covers in a stopped node's store the blocks that it has already answered without, and those up to a height. The
+// node then answers without them too, however new they are.
+func (c Config) Cover(local Local, height uint64, logger *slog.Logger) (err error) {
+	h := &History{local: local, coveredMore: wake.NewSignal()}
 	if h.pins, err = openPins(c, cmp.Or(logger, slog.Default())); err != nil {
 		return err
 	}
-	return errors.Join(h.resumeCover(), h.pins.db.Close())
+	if err = h.resumeCover(); err == nil && height > 0 {
+		_, err = h.cover(height)
+	}
+	return errors.Join(err, h.pins.close())
 }
 
 // offered returns those of the archive's manifests for a span that this node can open.
