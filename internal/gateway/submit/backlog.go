@@ -115,7 +115,8 @@ func (b *backlog) pull(pulled line, room, quantum int) line {
 }
 
 // shed takes out about so many calls, the newest of the longest lines, and returns their tickets.
-func (b *backlog) shed(count int) (shed []ticket) {
+// A line that is no longer than an equal part of spared is a quiet service's, and stays whole.
+func (b *backlog) shed(count, spared int) (shed []ticket) {
 	var lines []*line
 	kept := -count
 	for _, token := range b.tokens.ring {
@@ -127,6 +128,9 @@ func (b *backlog) shed(count int) (shed []ticket) {
 	for i, l := range lines {
 		// A line keeps its turn, so it is never left empty.
 		part := min(len(l.ops), max(1, kept/(len(lines)-i)))
+		if len(l.ops) <= spared/len(lines) {
+			part = len(l.ops)
+		}
 		rest := line{l.ops[part:], l.tickets[part:]}
 		*l, kept = line{slices.Clone(l.ops[:part]), slices.Clone(l.tickets[:part])}, kept-part
 		for j, t := range rest.tickets {

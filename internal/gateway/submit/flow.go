@@ -165,6 +165,9 @@ func (f *flow) limit(now time.Time) int {
 	return f.delay.limit
 }
 
+// sparable is how many calls quiet services may have between them, beyond a limit.
+func sparable(limit int) float64 { return float64(limit) * 3 / 4 }
+
 // refuses counts a service's call, and reports whether it is one too many. At the limit a service may still
 // have most of an equal part, so those that flood are the ones refused. That part may be less than one call, so a
 // service that has hardly called may also have what the others have left of theirs.
@@ -178,8 +181,8 @@ func (f *flow) refuses(service *Usage, now time.Time) bool {
 	if limit == 0 || f.open < limit {
 		return false
 	}
-	sparable, offered := float64(limit)*3/4, d.offered[service]
-	if offered <= sparable/float64(len(d.offered)) || offered <= rareCalls && d.spared < sparable {
+	room, offered := sparable(limit), d.offered[service]
+	if offered <= room/float64(len(d.offered)) || offered <= rareCalls && d.spared < room {
 		d.spared++
 		return false
 	}

@@ -254,7 +254,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 		return err
 	}
 	if surplus := s.admission.surplus(now); surplus > 0 {
-		shed := s.queue.backlog.shed(surplus)
+		shed := s.queue.backlog.shed(surplus, int(sparable(s.admission.ledger.limit(now))))
 		s.fail(shed, s.admission.refusal(&s.admission.ledger, ""), s.metrics.refusedByGateway)
 	}
 	return nil
