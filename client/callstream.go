@@ -40,6 +40,8 @@ type callStream struct {
 	// flights holds the unanswered attempts by their position in the stream.
 	flights map[uint64]flight
 	sent    uint64
+	// height is that of the latest answer.
+	height uint64
 	// silence fires when attempts are out and the ledger has answered none for too long.
 	silence *time.Timer
 }
@@ -154,7 +156,7 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		c.answer(f, a)
 		if a.Height > 0 {
 			progress = true
-			c.attempt.took(now.Sub(f.sent))
+			c.timeAnswer(a.Height, now.Sub(f.sent))
 		}
 		cause := a.Failure.GetCause()
 		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
@@ -168,4 +170,13 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 		c.silence.Reset(c.attempt.patience)
 	}
 	return err
+}
+
+// timeAnswer takes only each block's first answer, which has waited longest. A call that just made its block says
+// nothing of the wait for the next. Nor do calls that were resent together, part of the way to a stream's first block.
+func (c *callStream) timeAnswer(height uint64, wait time.Duration) {
+	if height > c.height && (c.height > 0 || c.sent == 1) {
+		c.attempt.took(wait)
+	}
+	c.height = max(c.height, height)
 }

@@ -6,6 +6,8 @@ Patience doubles at each silence, so that a slow ledger gets its answer in. The 
 
 Each answer now lowers it to four times the wait for that answer, and never under `Config.Patience`. Going straight back to that would have cost a slow ledger a resend after every pause.
 
-**Cost:** nothing that was measured. The stream reads the clock once for each response.
+That [made ledgers with long blocks resend](bug-long-blocks-make-the-client-resend.md), so on the stream of calls only a block's first answer now counts.
+
+**Cost:** nothing else that was measured. The stream reads the clock once for each response.
 
 `TestQuickAnswersBringPatienceBack` failed without the fix. `TestASlowLedgerKeepsThePatienceThatItNeeds` holds the other side.
