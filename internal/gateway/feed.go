@@ -30,6 +30,8 @@ type feed struct {
 	// contact ends when the ledger cannot be reached, and is replaced when it can again.
 	contact context.Context
 	lose    context.CancelFunc
+	// ended is when streams were last ended, or contact was regained.
+	ended time.Time
 }
 
 func newFeed(gap time.Duration) *feed {
@@ -97,7 +99,7 @@ func (f *feed) setLost(lost bool) bool {
 	if lost {
 		f.lose()
 	} else if wasLost {
-		f.contact, f.lose = context.WithCancel(context.Background())
+		f.renewContact()
 	}
 	return lost != wasLost
 }
@@ -108,8 +110,13 @@ func (f *feed) endWaits() {
 	defer f.mu.Unlock()
 	if f.contact.Err() == nil {
 		f.lose()
-		f.contact, f.lose = context.WithCancel(context.Background())
+		f.renewContact()
 	}
+}
+
+func (f *feed) renewContact() {
+	f.contact, f.lose = context.WithCancel(context.Background())
+	f.ended = time.Now()
 }
 
 func blockBytes(b *ledgerv1.Block) int { return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) }
@@ -118,7 +125,11 @@ func (f *feed) publish(block *ledgerv1.Block) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.blocks, f.bytes = append(f.blocks, block), f.bytes+blockBytes(block)
-	for len(f.blocks) > feedBlocks || len(f.blocks) > 2 && f.bytes > feedBytes {
+	factor := 1
+	if f.contact.Err() != nil || time.Since(f.ended) < returnWait {
+		factor = returnFactor
+	}
+	for len(f.blocks) > factor*feedBlocks || len(f.blocks) > 2 && f.bytes > factor*feedBytes {
 		f.bytes -= blockBytes(f.blocks[0])
 		f.blocks[0] = nil
 		f.blocks = f.blocks[1:]

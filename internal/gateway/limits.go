@@ -41,6 +41,10 @@ const (
 	// The feed keeps this much for streams that run a little behind. Slower ones read from the ledger.
 	feedBlocks = 64
 	feedBytes  = 16 << 20
+	// After streams were ended it keeps returnFactor times as much, for returnWait. They come back together, and would
+	// each need their own copy of the blocks that they missed.
+	returnFactor = 16
+	returnWait   = time.Minute
 
 	// answerWait is how long a unary request waits for its block, beyond the time that one takes, before it says
 	// "unknown".
