@@ -188,6 +188,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-wait-for-each-other](bug-empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
+- [ended-streams-swamp-their-gateway](bug-ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
 - [example-full-node-stays-behind](bug-example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
 - [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
@@ -250,6 +251,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
 - [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
+- [long-blocks-make-the-client-resend](bug-long-blocks-make-the-client-resend.md): Long blocks made the Go client resend.
 - [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
 - [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
 - [long-round-trip-keeps-runs-of-one](bug-long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
@@ -289,6 +291,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-node-destroys-archived-history](bug-one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
 - [one-of-three-adapters-is-believed-about-records](bug-one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
 - [one-validators-vote-time-spoils-proofs](bug-one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [outage-sheds-quiet-calls](bug-outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
 - [patience-never-comes-back](bug-patience-never-comes-back.md): The Go client's patience never came back.
@@ -328,6 +331,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-removals-fail](bug-repeated-removals-fail.md): Repeating a removal failed.
 - [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](bug-replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
+- [replaced-nodes-forget-a-rewritten-span](bug-replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replaced-nodes-lose-what-the-archive-lost](bug-replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
