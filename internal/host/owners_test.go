@@ -45,3 +45,16 @@ func TestAMemberCannotTakeAnothersKeyOntoItsAccount(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey(t *testing.T) {
+	borrowed, absent := registry.Key{1}, registry.Key{2}
+	listed := newRoles(&registry.Registry{Relays: []registry.Node{
+		{Name: "port.a", Key: borrowed}, {Name: "port.b", Key: absent}, {Name: "bank.a", Key: borrowed},
+	}})
+	all := &streams{open: map[*stream]struct{}{
+		{key: borrowed, allowed: Relay}: {}, {key: borrowed, allowed: Relay}: {}, {key: absent, allowed: Member}: {},
+	}}
+	if names, want := all.relays(listed), []string{"bank.a", "port.a"}; !slices.Equal(names, want) {
+		t.Errorf("the connected relays are %v, and not %v", names, want)
+	}
+}

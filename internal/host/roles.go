@@ -174,17 +174,23 @@ func (h *Host) openStream(ctx context.Context, allowed Role) (*stream, error) {
 	return s, nil
 }
 
-// relays names those that have a stream open.
+// relays names those that have a stream open. A record can list another's key, so a key may have several names.
 func (all *streams) relays(roles *roles) (names []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	carries := map[registry.Key]bool{}
 	for s := range all.open {
-		if name := roles.relays[s.key]; name != "" && s.allowed == Relay {
-			names = append(names, name)
+		if s.allowed == Relay {
+			carries[s.key] = true
+		}
+	}
+	for _, relay := range roles.registry.Relays {
+		if carries[relay.Key] {
+			names = append(names, relay.Name)
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // limitCarries ends the oldest and not the newest, so that dead streams never lock a relay out.

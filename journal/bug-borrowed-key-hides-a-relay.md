@@ -1,0 +1,11 @@
+# A borrowed key made a live relay look down
+
+An independent tester, a model, had a member's record list the public key of another member's relay. That member's `ferry doctor` then said "process down" of a relay that was carrying its calls.
+
+A node named each connected key by its last listing alone. It now gives every name under which the key is listed.
+
+**Cost:** nothing in speed or availability. The borrower's name counts as connected too.
+
+A route's last carrier still has one name, that of the last listing, so `status` can show the borrower there. A lone relay's calls took no longer for it. Standbys were not tried.
+
+`TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` was seen to fail without the fix, and the tester's case now passes.
