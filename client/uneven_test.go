@@ -75,3 +75,25 @@ func TestATrialKeepsALapThatJustFitsWithinTheStallLimit(t *testing.T) {
 	})
 	openbug.Shows(t, "A Go worker can stall calls if one call of each waiting pair takes nearly the stall limit", wrong)
 }
+
+func TestAHandlerWhoseRoundTripsVaryAndAreSeldomNeededKeepsUp(t *testing.T) {
+	const offers, arriveEvery, needTrip = 120_000, 5 * time.Millisecond, 0.1
+	random := rand.New(rand.NewPCG(1, 2))
+	var behind, furthest time.Duration
+	playRuns(offers, func(offers int) time.Duration {
+		spent := time.Microsecond
+		for range offers {
+			if random.Float64() < needTrip {
+				spent = time.Duration(50+random.IntN(101)) * time.Millisecond
+			}
+		}
+		behind = max(behind+spent-arriveEvery*time.Duration(offers), 0)
+		furthest = max(furthest, behind)
+		return spent
+	})
+	var wrong error
+	if furthest > 15*time.Second {
+		wrong = fmt.Errorf("it falls %v behind", furthest)
+	}
+	openbug.Shows(t, "A Go worker gets short runs if its round trips vary and most calls need none", wrong)
+}
