@@ -145,6 +145,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backups-lack-the-records](bug-backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [bad-vote-races-with-checked-signatures](bug-bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
+- [borrowed-key-hides-a-relay](bug-borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
 - [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-queries-are-all-answered-too-late](bug-busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
@@ -335,6 +336,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replaced-nodes-lose-what-the-archive-lost](bug-replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
 - [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
+- [replayed-precommits-hold-a-validator](bug-replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
 - [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
 - [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](bug-restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
