@@ -9,6 +9,7 @@ A model ran every package again and again, at loads of 100 to 400 on 32 cores. I
 | `TestARelayDoesNotPollHealthyNodes` | Round trips over 10 ms make a relay measure a node up to ten times, which outlasted the four sweeps that the test allowed. | It waits for the measuring to end, bounds its requests, and then watches five sweeps, not three. |
 | `TestALedgerComesBackFromOneNodesDataAndFromNoOlder`, again | A node that was slow to restart had later blocks, and had marked none. | Another is stopped, so that this one must sign. |
 | `TestTheAdminSkipsAnExecuteThatHangs` | One node hung in a block that lost to another, started afresh, and never met the call again. The test wanted all four stuck. | Each node must be stuck, or have logged that it left that very handler in another block, and not all may have. Its neighbours share the wait. |
+| `TestRestoreTakesOldBlocksFromAroundADamagedOne` | Its nodes stopped with a block signed and not attested, which a copy of the state leaves out, so `restore` refused. | It and its neighbour stop the nodes when the last block is attested. |
 | `TestPowerCutAtEachStepOfABlock` | Probably the late draft of the last saved call was taken for the new call's. The failure was seen once, and this cause was not confirmed. | Only a draft after the last saved call counts. |
 | The CometBFT engine's `TestConformance` | Its checks waited for a turn among the package's parallel tests, and the nodes stopped with the cluster's three minutes. | It runs before the others. |
 

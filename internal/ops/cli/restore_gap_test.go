@@ -28,6 +28,28 @@ func copyStateAlone(o *testnet.Operator, from, to string) {
 	o.Must(errors.Join(incoming.Add(chunk), incoming.Install(), whole.Close(), young.Close()))
 }
 
+// stopAttested stops the nodes at a moment when one has the attestation of the last block that any has, and names it.
+// A copy of the state is of an attested block, and restore rightly refuses it if a node has signed a later one.
+func stopAttested(o *testnet.Operator, nodes []string) (latest string, attested uint64) {
+	for {
+		o.Stop(nodes...)
+		var signed uint64
+		for _, node := range nodes {
+			blocks, err := store.Open(filepath.Join(o.Layout.NodeData(node), "ledger"), store.Options{})
+			o.Must(err)
+			if signed = max(signed, blocks.Height()); blocks.Attested() > attested {
+				latest, attested = node, blocks.Attested()
+			}
+			o.Must(blocks.Close())
+		}
+		if attested == signed {
+			return latest, attested
+		}
+		o.Start(nodes...)
+		o.Eventually("call port/echo customs/echo pay --key invoice", "executed", "index 1")
+	}
+}
+
 // Promise 1: the latest data is that of a node which was still copying the history.
 func TestRestoreGivesOutNoDataThatLacksOldBlocks(t *testing.T) {
 	o := testnet.Running(t, "--engine", "comet")
@@ -36,8 +58,8 @@ func TestRestoreGivesOutNoDataThatLacksOldBlocks(t *testing.T) {
 	whole, young := filepath.Join(t.TempDir(), "whole"), t.TempDir()
 	o.Expect("call port/echo customs/echo pay --key invoice", 0, "executed")
 	o.Expect("call port/echo customs/echo later", 0, "executed")
-	o.Stop(nodes...)
-	copyDir(o, o.Layout.NodeData(nodes[3]), whole)
+	latest, _ := stopAttested(o, nodes)
+	copyDir(o, o.Layout.NodeData(latest), whole)
 	copyStateAlone(o, whole, young)
 	for _, node := range nodes {
 		o.Must(os.RemoveAll(o.Layout.NodeData(node)))
@@ -59,17 +81,7 @@ func TestRestoreTakesOldBlocksFromAroundADamagedOne(t *testing.T) {
 	young := t.TempDir()
 	o.Expect("call port/echo customs/echo pay --key invoice", 0, "executed")
 	o.Expect("call port/echo customs/echo later", 0, "executed")
-	o.Stop(nodes...)
-	var highest uint64
-	var whole string
-	for _, node := range nodes {
-		blocks, err := store.Open(filepath.Join(o.Layout.NodeData(node), "ledger"), store.Options{})
-		o.Must(err)
-		if blocks.Attested() > highest {
-			highest, whole = blocks.Attested(), node
-		}
-		o.Must(blocks.Close())
-	}
+	whole, highest := stopAttested(o, nodes)
 	copyStateAlone(o, o.Layout.NodeData(whole), young)
 	damaged := t.TempDir()
 	copyStateAlone(o, o.Layout.NodeData(whole), damaged)
