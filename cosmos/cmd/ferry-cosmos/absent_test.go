@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
@@ -12,11 +11,7 @@ import (
 
 // withAbsentAdapter starts a member's chain with so many adapters. It lists one more, bank.gone, which never runs.
 func withAbsentAdapter(t *testing.T, running int) *network {
-	echo := netfile.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
-	bank := exampleChain("bank", running, 200, nil)
-	bank.Services = append(bank.Services, echo)
-	port := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "port", BlockMS: 200, Services: []netfile.Service{echo}}}
-	n := generate(t, netfile.Plan{Name: "absent", Relays: 1, Ledgers: []netfile.LedgerPlan{bank, port}})
+	n := generateEchoes(t, running)
 	present := launch.Specs(n.layout, n.Processes())
 	l := n.Ledger("bank")
 	l.Nodes = append(l.Nodes,

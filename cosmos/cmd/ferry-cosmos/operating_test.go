@@ -26,13 +26,18 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// echoes starts a chain and a simulated ledger that can call each other's echo, with one relay.
-func echoes(t *testing.T, adapters int) *network {
+// generateEchoes writes a chain and a simulated ledger that can call each other's echo, with one relay.
+func generateEchoes(t *testing.T, adapters int) *network {
 	echo := netfile.Service{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}
 	bank := exampleChain("bank", adapters, 200, nil)
 	bank.Services = append(bank.Services, echo)
 	port := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "port", BlockMS: 200, Services: []netfile.Service{echo}}}
-	n := generate(t, netfile.Plan{Name: "echoes", Relays: 1, Ledgers: []netfile.LedgerPlan{bank, port}})
+	return generate(t, netfile.Plan{Name: "echoes", Relays: 1, Ledgers: []netfile.LedgerPlan{bank, port}})
+}
+
+// echoes starts that network, and returns once a call has crossed it.
+func echoes(t *testing.T, adapters int) *network {
+	n := generateEchoes(t, adapters)
 	n.start()
 	n.ferry("call", "port/echo", "bank/echo", "first", "--wait", "2m")
 	return n
