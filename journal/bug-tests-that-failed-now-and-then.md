@@ -1,6 +1,6 @@
 # Tests that failed now and then on a busy machine
 
-A model ran every package again and again, at loads of 100 to 400 on 32 cores. In these the product was right, and each was seen to fail before its change. **Cost:** nothing.
+A model ran every package again and again, at loads of 100 to 400 on 32 cores. Unless a row names a bug the product was right, and each was seen to fail before its change. **Cost:** nothing.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -10,6 +10,7 @@ A model ran every package again and again, at loads of 100 to 400 on 32 cores. I
 | `TestALedgerComesBackFromOneNodesDataAndFromNoOlder`, again | A node that was slow to restart had later blocks, and had marked none. | Another is stopped, so that this one must sign. |
 | `TestTheAdminSkipsAnExecuteThatHangs` | One node hung in a block that lost to another, started afresh, and never met the call again. The test wanted all four stuck. | Each node must be stuck, or have logged that it left that very handler in another block, and not all may have. Its neighbours share the wait. |
 | `TestRestoreTakesOldBlocksFromAroundADamagedOne` | Its nodes stopped with a block signed and not attested, which a copy of the state leaves out, so `restore` refused. | It and its neighbour stop the nodes when the last block is attested. |
+| `TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther` | The false history stopped at any moment, and so could meet [an open bug](bug-false-precommits-halt-the-true-history.md), which has its own test. | While the false node has a quorum's precommits without their block, its history runs on by a block. From that state, forced, six runs of six halted before the change and none after. |
 | `TestPowerCutAtEachStepOfABlock` | Probably the late draft of the last saved call was taken for the new call's. The failure was seen once, and this cause was not confirmed. | Only a draft after the last saved call counts. |
 | The CometBFT engine's `TestConformance` | Its checks waited for a turn among the package's parallel tests, and the nodes stopped with the cluster's three minutes. | It runs before the others. |
 

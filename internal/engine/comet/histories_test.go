@@ -1,6 +1,7 @@
 package comet_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +11,12 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // traceOf stands for a place in the memory of a node's machine.
@@ -67,6 +72,23 @@ func (c *cluster) runFalseHistory(longer uint64, backUp func(node int) func()) (
 	return top, putBack
 }
 
+// holdsQuorum reports whether a stopped node may have a quorum's precommits for a block that it has not stored.
+// Its own need not be in its log, since it signs that again at its start.
+func (c *cluster) holdsQuorum(node int) bool {
+	blocks, err := store.Open(filepath.Join(c.data(node), "ledger"), store.Options{})
+	c.check(err)
+	log := bft.Log{Disk: vfs.Default, Path: filepath.Join(c.data(node), "consensus", "log")}
+	votes, err := log.Votes(int64(blocks.Height()) + 1)
+	c.check(errors.Join(err, blocks.Close()))
+	precommitted := map[decide.Address]bool{bft.AddressOf(c.ledger.Validators[node][:]): true}
+	for _, vote := range votes {
+		if vote.Kind == decide.Precommit && vote.Block != (decide.BlockID{}) {
+			precommitted[vote.Validator] = true
+		}
+	}
+	return len(precommitted) >= quorum.Threshold(len(c.all()))
+}
+
 // wantParted waits for a node to end because the others have another history.
 func (c *cluster) wantParted(node int) {
 	c.until("the node ends", c.ended[node].Load)
@@ -82,6 +104,13 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := tracedCluster(t)
 			top, putBack := c.runFalseHistory(longer, c.snapshot)
+			// That is the case of TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther, a known issue.
+			for c.holdsQuorum(0) {
+				c.start(c.all()...)
+				top = c.firstAnswer(0) + 1
+				c.blocks(0, top, top)
+				c.stop(c.all()...)
+			}
 			for node := 1; node < 4; node++ {
 				putBack[node]()
 				c.vouch(node)
