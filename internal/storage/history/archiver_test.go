@@ -28,6 +28,15 @@ func awaitForgotten(t *testing.T, n *node, d *disk) {
 	})
 }
 
+// archivedAlone returns the archive's directory and the disk that a lone node leaves once it has archived all.
+func archivedAlone(t *testing.T, blocks []*ledgerv1.Block) (string, *disk) {
+	dir, d := t.TempDir(), &disk{blocks: blocks}
+	n := start(t, Config{Archive: openArchive(t, dir)}, d)
+	awaitForgotten(t, n, d)
+	n.stop()
+	return dir, d
+}
+
 func checkReads(t *testing.T, n *node, blocks []*ledgerv1.Block) {
 	t.Helper()
 	for _, want := range blocks[1:] {
@@ -152,10 +161,7 @@ func TestANodeKeepsWhatTheArchiveHasWrongUntilItCanWrite(t *testing.T) {
 
 func TestAnEmptyNodeNamesAManifestThatIsLost(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	dir, d := t.TempDir(), &disk{blocks: blocks}
-	n := start(t, Config{Archive: openArchive(t, dir)}, d)
-	awaitForgotten(t, n, d)
-	n.stop()
+	dir, d := archivedAlone(t, blocks)
 	must(t, os.Remove(objects(dir, "manifest")[1]))
 	_, err := start(t, Config{Archive: openArchive(t, dir)}, d).Block(t.Context(), SpanBlocks+1)
 	if !errors.Is(err, ErrLost) || !strings.Contains(err.Error(), "the manifest of blocks 65 to 128") {

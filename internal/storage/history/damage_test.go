@@ -244,14 +244,11 @@ func TestNodesWithoutPinsReadBackPastAHole(t *testing.T) {
 
 func TestALoneNodeWithoutPinsArchivesPastALostManifest(t *testing.T) {
 	blocks, topics := drawChain(chainBlocks)
-	dir, d := t.TempDir(), &disk{blocks: blocks}
-	n := start(t, Config{Archive: openArchive(t, dir)}, d)
-	awaitForgotten(t, n, d)
-	n.stop()
+	dir, d := archivedAlone(t, blocks)
 	manifest, aside := objects(dir, "manifest")[0], t.TempDir()+"/manifest"
 	must(t, os.Rename(manifest, aside))
 	config := Config{PinDir: t.TempDir(), Archive: openArchive(t, dir)}
-	n = start(t, config, d)
+	n := start(t, config, d)
 	until(t, "all is archived", func() bool { return n.archived.Load() == chainBlocks/SpanBlocks })
 	if _, err := n.Block(t.Context(), 1); !errors.Is(err, ErrLost) {
 		t.Errorf("a block of the lost span gives %v", err)

@@ -10,12 +10,9 @@ import (
 
 func TestALostSpanThatIsNotIndexedIsNotNamedForLaterTimes(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	dir, d := t.TempDir(), &disk{blocks: blocks}
-	n := start(t, Config{Archive: openArchive(t, dir)}, d)
-	awaitForgotten(t, n, d)
-	n.stop()
+	dir, d := archivedAlone(t, blocks)
 	must(t, os.Remove(objects(dir, "manifest")[0]))
-	n = start(t, Config{Archive: openArchive(t, dir)}, d)
+	n := start(t, Config{Archive: openArchive(t, dir)}, d)
 	until(t, "all is archived", func() bool { return n.archived.Load() == chainBlocks/SpanBlocks })
 
 	for timeMs := range blocks[chainBlocks].TimeUnixMs + 1 {

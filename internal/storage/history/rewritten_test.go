@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/storage/archive"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -15,20 +15,34 @@ type quiet struct{ *disk }
 
 func (quiet) Cover(uint64) (uint64, error) { return 0, nil }
 
-func TestALostSpanIsWrittenAgainOnceAnEmptyNodeWouldNotFetchIt(t *testing.T) {
-	blocks, _ := drawChain(chainBlocks)
+// quietWithTwoSpans returns a lone node that has archived two spans and still has them, and its archive's directory.
+func quietWithTwoSpans(t *testing.T, blocks []*ledgerv1.Block) (*node, string) {
 	dir := t.TempDir()
 	n := startOn(t, Config{Archive: openArchive(t, dir)}, quiet{&disk{blocks: blocks}}, blocks[keptBlocks-1])
 	until(t, "two spans are archived", func() bool { return n.archived.Load() == 2 })
-	lost, err := n.pins.pinned(1)
+	return n, dir
+}
+
+// watchPin returns a check that the node has pinned another copy of a span than it has now.
+func (n *node) watchPin(t *testing.T, span uint64) func() bool {
+	former, err := n.pins.pinned(span)
 	must(t, err)
+	return func() bool {
+		pin, err := n.pins.pinned(span)
+		return err == nil && !n.archive.SameParts(pin, former)
+	}
+}
+
+func TestALostSpanIsWrittenAgainOnceAnEmptyNodeWouldNotFetchIt(t *testing.T) {
+	blocks, _ := drawChain(chainBlocks)
+	n, dir := quietWithTwoSpans(t, blocks)
+	isSecondRewritten := n.watchPin(t, 1)
 	for _, object := range objects(dir, "blocks") {
 		must(t, os.Remove(object))
 	}
 	n.Published(blocks[chainBlocks])
 	until(t, "both are written again", func() bool {
-		pin, err := n.pins.pinned(1)
-		return err == nil && !n.archive.SameParts(pin, lost) && n.archived.Load() == chainBlocks/SpanBlocks
+		return isSecondRewritten() && n.archived.Load() == chainBlocks/SpanBlocks
 	})
 	n.stop()
 	checkReads(t, start(t, Config{Archive: openArchive(t, dir)}, &disk{blocks: blocks, forgotten: forgettable}), blocks)
@@ -36,25 +50,16 @@ func TestALostSpanIsWrittenAgainOnceAnEmptyNodeWouldNotFetchIt(t *testing.T) {
 
 func TestAnUnreadableObjectKeepsNoLaterSpanFromBeingWrittenAgain(t *testing.T) {
 	blocks, _ := drawChain(chainBlocks)
-	dir := t.TempDir()
-	n := startOn(t, Config{Archive: openArchive(t, dir)}, quiet{&disk{blocks: blocks}}, blocks[keptBlocks-1])
-	until(t, "two spans are archived", func() bool { return n.archived.Load() == 2 })
-	lost, err := n.pins.pinned(1)
-	must(t, err)
+	n, dir := quietWithTwoSpans(t, blocks)
+	isSecondRewritten := n.watchPin(t, 1)
 	parts := objects(dir, "blocks")
 	must(t, errors.Join(os.Remove(parts[0]), os.Mkdir(parts[0], 0o700), os.Remove(parts[1])))
 	n.Published(blocks[chainBlocks])
-	isWrittenAgain := func(span uint64, former archive.Manifest) func() bool {
-		return func() bool {
-			pin, err := n.pins.pinned(span)
-			return err == nil && !n.archive.SameParts(pin, former)
-		}
-	}
-	until(t, "the second is written again", isWrittenAgain(1, lost))
+	until(t, "the second is written again", isSecondRewritten)
 
-	unread, err := n.pins.pinned(0)
-	must(t, errors.Join(err, os.Remove(parts[0])))
-	until(t, "the first is written again", isWrittenAgain(0, unread))
+	isFirstRewritten := n.watchPin(t, 0)
+	must(t, os.Remove(parts[0]))
+	until(t, "the first is written again", isFirstRewritten)
 }
 
 func TestAnEmptyNodeReadsTheCopyThatOnlyOneSiblingHasPinned(t *testing.T) {
