@@ -121,8 +121,7 @@ func (a *Archive) Block(ctx context.Context, m Manifest, height uint64, formers 
 }
 
 func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part, formers []string) (*opened, error) {
-	key := a.WithKey(m).key
-	if len(key) == 0 {
+	if !a.HasKey(m) {
 		return nil, errNoSecret
 	}
 	object, err := a.getPart(ctx, a.bucket, m, first, p)
@@ -133,7 +132,7 @@ func (a *Archive) openPart(ctx context.Context, m Manifest, first uint64, p part
 		return nil, err
 	}
 	a.checksums.note(p, object)
-	content, err := unseal(key, a.place(first), object)
+	content, err := unseal(a.WithKey(m).key, a.place(first), object)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,9 @@ type keys struct {
 	nodes []identity.PublicKey
 	// pairs has the key that this node and one other, or itself, derive from their two identities.
 	pairs map[identity.PublicKey][]byte
+	// private and pairPurpose are what those keys are derived from.
+	private     []byte
+	pairPurpose string
 	// shared is derived from Config.Secret. It is the key of every run that has none of its own.
 	shared  []byte
 	retired atomic.Bool
@@ -54,18 +57,32 @@ func (k *keys) derive(config Config) (err error) {
 		}
 	}
 	k.nodes, k.pairs = config.Nodes, map[identity.PublicKey][]byte{}
+	if config.Key != nil {
+		k.self, k.private = identity.Public(config.Key), x25519.EdPrivateKeyToX25519([]byte(config.Key))
+		k.pairPurpose = purpose(wrappedLine)
+	}
 	for _, node := range config.Nodes {
-		k.self = identity.Public(config.Key)
-		point, _ := x25519.EdPublicKeyToX25519(node[:])
-		agreed, err := x25519.X25519(x25519.EdPrivateKeyToX25519([]byte(config.Key)), point)
-		if err != nil {
-			continue // Nobody holds an identity that is no proper point, and it must not stop the other nodes.
-		}
-		if k.pairs[node], err = hkdf.Key(sha256.New, agreed, nil, purpose(wrappedLine), keyBytes); err != nil {
-			return err
+		// Nobody holds an identity that is no proper point, and it must not stop the other nodes.
+		if pair := k.pairWithAnyone(node); pair != nil {
+			k.pairs[node] = pair
 		}
 	}
 	return nil
+}
+
+// pairing returns the key that this node has with a manifest's writer, or nil.
+type pairing func(writer identity.PublicKey) []byte
+
+func (k *keys) pairWithPresent(node identity.PublicKey) []byte { return k.pairs[node] }
+
+func (k *keys) pairWithAnyone(other identity.PublicKey) []byte {
+	point, _ := x25519.EdPublicKeyToX25519(other[:])
+	agreed, err := x25519.X25519(k.private, point)
+	if err != nil {
+		return nil
+	}
+	pair, _ := hkdf.Key(sha256.New, agreed, nil, k.pairPurpose, keyBytes) // Only other lengths can fail.
+	return pair
 }
 
 // RetireSecret gives each later run a key of its own. It is for a ledger whose nodes can all read such runs.
@@ -81,6 +98,9 @@ func (k *keys) WithKey(m Manifest) Manifest {
 	}
 	return m
 }
+
+// HasKey reports whether this node has a key for a manifest's parts.
+func (k *keys) HasKey(m Manifest) bool { return len(k.WithKey(m).key) > 0 }
 
 // newKey returns nil while runs take the shared key.
 func (k *keys) newKey() []byte {
@@ -105,8 +125,8 @@ func (k *keys) sealManifest(name string, m Manifest) []byte {
 	return object
 }
 
-// unsealManifest opens only what a present node wrote, or a holder of the shared secret.
-func (k *keys) unsealManifest(name string, object []byte) ([]byte, error) {
+// unsealManifest opens what a holder of the shared secret wrote, or a writer with whom the node has a key.
+func (k *keys) unsealManifest(name string, object []byte, pairWith pairing) ([]byte, error) {
 	if k.shared == nil && bytes.HasPrefix(object, []byte(sealedLine)) {
 		return nil, ErrUnderSecret
 	}
@@ -115,7 +135,7 @@ func (k *keys) unsealManifest(name string, object []byte) ([]byte, error) {
 	}
 	r := codec.NewReader(object)
 	r.Expect(wrappedLine)
-	pair, sealed := k.pairs[r.Hash()], r.Bytes()
+	pair, sealed := pairWith(r.Hash()), r.Bytes()
 	label := fmt.Sprintf("%x", sha256.Sum256(object[:len(object)-r.Len()]))
 	for r.Len() > 0 {
 		if key, err := unseal(pair, label, r.Bytes()); err == nil {

@@ -38,7 +38,8 @@ func TestP7ANodeThatHasLeftReadsNothingLater(t *testing.T) {
 	must(t, forged.Add(t.Context(), blocks[0]))
 	must(t, forged.Finish(t.Context(), nil))
 	must(t, departed.Put(t.Context(), forged.Manifest(), 0))
-	if _, err := writer.manifest(t.Context(), writer.manifestName(65, 0), 65, 65); !errors.Is(err, ErrDamaged) {
+	_, err = writer.manifest(t.Context(), writer.manifestName(65, 0), 65, 65, writer.pairWithPresent)
+	if !errors.Is(err, ErrDamaged) {
 		t.Errorf("the manifest of a node that has left gave %v", err)
 	}
 }
@@ -46,7 +47,7 @@ func TestP7ANodeThatHasLeftReadsNothingLater(t *testing.T) {
 // The release wrote testdata/7ef977a, with the tests' secret.
 func TestAReleasedArchiveOpensAndIsHandedOn(t *testing.T) {
 	old := open(t, Config{Dir: "testdata/7ef977a", Secret: secret})
-	manifest, err := old.manifest(t.Context(), old.manifestName(1, 0), 1, 1)
+	manifest, err := old.manifest(t.Context(), old.manifestName(1, 0), 1, 1, old.pairWithPresent)
 	must(t, err)
 	handed, err := DecodeManifest(old.WithKey(manifest).Encode(), 1, 1)
 	must(t, err)

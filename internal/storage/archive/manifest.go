@@ -110,9 +110,19 @@ func (a *Archive) manifestName(first uint64, slot int) string {
 // Manifests yields what the archive offers for the run of blocks first to last, none of which need be true. One that
 // does not open comes as ErrDamaged. Any other error means that the archive does not answer.
 func (a *Archive) Manifests(ctx context.Context, first, last uint64) iter.Seq2[Manifest, error] {
+	return a.manifests(ctx, first, last, a.pairWithPresent)
+}
+
+// AnyonesManifests is Manifests, and also opens those whose writer is no present node. That may be one that has left,
+// or whoever else can write to the archive.
+func (a *Archive) AnyonesManifests(ctx context.Context, first, last uint64) iter.Seq2[Manifest, error] {
+	return a.manifests(ctx, first, last, a.pairWithAnyone)
+}
+
+func (a *Archive) manifests(ctx context.Context, first, last uint64, pairWith pairing) iter.Seq2[Manifest, error] {
 	return func(yield func(Manifest, error) bool) {
 		for slot := range a.lastSlot + 1 {
-			m, err := a.manifest(ctx, a.manifestName(first, slot), first, last)
+			m, err := a.manifest(ctx, a.manifestName(first, slot), first, last, pairWith)
 			if !errors.Is(err, ErrMissing) {
 				if !yield(m, err) {
 					return
@@ -124,10 +134,12 @@ func (a *Archive) Manifests(ctx context.Context, first, last uint64) iter.Seq2[M
 	}
 }
 
-func (a *Archive) manifest(ctx context.Context, name string, first, last uint64) (m Manifest, err error) {
+func (a *Archive) manifest(
+	ctx context.Context, name string, first, last uint64, pairWith pairing,
+) (m Manifest, err error) {
 	content, err := get(ctx, a.bucket, name, mostObjectBytes)
 	if err == nil {
-		content, err = a.unsealManifest(name, content)
+		content, err = a.unsealManifest(name, content, pairWith)
 	}
 	if err == nil {
 		m, err = DecodeManifest(content, first, last)
@@ -163,7 +175,7 @@ func (a *Archive) Publish(ctx context.Context, m Manifest) error {
 // Put writes a manifest over whatever is in a slot.
 func (a *Archive) Put(ctx context.Context, m Manifest, slot int) error {
 	name := a.manifestName(m.First, slot)
-	if len(a.WithKey(m).key) == 0 {
+	if !a.HasKey(m) {
 		return objectError(name, errNoSecret)
 	}
 	if err := a.bucket.put(ctx, name, a.sealManifest(name, m)); err != nil {

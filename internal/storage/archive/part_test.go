@@ -32,7 +32,7 @@ func TestAPlantedObjectIsNotReadIntoMemory(t *testing.T) {
 			return err
 		},
 		a.manifestName(65, 0): func() error {
-			_, err := a.manifest(ctx, a.manifestName(65, 0), 65, 65)
+			_, err := a.manifest(ctx, a.manifestName(65, 0), 65, 65, a.pairWithPresent)
 			return err
 		},
 	} {

@@ -58,8 +58,12 @@ func (c Config) Cover(local Local, height uint64, logger *slog.Logger) (err erro
 }
 
 // offered returns those of the archive's manifests for a span that this node can open.
-func offered(ctx context.Context, from *archive.Archive, span uint64) (untrusted []archive.Manifest, err error) {
-	for manifest, err := range from.Manifests(ctx, firstOf(span), lastOf(span)) {
+func offered(ctx context.Context, from *archive.Archive, span uint64) ([]archive.Manifest, error) {
+	return opened(from.Manifests(ctx, firstOf(span), lastOf(span)))
+}
+
+func opened(manifests iter.Seq2[archive.Manifest, error]) (untrusted []archive.Manifest, err error) {
+	for manifest, err := range manifests {
 		if err == nil {
 			untrusted = append(untrusted, manifest)
 		} else if !archive.IsLoss(err) {

@@ -192,9 +192,8 @@ func (a *archiver) candidates(ctx context.Context, span uint64) iter.Seq2[archiv
 		if untouched {
 			return
 		}
-		for answer := range a.askSpan(ctx, span) {
-			pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
-			if err == nil && !yield(pin, nil) {
+		for pin := range a.siblingsPins(ctx, span) {
+			if !yield(pin, nil) {
 				return
 			}
 		}

@@ -98,8 +98,8 @@ func (h *History) checkHole(ctx context.Context, manifest archive.Manifest, heig
 			return nil, err
 		}
 	}
-	if err := h.config.Follows(previous, kept); err != nil {
-		return nil, fmt.Errorf("%w block %d than the ledger made: %w", errFalse, height, err)
+	if err := h.follows(previous, kept); err != nil {
+		return nil, err
 	}
 	return kept, h.verify(kept)
 }

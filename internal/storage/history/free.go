@@ -167,7 +167,7 @@ func (a *archiver) confirm(ctx context.Context, span, freeable uint64) error {
 	case a.holdsWhole(span):
 		return a.store(ctx, span)
 	}
-	if a.repin(ctx, span, manifest) {
+	if a.repin(ctx, span, manifest) == nil {
 		return errWait // The new copy is confirmed in its turn.
 	}
 	return fmt.Errorf("the archive has lost block %d, so restore its objects: %w", lost[0], archive.ErrMissing)

@@ -8,7 +8,8 @@
 //   - A block leaves the node only just after the node has read it back from the archive, and only if no
 //     other node could then destroy it. If one could, the node takes back those that have left.
 //   - An archived block is read only by a pinned manifest: one that the node compared with its own blocks, or that
-//     more of its siblings vouch for than may lie. If too few are left to vouch, it must lead to the node's own blocks.
+//     more of its siblings vouch for than may lie. If too few are left to vouch, it must lead to the node's own blocks,
+//     or to a pinned one.
 //   - The proofs that the ledger still needs stay on the node.
 //   - The index can be deleted. It is made again from the blocks and the pins.
 //
@@ -94,6 +95,8 @@ type History struct {
 	index   index
 	pins    pins
 	lineage lineage
+	// searches are for other copies of spans that are lost.
+	searches *searches
 	// links lead to the siblings.
 	links []*rpc.Client
 
@@ -146,7 +149,7 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 		return nil, errors.Join(err, h.index.db.Close(), h.pins.db.Close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	h.stop = stop
+	h.stop, h.searches = stop, newSearches(ctx, &h.workers)
 	h.workers.Go(func() { h.work(ctx, h.published, "the index of the history is behind", h.indexPublished) })
 	if h.archive != nil {
 		a := newArchiver(h)

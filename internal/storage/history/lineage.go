@@ -69,7 +69,8 @@ func (h *History) ancestors(ctx context.Context, span uint64) ([]archive.Manifes
 
 // isChained reports whether a block commits to the one before. One that follows just any other does not.
 func (h *History) isChained(block *ledgerv1.Block) bool {
-	return h.config.Follows != nil && h.config.Follows(new(ledgerv1.Block), block) != nil
+	other := &ledgerv1.Block{Height: block.GetHeight(), Statements: [][]byte{[]byte("of no ledger")}}
+	return h.config.Follows != nil && h.config.Follows(other, block) != nil
 }
 
 // firstOwnAfter returns the first block on the node's disk that starts a later span.
@@ -137,13 +138,15 @@ func (h *History) copiesOf(ctx context.Context, span uint64) ([]archive.Manifest
 	if err != nil {
 		return nil, err
 	}
-	for answer := range h.askSpan(ctx, span) {
-		pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
-		same := func(m archive.Manifest) bool { return h.archive.SameParts(m, pin) }
-		if err == nil && !slices.ContainsFunc(copies, same) {
+	for pin := range h.siblingsPins(ctx, span) {
+		if !h.isAmong(pin, copies) {
 			copies = append(copies, pin)
 		}
 	}
 	slices.Reverse(copies)
 	return copies, nil
+}
+
+func (h *History) isAmong(manifest archive.Manifest, copies []archive.Manifest) bool {
+	return slices.ContainsFunc(copies, func(m archive.Manifest) bool { return h.archive.SameParts(m, manifest) })
 }

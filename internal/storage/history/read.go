@@ -102,7 +102,6 @@ func (h *History) isHeldElsewhere(ctx context.Context, height uint64) bool {
 func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	span := spanOf(height)
 	manifest, err := h.pins.pinned(span)
-	pinned := err == nil
 	if errors.Is(err, errUnpinned) {
 		manifest, err = h.vouched(ctx, span, true)
 	}
@@ -110,9 +109,14 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 		return nil, err
 	}
 	block, err := h.blockIn(ctx, manifest, height)
-	if pinned && archive.IsLoss(err) && h.repin(ctx, span, manifest) {
-		return h.archivedBlock(ctx, height)
-	} else if err != nil {
+	if archive.IsLoss(err) {
+		if errOther := h.repin(ctx, span, manifest); errOther == nil {
+			return h.archivedBlock(ctx, height)
+		} else if !archive.IsLoss(errOther) {
+			return nil, fmt.Errorf("%s, but there may be another copy: %w", err.Error(), errOther)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	// If the rotation to the block's validators is lost, the manifest's digests must do.

@@ -21,6 +21,8 @@ const (
 	restFactor, longestRest = 9, time.Minute
 )
 
+func restAfter(began time.Time) time.Duration { return min(restFactor*time.Since(began), longestRest) }
+
 // refillable is a Local that can take blocks back. The chain behind an adapter cannot.
 type refillable interface {
 	// First is the height before which it has no block, and Lacking the first that it lacks from a height on.
@@ -74,7 +76,7 @@ func (h *History) refill(ctx context.Context, disk refillable) error {
 		}
 	}
 	if loss != nil {
-		wake.Sleep(ctx, min(restFactor*time.Since(began), longestRest))
+		wake.Sleep(ctx, restAfter(began))
 	}
 	return loss
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // quiet is a disk whose first file is far from full, so that it can delete nothing.
@@ -76,10 +75,9 @@ func TestAnEmptyNodeReadsTheCopyThatOnlyOneSiblingHasPinned(t *testing.T) {
 
 	empty, d := g.start(3, 2*SpanBlocks)
 	awaitForgotten(t, empty, d)
-	if _, err = empty.Block(t.Context(), 1); !errors.Is(err, ErrLost) {
-		must(t, err)
+	if block, err := empty.Block(t.Context(), 1); err != nil || !alike(block, g.blocks[1]) {
+		t.Errorf("block 1 came back as %v: %v", block, err)
 	}
-	openbug.Shows(t, "Replacing nodes can leave them all reading a lost copy of old blocks", err)
 }
 
 func TestANodeKeepsItsPinIfTheSiblingsCopyIsLostToo(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	"tidewater.example/ferry/api/ferry/history/v1/historyv1connect"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -87,6 +88,18 @@ func (h *History) askSpan(ctx context.Context, span uint64) iter.Seq2[*historyv1
 		}
 		return answer, err
 	})
+}
+
+// siblingsPins yields the manifests that the siblings say they have pinned, as they answer.
+func (h *History) siblingsPins(ctx context.Context, span uint64) iter.Seq[archive.Manifest] {
+	return func(yield func(archive.Manifest) bool) {
+		for answer := range h.askSpan(ctx, span) {
+			pin, err := archive.DecodeManifest(answer.GetManifest(), firstOf(span), lastOf(span))
+			if err == nil && !yield(pin) {
+				return
+			}
+		}
+	}
 }
 
 // countHolders counts the siblings that say that they have a whole span on their disks, and those that deny it.

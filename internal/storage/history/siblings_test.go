@@ -38,11 +38,13 @@ type group struct {
 	secret string
 	// unversioned says that any node could destroy what the archive has.
 	unversioned bool
+	follows     func(previous, block *ledgerv1.Block) error
 }
 
 func newGroup(t *testing.T) *group {
 	g := &group{t: t, dir: t.TempDir()}
 	g.blocks, g.topics = drawChain(chainBlocks)
+	g.follows = g.isAsDrawn
 	g.needed.Store(&[]uint64{3})
 	for range 4 {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -65,7 +67,7 @@ func (g *group) archiveOf(rank int) *archive.Archive {
 	return a
 }
 
-func (g *group) follows(previous, block *ledgerv1.Block) error {
+func (g *group) isAsDrawn(previous, block *ledgerv1.Block) error {
 	if previous.GetHeight()+1 != block.Height || !alike(block, g.blocks[block.Height]) {
 		return errors.New("not what was stated")
 	}

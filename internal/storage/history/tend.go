@@ -4,22 +4,25 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
+var errInDoubt = errors.New("the archive has several copies, and this node cannot tell yet which is whole")
+
 // tending is a pass over the pinned spans, which starts again whenever the archive moves or the ledger's nodes change.
 // It brings what the archive lacks from its former places, and leaves a manifest that the present nodes can open.
-// It also pins a span that was lost, once that is back.
+// It also pins a span that was lost, once that is back or has been written again.
 type tending struct {
 	Location, Readers string
 	Formers           []string
 	// Spans counts those that are done.
 	Spans uint64
 
-	// passed counts those that were tried, and lost are those of them that are whole in no place.
+	// passed counts those that were tried, and lost are those of them that are whole in no place, or in doubt.
 	passed uint64
 	lost   []uint64
 	// stalled says that the last copy got no answer. A former place may be gone, so the node's own blocks serve.
@@ -70,6 +73,8 @@ func (a *archiver) tend(ctx context.Context) error {
 			a.logger.Error("some blocks are whole neither in the archive nor in its former place: restore their "+
 				"objects to either", "reason", spanError(t.passed, err))
 			t.lost = append(t.lost, t.passed)
+		} else if errors.Is(err, errInDoubt) {
+			t.lost = append(t.lost, t.passed)
 		} else if err != nil {
 			return spanError(t.passed, err)
 		}
@@ -116,6 +121,8 @@ func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
 		}
 		err = a.archive.Bring(ctx, manifest, a.tending.Formers)
 		a.tending.stalled = err != nil && !archive.IsLoss(err)
+	} else if err == nil && !a.holdsWhole(span) {
+		err = a.followRewrite(ctx, span, manifest)
 	}
 	switch {
 	case err == nil:
@@ -125,6 +132,22 @@ func (a *archiver) tendSpan(ctx context.Context, span uint64) error {
 	case a.holdsWhole(span) && a.store(ctx, span) == nil:
 		return nil
 	}
-	a.repin(ctx, span, manifest) // A new copy is checked at the next attempt.
+	_ = a.repin(ctx, span, manifest) // A new copy is checked at the next attempt.
 	return err
+}
+
+// followRewrite gives up a lost copy for one that another node has written. It cannot wait for a read to fail, since
+// only the nodes of that time can open the new manifest, and they may all be replaced by then.
+func (a *archiver) followRewrite(ctx context.Context, span uint64, pin archive.Manifest) error {
+	copies, err := opened(a.archive.AnyonesManifests(ctx, firstOf(span), lastOf(span)))
+	if !slices.ContainsFunc(copies, func(m archive.Manifest) bool { return !a.archive.SameParts(m, pin) }) {
+		return err
+	}
+	if err = a.confirmWhole(ctx, span, pin); archive.IsLoss(err) {
+		err = a.repin(ctx, span, pin)
+	}
+	if err != nil && !archive.IsLoss(err) {
+		return fmt.Errorf("%w: %w", errInDoubt, err)
+	}
+	return nil
 }

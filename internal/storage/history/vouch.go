@@ -2,12 +2,10 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -19,6 +17,8 @@ import (
 
 // mostCopiedBlockBytes is the heaviest block that nodes can copy from each other.
 const mostCopiedBlockBytes = 512 << 20
+
+var errUnchecked = errors.New("earlier blocks are yet to be checked")
 
 // siblingPin is a manifest that a sibling says it has pinned.
 type siblingPin struct {
@@ -147,14 +147,21 @@ func manifestError(span uint64, err error) error {
 func (h *History) prove(ctx context.Context, span uint64, manifest archive.Manifest) (note []byte, err error) {
 	var previous *ledgerv1.Block
 	if span > h.archived.Load() {
-		return nil, errors.New("earlier blocks are yet to be checked")
+		return nil, errUnchecked
 	} else if span > 0 {
 		if previous, err = h.blockBefore(ctx, span, manifest); err != nil {
 			return nil, err
 		}
 	}
+	return h.proveAfter(ctx, previous, span, manifest)
+}
+
+// proveAfter is prove, given the block before the span.
+func (h *History) proveAfter(
+	ctx context.Context, previous *ledgerv1.Block, span uint64, manifest archive.Manifest,
+) (note []byte, err error) {
 	return h.summarize(ctx, span, manifest, func(block *ledgerv1.Block) error {
-		err := errors.Join(h.verify(block), h.config.Follows(previous, block))
+		err := errors.Join(h.verify(block), h.follows(previous, block))
 		if errors.Is(err, ErrProofLost) {
 			return fmt.Errorf("%w, so %w", err, archive.ErrMissing)
 		} else if err != nil {
@@ -174,20 +181,28 @@ func (h *History) blockBefore(ctx context.Context, span uint64, manifest archive
 	if _, err := h.pins.pinned(span - 1); !errors.Is(err, errUnpinned) || h.holds(lastOf(span-1)) {
 		return h.Block(ctx, lastOf(span-1))
 	}
-	first, errFirst := h.unpinnedBlock(ctx, manifest, firstOf(span))
-	copies, errCopies := h.copiesOf(ctx, span-1)
-	if err := cmp.Or(errFirst, errCopies); err != nil {
+	first, err := h.unpinnedBlock(ctx, manifest, firstOf(span))
+	if err != nil {
 		return nil, err
 	}
-	for _, earlier := range copies {
-		block, err := h.unpinnedBlock(ctx, earlier, lastOf(span-1))
+	return h.anyBlockBefore(ctx, first)
+}
+
+// anyBlockBefore returns the block that a span's first follows, from any copy of the span before.
+func (h *History) anyBlockBefore(ctx context.Context, first *ledgerv1.Block) (*ledgerv1.Block, error) {
+	height, failure := first.GetHeight()-1, fmt.Errorf("the block before them is lost, so %w", archive.ErrMissing)
+	for earlier, err := range h.everyCopy(ctx, spanOf(height)) {
+		var block *ledgerv1.Block
+		if err == nil {
+			block, err = h.unpinnedBlock(ctx, earlier, height)
+		}
 		if err == nil && h.config.Follows(block, first) == nil {
 			return block, nil
 		} else if err != nil && !archive.IsLoss(err) {
-			return nil, err
+			failure = err
 		}
 	}
-	return nil, fmt.Errorf("the block before them is lost, so %w", archive.ErrMissing)
+	return nil, failure
 }
 
 // summarize reads a span from the archive, shows each block to accept, and returns the note for its manifest.
@@ -212,15 +227,11 @@ func (h *History) unpinnedBlock(ctx context.Context, m archive.Manifest, height 
 	return h.archive.Block(ctx, m.Allowing(mostCopiedBlockBytes), height)
 }
 
-// repin takes another copy of a span in place of a lost one, if the other nodes have written one. That must be
-// whole: theirs may be an earlier copy that is lost for good, and this node's the only one that can be restored.
-func (h *History) repin(ctx context.Context, span uint64, lost archive.Manifest) bool {
-	manifest, err := h.vouched(ctx, span, false)
-	if err != nil || h.archive.SameParts(manifest, lost) {
-		return false
+func (h *History) follows(previous, block *ledgerv1.Block) error {
+	if err := h.config.Follows(previous, block); err != nil {
+		return fmt.Errorf("%w block %d than the ledger made: %w", errFalse, block.GetHeight(), err)
 	}
-	missing, err := h.archive.Lost(ctx, manifest.Allowing(math.MaxUint32), firstOf(span), lastOf(span))
-	return err == nil && len(missing) == 0 && h.pins.pin(span, manifest) == nil
+	return nil
 }
 
 func (h *History) verify(block *ledgerv1.Block) error {
