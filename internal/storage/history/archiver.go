@@ -36,6 +36,8 @@ type archiver struct {
 	attempts map[uint64]*attempt
 	// wrote is set if this node wrote the last span. It then works off a backlog without waiting for others.
 	wrote bool
+	// unreachable is why a span of this run could not be stored. The later ones do not wait for the archive again.
+	unreachable error
 	// gathered says that the node has sought the proofs in the blocks which it never had.
 	gathered  bool
 	forgotten uint64
@@ -68,6 +70,7 @@ func newArchiver(h *History) *archiver {
 func (a *archiver) run(ctx context.Context) error {
 	var failure error
 	before := a.archived.Load()
+	a.unreachable = nil
 	for lastOf(a.archived.Load()) <= a.latest.Load().GetHeight() {
 		span := a.archived.Load()
 		if err := a.secure(ctx, span); err != nil {
@@ -103,9 +106,13 @@ func spanError(span uint64, err error) error {
 func (a *archiver) secure(ctx context.Context, span uint64) error {
 	var unreachable error
 	if a.holdsWhole(span) {
-		unreachable = a.store(ctx, span)
+		if unreachable = a.unreachable; unreachable == nil {
+			unreachable = a.store(ctx, span)
+		}
 		if unreachable == nil || errors.Is(unreachable, errWait) {
 			return unreachable
+		} else if !lacks(unreachable) && !isUntrue(unreachable) {
+			a.unreachable = unreachable
 		}
 	}
 	manifest, err := a.vouched(ctx, span, unreachable == nil)
