@@ -10,14 +10,19 @@ import (
 	"path"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// mostFileOperations bounds the threads that a file system which hangs can keep.
-const mostFileOperations = 32
+const (
+	// mostFileOperations bounds the threads that reads of a file system which hangs can keep.
+	mostFileOperations = 32
+	// slowestWrite is in bytes a second. A sync shows no progress, so a write gets silenceLimit and its time at this rate.
+	slowestWrite = 64 << 10
+)
 
-// directories has each by its path, so that all its users share that bound.
+// directories has the turns of each by its path, so that all its users share that bound.
 var directories sync.Map
 
 // directory is a bucket of files. It is never created here: one that is absent may be on a disk that
@@ -25,23 +30,25 @@ var directories sync.Map
 type directory struct {
 	path  string
 	turns chan struct{}
+	// writing is held until a write has ended, even one that was abandoned, so that it lands on no later one.
+	writing chan struct{}
 }
 
 func openDirectory(path string) directory {
-	d, _ := directories.LoadOrStore(path, directory{path, make(chan struct{}, mostFileOperations)})
-	return d.(directory)
+	turns, _ := directories.LoadOrStore(path, make(chan struct{}, mostFileOperations))
+	return directory{path, turns.(chan struct{}), make(chan struct{}, 1)}
 }
 
 // run returns the first result that an operation reports, or the end of ctx. An operation keeps its turn to its end.
-func (d directory) run(ctx context.Context, operation func(report chan<- error)) error {
+func run(ctx context.Context, turns chan struct{}, operation func(report chan<- error)) error {
 	select {
-	case d.turns <- struct{}{}:
+	case turns <- struct{}{}:
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	result := make(chan error, 1)
 	go func() {
-		defer func() { <-d.turns }()
+		defer func() { <-turns }()
 		operation(result)
 	}()
 	select {
@@ -53,13 +60,19 @@ func (d directory) run(ctx context.Context, operation func(report chan<- error))
 }
 
 func (d directory) put(ctx context.Context, name string, content []byte) error {
-	return d.run(ctx, func(report chan<- error) { report <- d.write(name, content) })
+	return d.inOrder(ctx, len(content), func() error { return d.write(name, content) })
+}
+
+func (d directory) inOrder(ctx context.Context, size int, write func() error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit+time.Duration(size/slowestWrite)*time.Second, errSilent)
+	defer cancel()
+	return run(ctx, d.writing, func(report chan<- error) { report <- write() })
 }
 
 func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
 	object, feed := io.Pipe()
 	var size int64
-	err := d.run(ctx, func(report chan<- error) {
+	err := run(ctx, d.turns, func(report chan<- error) {
 		file, length, err := d.openFile(name)
 		size = length
 		if report <- err; err != nil {

@@ -80,3 +80,33 @@ func TestOnlySilenceEndsARead(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteToADirectoryThatHangsEnds(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		d, answer := openDirectory(path), make(chan struct{})
+		var landed []int
+		for i := range 2 * mostFileOperations {
+			err := d.inOrder(t.Context(), 1, func() error {
+				<-answer
+				landed = append(landed, i)
+				return nil
+			})
+			if !errors.Is(err, errSilent) {
+				t.Errorf("write %d gave %v", i, err)
+			}
+		}
+		if _, err := get(t.Context(), d, "object", 1); !errors.Is(err, ErrMissing) {
+			t.Errorf("a read beside them gave %v", err)
+		}
+		close(answer)
+		must(t, d.put(t.Context(), "object", nil))
+		if len(landed) != 1 {
+			t.Errorf("the abandoned writes %v landed before the next", landed)
+		}
+		must(t, d.inOrder(t.Context(), mostObjectBytes, func() error {
+			time.Sleep(10 * silenceLimit)
+			return nil
+		}))
+	})
+}
