@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -109,6 +110,10 @@ func (s service) ReadHistory(
 	if first == 0 || last < first || last-first >= batchBlocks {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "ask for 1 to %d blocks, not for %d to %d",
 			batchBlocks, first, last)
+	}
+	// A copy of the state brings its block before its root, and may come between the two reads below.
+	if first > s.store.Height()+1 {
+		return nil, coded(fmt.Errorf("read block %d: %w", first, store.ErrNoBlock))
 	}
 	response := new(catchupv1.ReadHistoryResponse)
 	if root, err := s.RootAt(first); err == nil {
