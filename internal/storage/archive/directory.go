@@ -18,7 +18,7 @@ import (
 const (
 	// mostFileOperations bounds the threads that reads of a file system which hangs can keep.
 	mostFileOperations = 32
-	// slowestWrite is in bytes a second. A sync shows no progress, so a write gets silenceLimit and its time at this rate.
+	// slowestWrite is in bytes a second. A sync shows no progress, so a write gets silenceLimit on top of that.
 	slowestWrite = 64 << 10
 )
 
