@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -122,6 +123,9 @@ func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord, after
 	b.set(b.keys.whole(id.bytes[:]), value)
 }
 
+// noAfter is how a strict after names the first call of a chain, whose key's record has no digest.
+var noAfter = txn.DigestAfter("")
+
 // unmetAfter says why a call on this pair may not follow the one that it names, or returns "" (R7).
 func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 	key, itsAfter, strict := txn.CutStrictAfter(op.After)
@@ -137,7 +141,7 @@ func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 		return "the after key is forgotten: look it up, and if it has a call, send this one with no after"
 	case !before.on(p):
 		return "the after key has no saved call on this pair"
-	case strict && before.after != itsAfter:
+	case strict && cmp.Or(before.after, noAfter) != itsAfter:
 		return "the after key's call was saved with another after of its own"
 	}
 	return ""

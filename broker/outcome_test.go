@@ -152,6 +152,14 @@ func TestR7AStrictAfterIsMetOnlyByACallThatWasSavedInItsTurn(t *testing.T) {
 	f.equal(third.After, "~=6ab9f1eb8f7d3388k2")
 }
 
+func TestR7AStrictAfterFollowsTheFirstCallOfAChain(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, many("ok", 3)...)
+	first, second, otherLine := ops[0], ops[1], ops[2]
+	second.After, otherLine.After = "~=e3b0c44298fc1c14"+first.Key, txn.StrictAfter(second.Key, "")
+	f.codes(f.a.Do(second, first, second, otherLine), event.AfterMissing, event.Saved, event.Saved, event.AfterMissing)
+}
+
 func TestR7AStrictAfterNamesALongKeyByItsHash(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	ops := f.calls(0, many("ok", 5)...)
