@@ -221,6 +221,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-that-send-one-call-deadlock](bug-handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
 - [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
+- [history-is-served-with-a-former-root](bug-history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
 - [hole-fails-later-listings](bug-hole-fails-later-listings.md): A hole failed listings that began long after it.
 - [hole-replaces-a-sound-block](bug-hole-replaces-a-sound-block.md): A hole took the place of a sound block.
 - [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
@@ -228,6 +229,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-takes-a-tokens-reads](bug-hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
 - [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [hung-peer-is-waited-for-at-every-step](bug-hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
+- [hung-write-holds-the-archiver](bug-hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](bug-idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
 - [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
@@ -352,6 +354,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [returning-node-waits-for-each-span](bug-returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [second-adapter-locks-its-ledger](bug-second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
@@ -387,6 +390,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stranger-keeps-member-fetch-out](bug-stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stream-with-a-new-token-is-cut](bug-stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
+- [strict-after-never-follows-a-first-call](bug-strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
 - [stuck-callee-fills-the-waitlist](bug-stuck-callee-fills-the-waitlist.md): A stuck callee took the whole waitlist, and healthy pairs deadlocked.
 - [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
