@@ -16,6 +16,24 @@ func playRuns(offers int, handle func(offers int) time.Duration) (lengths []int)
 	return lengths
 }
 
+// offersInRunsOver plays a handler with this share of slow calls, and counts the offers in runs of over a length.
+func offersInRunsOver(short, offers int, slow float64, slowCall time.Duration) (count int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, length := range playRuns(offers, func(offers int) (spent time.Duration) {
+		for range offers {
+			if spent += time.Microsecond; random.Float64() < slow {
+				spent += slowCall
+			}
+		}
+		return spent
+	}) {
+		if length > short {
+			count += length
+		}
+	}
+	return count
+}
+
 // Every Vote makes its slice of votes, and is timed.
 func TestTheCostOfCallingAHandlerEarnsItNoLongRuns(t *testing.T) {
 	for _, perRun := range []time.Duration{200 * time.Nanosecond, 20 * time.Microsecond} {
@@ -51,20 +69,7 @@ func TestAHandlerThatPaysForOnlySomeRunsGetsLongOnes(t *testing.T) {
 func TestAHandlerWithSomeSlowCallsSeldomGetsLongRuns(t *testing.T) {
 	const offers, slowCall = 100_000, 40 * time.Millisecond
 	for _, slow := range []float64{0.01, 0.2, 0.5, 0.9} {
-		random, inLongRuns := rand.New(rand.NewPCG(1, 2)), 0
-		for _, length := range playRuns(offers, func(offers int) (spent time.Duration) {
-			for range offers {
-				if spent += time.Microsecond; random.Float64() < slow {
-					spent += slowCall
-				}
-			}
-			return spent
-		}) {
-			if length > 16 {
-				inLongRuns += length
-			}
-		}
-		if inLongRuns > offers/50 {
+		if inLongRuns := offersInRunsOver(16, offers, slow, slowCall); inLongRuns > offers/50 {
 			t.Errorf("where %v of the calls are slow, %d of %d are in long runs", slow, inLongRuns, offers)
 		}
 	}

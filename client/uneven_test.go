@@ -40,20 +40,7 @@ func TestSlowAndQuickCallsInTurnKeepNoPairWaitingForTheStallLimit(t *testing.T) 
 func TestAHandlerWhoseFewSlowCallsAddUpMostlyGetsShortRuns(t *testing.T) {
 	const offers, slowCall = 100_000, 5 * time.Millisecond
 	for _, slow := range []float64{0.05, 0.1, 0.2} {
-		random, inLongRuns := rand.New(rand.NewPCG(1, 2)), 0
-		for _, length := range playRuns(offers, func(offers int) (spent time.Duration) {
-			for range offers {
-				if spent += time.Microsecond; random.Float64() < slow {
-					spent += slowCall
-				}
-			}
-			return spent
-		}) {
-			if length > 4 {
-				inLongRuns += length
-			}
-		}
-		if inLongRuns > offers/20 {
+		if inLongRuns := offersInRunsOver(4, offers, slow, slowCall); inLongRuns > offers/20 {
 			t.Errorf("where %v of the calls are slow, %d of %d are in runs of over four", slow, inLongRuns, offers)
 		}
 	}
