@@ -22,6 +22,10 @@ import (
 const (
 	// A run of a Query handler is left behind after queryLooks. Looks are counted, so a pause is not a hang.
 	queryLooks = 10
+	// A state is slow if it gives fewer than briskReads between two looks. A run may wait for that during slowLooks
+	// more, which is longer than a gateway waits, so that no app is refused for good on that account.
+	briskReads = 50
+	slowLooks  = 35
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2
 	// queryWanted is a little less than a gateway waits for an answer.
@@ -98,16 +102,23 @@ func (q *queries) answer(ctx context.Context, r reading, service string, input [
 		labelQuery(ctx, service, id)
 		output, refusal = q.broker.View(state).QueryContract(service, input)
 	}()
-	for looked := 0; looked < queryLooks; {
+	for looked, slowed := 0, 0; looked < queryLooks; {
 		select {
 		case <-ended:
-			if unreadable != nil {
+			if slowed >= slowLooks {
+				return nil, refuseQuery(service, "reads more than this node's state gives in time")
+			} else if unreadable != nil {
 				panic(unreadable)
 			}
 			return output, refusal
 		case <-looks.C:
-			if !state.heldUp() {
+			switch reads, waiting := state.look(); {
+			case !waiting || reads >= briskReads:
 				looked++
+			case reads > 0: // One read may last for any time.
+				if slowed++; slowed == slowLooks {
+					state.recall()
+				}
 			}
 		}
 	}
@@ -209,11 +220,11 @@ type lentState struct {
 	seen  uint64
 }
 
-// heldUp reports whether one read has lasted since the last look. That is the fault of a disk or a chain's node.
-func (s *lentState) heldUp() bool {
+// look counts the reads begun since the last look, and reports whether the run waits for a disk or a chain's node.
+func (s *lentState) look() (reads uint64, waiting bool) {
 	before := s.seen
 	s.seen = s.steps.Load()
-	return s.seen == before && s.seen%2 == 1
+	return (s.seen+1)/2 - (before+1)/2, s.seen%2 == 1
 }
 
 func (s *lentState) Get(key []byte) []byte {

@@ -65,6 +65,13 @@ func TestAReadThatIsHeldUpIsNotBlamedOnTheQueryHandler(t *testing.T) {
 	}
 }
 
+func TestManySlowReadsAreNotBlamedOnTheQueryHandler(t *testing.T) {
+	t.Parallel()
+	if err := queryWithReads(t, 3*queryLooks, lookEvery/2); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAQueryThatReadsOnAndOnIsRefusedHoweverSlowItsReads(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
