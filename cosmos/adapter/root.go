@@ -52,16 +52,17 @@ func agreedRoot(ctx context.Context, l *node.Ledger, ask func(context.Context, i
 		root []byte
 		err  error
 	}
-	answers := make(chan answer, len(l.Nodes))
-	for adapter := range l.Nodes {
+	asked := oneForEachFullNode(l)
+	answers := make(chan answer, len(asked))
+	for _, adapter := range asked {
 		go func() {
 			root, err := ask(ctx, adapter)
 			answers <- answer{root, err}
 		}()
 	}
-	needed, alike := l.Believed(), map[string]int{}
-	failures := fmt.Errorf("no one root comes from the full nodes of %d adapters", needed)
-	for range l.Nodes {
+	needed, alike := min(l.Believed(), len(asked)), map[string]int{}
+	failures := fmt.Errorf("no one root comes from %d different full nodes", needed)
+	for range asked {
 		given := <-answers
 		if given.err != nil {
 			failures = errors.Join(failures, given.err)
@@ -70,4 +71,15 @@ func agreedRoot(ctx context.Context, l *node.Ledger, ask func(context.Context, i
 		}
 	}
 	return nil, failures
+}
+
+// oneForEachFullNode leaves out the adapters that name an earlier one's full node. One with no address counts.
+func oneForEachFullNode(l *node.Ledger) (adapters []int) {
+	named := map[string]bool{}
+	for adapter, n := range l.Nodes {
+		if address := n.Settings[SettingGRPC]; address == "" || !named[address] {
+			named[address], adapters = true, append(adapters, adapter)
+		}
+	}
+	return adapters
 }
