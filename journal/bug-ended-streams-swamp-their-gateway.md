@@ -9,7 +9,7 @@ So each fetched its own copy from the ledger. Twenty copies need more than the l
 The feed now keeps sixteen times as much while contact is lost, and for a minute after that or after streams were ended. Both cases then passed.
 
 This moves the limit and does not remove it. Readers that have missed over 1,024 blocks or 256 MiB, or that come from another gateway from beyond its usual feed, still share no reads.
-Sharing those would be the whole fix, and was not tried.
+Sharing those [came next](bug-restarted-gateway-is-swamped-by-its-streams.md).
 
 **Cost:** up to 240 MiB more in a gateway, until a minute after an outage.
 

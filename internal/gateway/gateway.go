@@ -75,6 +75,7 @@ type gateway struct {
 	leveling                 leveling
 	submitter                *submit.Submitter
 	feed                     *feed
+	replay                   *replay
 	waiters                  *waiters
 	lookups                  *lookups
 	offering                 offering
@@ -89,7 +90,7 @@ func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
 		limits: cfg.Limits, pageWait: answerWait, waiters: newWaiters(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
 	}
-	g.feed = newFeed(g.quietWait())
+	g.feed, g.replay = newFeed(g.quietWait()), newReplay(client.Follow)
 	g.requests.limit, g.waits.limit, g.uploads.limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
 	return g
 }

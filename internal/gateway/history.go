@@ -48,7 +48,8 @@ func (g *gateway) blocks(
 // oldBlocks passes to visit the first of the blocks between two heights that may have wanted calls, with
 // the one section that those are in. It returns the height from which to go on.
 func (g *gateway) oldBlocks(
-	ctx context.Context, wanted *ledgerv1.FindRequest, from, to uint64, visit func(*ledgerv1.Block) error,
+	ctx context.Context, follow followFunc, wanted *ledgerv1.FindRequest, from, to uint64,
+	visit func(*ledgerv1.Block) error,
 ) (uint64, error) {
 	// One turn covers every run of blocks, so a reader that has begun is not refused half way.
 	done, err := g.beginHistoryRead(ctx)
@@ -78,7 +79,7 @@ func (g *gateway) oldBlocks(
 		}
 		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: []ledgerv1.Section{section}}
 		var stopped error
-		err := g.followOld(ctx, req, func(block *ledgerv1.Block) error {
+		err := g.followOld(ctx, follow, req, func(block *ledgerv1.Block) error {
 			if block.Height == heights[0] {
 				heights, stopped = heights[1:], visit(block)
 			}
@@ -122,15 +123,17 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 		return err
 	}
 	defer done()
-	return g.followOld(ctx, req, visit)
+	return g.followOld(ctx, g.ledger.Follow, req, visit)
 }
 
 // followOld reads blocks from the ledger, for a caller that has a turn.
-func (g *gateway) followOld(ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error) error {
+func (g *gateway) followOld(
+	ctx context.Context, follow followFunc, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.feed.whileReached(), cancel)()
-	err := g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+	err := follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if err := grantOf(ctx).ended(); err != nil {
 			return err
 		}

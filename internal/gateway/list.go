@@ -71,7 +71,7 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		return p.add(ctx, block)
 	}
 	for from := p.start.Height; from <= height && err == nil; {
-		from, err = g.oldBlocks(ctx, wanted, from, height, add)
+		from, err = g.oldBlocks(ctx, g.ledger.Follow, wanted, from, height, add)
 	}
 	switch {
 	case err == nil, errors.Is(err, errPageEnds):
@@ -148,7 +148,8 @@ func (p *page) add(ctx context.Context, block *ledgerv1.Block) error {
 func (p *page) enter(ctx context.Context, block *ledgerv1.Block) (err error) {
 	hidesCalls := block.TimeUnixMs < p.req.SinceUnixMs && len(block.Outcomes)+len(block.Verdicts) > 0
 	if before := block.Height - 1; hidesCalls && before > p.lastHeight {
-		err = p.followOld(ctx, &ledgerv1.FollowRequest{From: before, To: before}, func(earlier *ledgerv1.Block) error {
+		req := &ledgerv1.FollowRequest{From: before, To: before}
+		err = p.followOld(ctx, p.ledger.Follow, req, func(earlier *ledgerv1.Block) error {
 			p.lastMs = max(p.lastMs, earlier.TimeUnixMs)
 			return nil
 		})

@@ -41,6 +41,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 	if err := s.send(nil, nil, start); err != nil {
 		return err
 	}
+	defer g.replay.join()()
 	var items []*Item
 	visit := func(block *ledgerv1.Block) error {
 		position, size := uint32(0), 0
@@ -83,7 +84,7 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 		if from == start.Height && start.Position > 0 {
 			to = from
 		}
-		return g.oldBlocks(ctx, s.wanted, from, to, visit)
+		return g.oldBlocks(ctx, g.replay.follow, s.wanted, from, to, visit)
 	})
 }
 
