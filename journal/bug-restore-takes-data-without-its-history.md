@@ -25,6 +25,6 @@ A second tester, a model, found two more ways to a ledger that never answered.
 - **The archive held the gap, and the ledger made no empty blocks.** Nodes go without a span only 128 blocks after its end, and they made none, since they answered nobody. `restore` now notes the gap as covered in the copy's pins.
   The restored nodes then take those blocks from the archive alone, even if a node elsewhere has them.
 - **The only copy of the old blocks had one damaged.** `restore` refused the latest data for its gap, and that copy as old. If neither another node here nor the archive closes the gap, it now takes such a block as a hole, as a node does.
-  A sound copy on another machine is not looked for, and damage to the gap's last block is still refused.
+  A sound copy on another machine is not looked for. That fix had [two faults](bug-restore-fills-a-gap-from-one-copy.md) of its own.
 
 `TestRestoredDataGoesWithoutItsNewestArchivedBlocks` and `TestRestoreTakesOldBlocksFromAroundADamagedOne` were seen to fail with the fixes switched off. The first tests the note alone: the whole command was run only with the tester's script.

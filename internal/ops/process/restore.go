@@ -87,7 +87,7 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
 		return nil, err
 	}
-	if err := closeGaps(ctx, reader, takers); err != nil {
+	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
 	}
 	return done, giveCopies(takers, done)

@@ -1,0 +1,76 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/storage/store"
+)
+
+// donors are the stores that a restore is about to replace. They may have old blocks that its source cannot give.
+type donors []*store.Store
+
+// openDonors leaves out data that cannot be read, which is what a restore is for.
+func openDonors(takers []*process) (all donors) {
+	for _, p := range takers {
+		if donor, err := openBlocks(p.Layout.NodeData(p.Name)); err == nil {
+			all = append(all, donor)
+		}
+	}
+	return all
+}
+
+func (all donors) close() {
+	for _, donor := range all {
+		_ = donor.Close() // It was only read.
+	}
+}
+
+// sharing returns those that have a block, if only damaged, and up to it the same history as a store.
+func (all donors) sharing(blocks *store.Store, height uint64) donors {
+	return slices.DeleteFunc(slices.Clone(all), func(donor *store.Store) bool { return !shares(donor, blocks, height) })
+}
+
+// shares goes by the first blocks that can be compared, since each commits to all before it.
+func shares(donor, blocks *store.Store, height uint64) bool {
+	for ; height <= blocks.Attested(); height++ {
+		theirs, err := donor.Block(height)
+		if errors.Is(err, store.ErrCorrupt) {
+			continue
+		} else if err != nil {
+			return false
+		}
+		if own, err := blocks.Block(height); err == nil {
+			return slices.EqualFunc(theirs.GetStatements(), own.GetStatements(), bytes.Equal)
+		}
+		if next, err := blocks.Block(height + 1); err == nil {
+			return catchup.Follows(theirs, next) == nil
+		}
+	}
+	return false
+}
+
+// block returns the first sound copy. If there is none, it says whether any is damaged.
+func (all donors) block(height uint64) (sound *ledgerv1.Block, damaged bool) {
+	for _, donor := range all {
+		record, err := donor.Block(height)
+		if err == nil {
+			return record, false
+		}
+		damaged = damaged || errors.Is(err, store.ErrCorrupt)
+	}
+	return nil, damaged
+}
+
+// dropped returns the least height, from one on, up to which any of them has let go of its blocks. It is 0 if none has.
+func (all donors) dropped(from uint64) (last uint64) {
+	for _, donor := range all {
+		if end := donor.First() - 1; end >= from && (last == 0 || end < last) {
+			last = end
+		}
+	}
+	return last
+}
