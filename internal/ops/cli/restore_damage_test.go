@@ -78,3 +78,28 @@ func TestRestoreFillsAGapFromEveryCopy(t *testing.T) {
 	o.Start()
 	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
 }
+
+// Promise 1: the source has damaged blocks, and the data that it replaces has all but one of them.
+func TestRestoreMendsItsSourceFromTheDataThatItReplaces(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	whole, height := loseAllData(t, o)
+	source := t.TempDir()
+	copyWithDamage(o, whole, source, 1, 2, height-1)
+	copyWithDamage(o, whole, o.Layout.NodeData("port.node2"), 1)
+
+	// The first node has sound blocks of another history.
+	other, err := store.Open(filepath.Join(o.Layout.NodeData("port.node0"), "ledger"), store.Options{})
+	o.Must(err)
+	for other.Height() < height {
+		other.Begin().Seal()
+		record := &ledgerv1.Block{Height: other.Height() + 1, Statements: [][]byte{{1}}, Attestation: []byte{0}}
+		o.Must(errors.Join(other.Commit(record), other.Attest(record)))
+	}
+	o.Must(other.Close())
+
+	o.Expect("restore port "+source, 0, "Restored port")
+	expectUnreadable(t, o, "port.node3", 1)
+	o.Start()
+	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
+}

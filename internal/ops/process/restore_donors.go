@@ -2,6 +2,7 @@ package process
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 
@@ -73,4 +74,22 @@ func (all donors) dropped(from uint64) (last uint64) {
 		}
 	}
 	return last
+}
+
+// mend replaces those damaged blocks of a store that any of them can read.
+func (all donors) mend(ctx context.Context, blocks *store.Store) error {
+	if len(all) == 0 {
+		return nil
+	}
+	var alike donors
+	var next uint64
+	return blocks.Mend(ctx, func(height uint64) *ledgerv1.Block {
+		// A comparison is made at the end of a damaged stretch, and holds for all of it.
+		if height != next {
+			alike = all.sharing(blocks, height)
+		}
+		next = height + 1
+		record, _ := alike.block(height)
+		return record
+	})
 }

@@ -26,7 +26,10 @@ func completeHistory(ctx context.Context, reader *process, takers []*process) (e
 	defer func() { err = errors.Join(err, blocks.Close()) }()
 	others := openDonors(takers)
 	defer others.close()
-	return closeGaps(ctx, reader, staged, blocks, others)
+	if err := closeGaps(ctx, reader, staged, blocks, others); err != nil {
+		return err
+	}
+	return others.mend(ctx, blocks)
 }
 
 // closeGaps is for data whose node was still copying its history. Nodes that all lack a block make new ones, and never
