@@ -50,7 +50,9 @@ func isFirstFormat(block *ledgerv1.Block) bool {
 }
 
 // beginsEpoch reports whether the next block is the first of a CometBFT chain.
-func (c *chain) beginsEpoch() bool { return c.last == nil || c.firstFormat() || rotates(c.last) }
+func (c *chain) beginsEpoch() bool { return c.last == nil || endsEpoch(c.last) }
+
+func endsEpoch(record *ledgerv1.Block) bool { return isFirstFormat(record) || rotates(record) }
 
 func rotates(record *ledgerv1.Block) bool {
 	return slices.ContainsFunc(record.GetStatements(), func(statement []byte) bool {

@@ -36,11 +36,7 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 	if blocks.Height() == 0 {
 		return hindsight.Tip{}, nil
 	}
-	read := blocks.Block
-	if blocks.Attested() < blocks.Height() {
-		read = blocks.Logged
-	}
-	last, err := read(blocks.Height())
+	last, err := lastBlock(blocks)
 	if err != nil {
 		return hindsight.Tip{}, err
 	}
@@ -84,6 +80,31 @@ func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, e
 		}
 	}
 	return tip, nil
+}
+
+// LacksVotes reports whether a stopped node's data, which must have a block, is without the precommits that the next
+// block needs. A node that has copied its last block gets them only afterwards, from a peer.
+func LacksVotes(dataDir string) (bool, error) {
+	blocks, err := store.Open(filepath.Join(dataDir, "ledger"), store.Options{})
+	if err != nil {
+		return false, err
+	}
+	last, err := lastBlock(blocks)
+	if err := errors.Join(err, blocks.Close()); err != nil || endsEpoch(last) {
+		return false, err
+	}
+	recent, err := openRecent(vfs.Default, filepath.Join(dataDir, "consensus"))
+	if err != nil {
+		return false, err
+	}
+	return recent.decision(int64(recent.reach(last.GetHeight()))) == nil, recent.close()
+}
+
+func lastBlock(blocks *store.Store) (*ledgerv1.Block, error) {
+	if blocks.Attested() < blocks.Height() {
+		return blocks.Logged(blocks.Height())
+	}
+	return blocks.Block(blocks.Height())
 }
 
 // attestedTime is zero for no block, and for one of rules version 1, whose header has a time of its own.

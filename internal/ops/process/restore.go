@@ -87,6 +87,9 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
 		return nil, err
 	}
+	if err := checkCanGoOn(reader, tip); err != nil {
+		return nil, err
+	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
 	}
@@ -114,6 +117,15 @@ func readCopy(p *process, from string) (tip hindsight.Tip, release func(), err e
 		return tip, nil, fmt.Errorf("read a copy of %s: %w", from, err)
 	}
 	return tip, nil, noBlock
+}
+
+// checkCanGoOn refuses a staged copy on which nodes would answer, and never make a block.
+func checkCanGoOn(p *process, tip hindsight.Tip) error {
+	if lacks, err := comet.LacksVotes(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)); err != nil || !lacks {
+		return err
+	}
+	return hint.Next(errors.New("this data lacks the votes for its last block, so no block could follow it"),
+		"restore from the whole data directory of another node that has block %d", tip.Height)
 }
 
 // giveCopies installs the copy that the first of the nodes has staged, on each of them.
