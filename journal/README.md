@@ -345,12 +345,16 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restart-with-one-down-silences-ledger](bug-restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
+- [restarted-gateway-is-swamped-by-its-streams](bug-restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
 - [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
+- [restore-fills-a-gap-from-one-copy](bug-restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
 - [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
+- [restore-spreads-a-damaged-block](bug-restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
 - [restore-takes-data-without-its-history](bug-restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
+- [restore-takes-data-without-its-votes](bug-restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
@@ -365,6 +369,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [seven-of-ten-validators-stay-halted](bug-seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
+- [shared-full-node-supplies-a-root](bug-shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](bug-shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
@@ -377,6 +382,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-finality-leaves-a-worker-idle](bug-slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
+- [slow-full-node-makes-query-blame-the-contract](bug-slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
 - [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-proxy-breaks-a-moving-link](bug-slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
@@ -416,6 +422,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [validator-names-a-silent-node-as-holder](bug-validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](bug-validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
+- [varying-round-trips-keep-runs-short](bug-varying-round-trips-keep-runs-short.md): Round trips that vary keep a Go worker's runs short.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
