@@ -27,6 +27,9 @@ const (
 	markBytes     = len(magic) + 8 + 32
 )
 
+// ErrDamaged means that the file was read, and is short or holds no whole mark.
+var ErrDamaged = errors.New("it is damaged")
+
 // Mark names one block.
 type Mark struct {
 	Height uint64
@@ -91,8 +94,10 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 		return err
 	}
 	contents := make([]byte, 2*slotBytes)
-	if _, err := io.ReadFull(f.file, contents); err != nil {
-		return fmt.Errorf("it is damaged: %w", err)
+	if _, err := io.ReadFull(f.file, contents); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return err
 	}
 	for slot := range 2 {
 		if mark, ok := decode(contents[slot*slotBytes:]); ok && (f.slot < 0 || mark.Height > f.mark.Height) {
@@ -100,7 +105,7 @@ func (f *File) load(disk vfs.FS, path string, unused bool) error {
 		}
 	}
 	if f.slot < 0 {
-		return errors.New("it is damaged")
+		return ErrDamaged
 	}
 	if mark, ok := decode(contents[(1-f.slot)*slotBytes:]); ok {
 		f.previous = mark

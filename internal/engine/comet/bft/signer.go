@@ -41,15 +41,23 @@ type LastSigned struct {
 
 // OpenLastSigned opens the files in a directory, or makes them.
 func OpenLastSigned(disk vfs.FS, dir string) (*LastSigned, error) {
-	file, err := watermark.Open(disk, disk.PathJoin(dir, signedFile), true)
+	file, err := openSteps(disk, disk.PathJoin(dir, signedFile))
 	if err != nil {
-		return nil, fmt.Errorf("%w; if so, delete that file, and the node learns from its peers what it signed", err)
+		return nil, err
 	}
-	passed, err := watermark.Open(disk, disk.PathJoin(dir, passedFile), true)
+	passed, err := openSteps(disk, disk.PathJoin(dir, passedFile))
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%w; if so, delete that file", err), file.Close())
+		return nil, errors.Join(err, file.Close())
 	}
 	return &LastSigned{file: file, passed: passed, recalled: map[decide.Step]bool{}}, nil
+}
+
+func openSteps(disk vfs.FS, path string) (*watermark.File, error) {
+	file, err := watermark.Open(disk, path, true)
+	if errors.Is(err, watermark.ErrDamaged) {
+		err = fmt.Errorf("%w; delete that file, and the node learns from its peers what it signed", err)
+	}
+	return file, err
 }
 
 // ForgetLastSigned deletes the files in a directory, which must be closed.

@@ -2,7 +2,9 @@ package bft
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -34,6 +36,38 @@ func TestOnlyALazyVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
 		signed, err := NewSigner(last, c.Epoch, c.keys[self]).signVote(cometVote(vote).ToProto())
 		if !errors.Is(err, test.want) || (signed.Signature == nil) != (err != nil) {
 			t.Errorf("%+v gave %v and %v", test, signed, err)
+		}
+	}
+}
+
+func TestOnlyADamagedRecordOfVotesIsToBeDeleted(t *testing.T) {
+	const advice = "delete that file"
+	for _, name := range []string{signedFile, passedFile} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, name)
+		if err := must(OpenLastSigned(vfs.Default, dir)).Close(); err != nil {
+			t.Fatal(err)
+		}
+		for kind, fault := range map[errorfs.OpKind]error{
+			errorfs.OpFileRead: syscall.EIO, errorfs.OpFileWriteAt: syscall.ENOSPC,
+		} {
+			_, err := OpenLastSigned(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == kind && op.Path == path {
+					return fault
+				}
+				return nil
+			})), dir)
+			if !errors.Is(err, fault) || strings.Contains(err.Error(), advice) {
+				t.Errorf("a sound %s on a disk that says %q gave %v", name, fault, err)
+			}
+		}
+		for _, size := range []int{len(must(os.ReadFile(path))), 1, 0} {
+			if err := os.WriteFile(path, make([]byte, size), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := OpenLastSigned(vfs.Default, dir); err == nil || !strings.Contains(err.Error(), advice) {
+				t.Errorf("a %s of %d zeros gave %v", name, size, err)
+			}
 		}
 	}
 }
