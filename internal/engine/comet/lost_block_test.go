@@ -1,0 +1,72 @@
+package comet_test
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"testing"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/testkit/openbug"
+)
+
+// precommitWithout returns once the others have precommitted a block of which node 0 has seen nothing. None decides it.
+func (s *switchboard) precommitWithout() uint64 {
+	var first, latest, height int64
+	precommitted := map[string]bool{}
+	s.drop(func(p *comet.Packet) bool {
+		if height == 0 && p.Kind() == "draft" && p.Height() > latest {
+			if first, latest = cmp.Or(first, p.Height()), p.Height(); p.From != 0 && latest >= first+8 {
+				height = latest
+			}
+		}
+		if !isOfBallot(p, height) {
+			return false
+		}
+		if precommitsBlock(p) {
+			place, _ := p.Claim()
+			precommitted[place] = true
+			return true
+		}
+		return p.To == 0 || p.From == 0
+	})
+	s.await("three validators precommit", func() bool { return len(precommitted) >= 3 })
+	return uint64(height)
+}
+
+// Node 0's data is all that survives, and goes to every node as `ferry restore` gives it. The keys' files are intact.
+func TestARestoredLedgerGoesOnThoughAQuorumPrecommittedALostBlock(t *testing.T) {
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { giveMemory(t, cfg) })
+	s.twins = true
+	lost := s.precommitWithout()
+	s.blocks(0, lost-1, lost-1)
+	s.stop(s.all()...)
+	s.heal()
+	source := t.TempDir()
+	s.check(os.CopyFS(source, os.DirFS(s.data(0))))
+	restore := func() {
+		for _, node := range s.all() {
+			s.check(os.RemoveAll(s.data(node)))
+			s.check(os.CopyFS(s.data(node), os.DirFS(source)))
+		}
+	}
+	restore()
+	s.start(s.all()...)
+	s.firstAnswer(0)
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	openbug.Shows(t, "A restored ledger waits if a quorum had precommitted a block that its data lacks",
+		s.gateway(0).Follow(ctx, &ledgerv1.FollowRequest{From: lost, To: lost},
+			func(*ledgerv1.FollowResponse) error { return nil }))
+
+	// A vouch alone is not enough, since the logs now have those precommits too.
+	s.stop(s.all()...)
+	restore()
+	for _, node := range s.all() {
+		s.vouch(node)
+	}
+	s.start(s.all()...)
+	s.audit(0, s.save(0))
+}
