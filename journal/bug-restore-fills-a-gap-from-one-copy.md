@@ -12,3 +12,9 @@ An independent tester, a model, restored from a node that was still copying its 
 **Cost.** The machine's stores are open together. A copy that ends before the gap does is still of no use, since nothing shows that it is of the same history.
 
 `TestRestoreFillsAGapFromEveryCopy` has both cases, and fails without the fix.
+
+## Blocks that only the log has
+
+With that fix the tester's second case was still refused: the cause above was a guess from the code, and holds only for damage from before the last checkpoint. After that, a store
+ends its history at the damage, as it does after a power cut, and the node's next start takes the rest from the log. `restore` now reads such blocks from the log too, each with the
+attestation that the next one's note has. `TestRestoreFillsAGapFromALog` fails without that.

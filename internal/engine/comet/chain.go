@@ -67,6 +67,12 @@ const noteTag = 1
 
 func isNote(attestation []byte) bool { return len(attestation) > 0 && attestation[0] == noteTag }
 
+func splitNote(note []byte) (root, previous []byte) {
+	in := codec.NewReader(note[1:])
+	root = in.Bytes()
+	return root, in.Rest()
+}
+
 // load resumes from whatever the store holds.
 func (c *chain) load() (err error) {
 	store, root := c.disk.store, c.cfg.Genesis.Root
@@ -106,8 +112,8 @@ func (c *chain) restore(record *ledgerv1.Block, last bool) error {
 	} else if !isNote(record.GetAttestation()) {
 		block.attestation = record.GetAttestation()
 	} else {
-		note := codec.NewReader(record.GetAttestation()[1:])
-		root, err := route.DecodeTrustRoot(note.Bytes())
+		encodedRoot, previous := splitNote(record.GetAttestation())
+		root, err := route.DecodeTrustRoot(encodedRoot)
 		if err != nil {
 			return err
 		}
@@ -115,7 +121,7 @@ func (c *chain) restore(record *ledgerv1.Block, last bool) error {
 			block.root = root
 		}
 		if before := c.waiting(block.height() - 1); before != nil {
-			if err := before.takeAttestation(note.Rest()); err != nil {
+			if err := before.takeAttestation(previous); err != nil {
 				return err
 			}
 		}

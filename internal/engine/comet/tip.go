@@ -100,6 +100,21 @@ func LacksVotes(dataDir string) (bool, error) {
 	return recent.decision(int64(recent.reach(last.GetHeight()))) == nil, recent.close()
 }
 
+// AttestedInLog returns, once, the attested blocks that a stopped node's next start would take back from its log.
+func AttestedInLog(blocks *store.Store) map[uint64]*ledgerv1.Block {
+	isAttestation := func(stored []byte) bool { return len(stored) > 0 && !isNote(stored) }
+	logged, attested := blocks.Unattested(), map[uint64]*ledgerv1.Block{}
+	for i, record := range logged {
+		if !isAttestation(record.GetAttestation()) && i+1 < len(logged) && isNote(logged[i+1].GetAttestation()) {
+			_, record.Attestation = splitNote(logged[i+1].GetAttestation())
+		}
+		if isAttestation(record.GetAttestation()) {
+			attested[record.GetHeight()] = record
+		}
+	}
+	return attested
+}
+
 func lastBlock(blocks *store.Store) (*ledgerv1.Block, error) {
 	if blocks.Attested() < blocks.Height() {
 		return blocks.Logged(blocks.Height())

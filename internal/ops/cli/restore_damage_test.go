@@ -103,3 +103,24 @@ func TestRestoreMendsItsSourceFromTheDataThatItReplaces(t *testing.T) {
 	o.Start()
 	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
 }
+
+// Promise 1: a power cut has left the only copy of the gap in a node's log.
+func TestRestoreFillsAGapFromALog(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	whole, _ := loseAllData(t, o)
+	young := t.TempDir()
+	copyStateAlone(o, whole, young)
+	for _, name := range []string{"history", "offsets"} {
+		o.Must(os.Truncate(filepath.Join(whole, "ledger", name), 0))
+	}
+	copyDir(o, whole, o.Layout.NodeData("port.node2"))
+
+	o.Expect("restore port "+young, 0, "Restored port")
+	expectUnreadable(t, o, "port.node3")
+	o.Start()
+	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
+	proof := filepath.Join(t.TempDir(), "proof")
+	o.Eventually("proof port/echo invoice --out " + proof)
+	o.Eventually("verify " + proof)
+}

@@ -8,37 +8,50 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
 // donors are the stores that a restore is about to replace. They may have old blocks that its source cannot give.
-type donors []*store.Store
+type donors []donor
+
+type donor struct {
+	*store.Store
+	logged map[uint64]*ledgerv1.Block
+}
+
+func (d donor) read(height uint64) (*ledgerv1.Block, error) {
+	if record := d.logged[height]; record != nil {
+		return record, nil
+	}
+	return d.Block(height)
+}
 
 // openDonors leaves out data that cannot be read, which is what a restore is for.
 func openDonors(takers []*process) (all donors) {
 	for _, p := range takers {
-		if donor, err := openBlocks(p.Layout.NodeData(p.Name)); err == nil {
-			all = append(all, donor)
+		if blocks, err := openBlocks(p.Layout.NodeData(p.Name)); err == nil {
+			all = append(all, donor{blocks, comet.AttestedInLog(blocks)})
 		}
 	}
 	return all
 }
 
 func (all donors) close() {
-	for _, donor := range all {
-		_ = donor.Close() // It was only read.
+	for _, d := range all {
+		_ = d.Close() // It was only read.
 	}
 }
 
 // sharing returns those that have a block, if only damaged, and up to it the same history as a store.
 func (all donors) sharing(blocks *store.Store, height uint64) donors {
-	return slices.DeleteFunc(slices.Clone(all), func(donor *store.Store) bool { return !shares(donor, blocks, height) })
+	return slices.DeleteFunc(slices.Clone(all), func(d donor) bool { return !d.shares(blocks, height) })
 }
 
 // shares goes by the first blocks that can be compared, since each commits to all before it.
-func shares(donor, blocks *store.Store, height uint64) bool {
+func (d donor) shares(blocks *store.Store, height uint64) bool {
 	for ; height <= blocks.Attested(); height++ {
-		theirs, err := donor.Block(height)
+		theirs, err := d.read(height)
 		if errors.Is(err, store.ErrCorrupt) {
 			continue
 		} else if err != nil {
@@ -56,8 +69,8 @@ func shares(donor, blocks *store.Store, height uint64) bool {
 
 // block returns the first sound copy. If there is none, it says whether any is damaged.
 func (all donors) block(height uint64) (sound *ledgerv1.Block, damaged bool) {
-	for _, donor := range all {
-		record, err := donor.Block(height)
+	for _, d := range all {
+		record, err := d.read(height)
 		if err == nil {
 			return record, false
 		}
@@ -68,8 +81,8 @@ func (all donors) block(height uint64) (sound *ledgerv1.Block, damaged bool) {
 
 // dropped returns the least height, from one on, up to which any of them has let go of its blocks. It is 0 if none has.
 func (all donors) dropped(from uint64) (last uint64) {
-	for _, donor := range all {
-		if end := donor.First() - 1; end >= from && (last == 0 || end < last) {
+	for _, d := range all {
+		if end := d.First() - 1; end >= from && (last == 0 || end < last) {
 			last = end
 		}
 	}
