@@ -11,3 +11,4 @@ Every node was ready and answered reads, none logged a complaint, and no block w
 CometBFT chain at that height, which is a change of the protocol, and was not tried.
 
 `TestRestoreGivesOutNoDataThatCannotMakeTheNextBlock` fails without the fix.
+`TestALedgerComesBackFromANodeThatHadJustCopiedItsLastBlock` shows what remains.
