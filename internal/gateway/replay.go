@@ -52,8 +52,8 @@ type stretch struct {
 	done   chan struct{}
 	blocks []*ledgerv1.Block
 	bytes  int
-	// next is how many blocks to ask for after these, so that few are sent in vain.
-	next uint64
+	// roomy says that twice as many such blocks would have fitted.
+	roomy bool
 	// err is why there is no block.
 	err error
 }
@@ -76,12 +76,22 @@ func (r *replay) join() (leave func()) {
 	}
 }
 
+// A replayReader is one stream's use of a replay.
+type replayReader struct {
+	replay *replay
+	// count is how many blocks to ask for. It lasts from read to read, since a stretch that is cut short wastes
+	// megabytes of the link.
+	count uint64
+}
+
+func (r *replay) newReader() *replayReader { return &replayReader{replay: r, count: firstStretch} }
+
 // follow is a followFunc for one section between two heights. The blocks must not be changed.
-func (r *replay) follow(
+func (r *replayReader) follow(
 	ctx context.Context, req *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
 ) error {
-	for height, count := req.From, uint64(firstStretch); height <= req.To; {
-		s, err := r.stretchWith(ctx, blockPart{req.Sections[0], height}, min(height+count-1, req.To))
+	for height := req.From; height <= req.To; {
+		s, err := r.replay.stretchWith(ctx, blockPart{req.Sections[0], height}, min(height+r.count-1, req.To))
 		if err != nil {
 			return err
 		}
@@ -90,7 +100,11 @@ func (r *replay) follow(
 				return err
 			}
 		}
-		count = s.next
+		if blocks := uint64(len(s.blocks)); s.roomy {
+			r.count = max(r.count, 2*blocks) // It may be short only because no more was wanted.
+		} else {
+			r.count = blocks
+		}
 	}
 	return nil
 }
@@ -140,11 +154,9 @@ func (r *replay) fetch(ctx context.Context, s *stretch, to uint64) {
 		}
 		return nil
 	})
-	s.next = uint64(len(s.blocks))
+	s.roomy = s.bytes < stretchBytes/2 && time.Since(began) < stretchTime/2
 	if len(s.blocks) == 0 {
 		s.err = err // A failure at a later block is met again by the next stretch.
-	} else if s.bytes < stretchBytes/2 && time.Since(began) < stretchTime/2 {
-		s.next *= 2
 	}
 }
 

@@ -71,11 +71,15 @@ type oldLedger struct {
 	events      []byte
 	lost, hangs uint64
 	given       atomic.Int64
+	// asked counts the blocks that the requests named.
+	requests, asked atomic.Uint64
 }
 
 func (l *oldLedger) follow(
 	ctx context.Context, req *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
 ) (err error) {
+	l.requests.Add(1)
+	l.asked.Add(req.To + 1 - req.From)
 	for height := req.From; height <= req.To && err == nil; height++ {
 		if height == l.hangs {
 			<-ctx.Done()
@@ -99,7 +103,7 @@ func (l *oldLedger) follow(
 func replayed(ctx context.Context, t *testing.T, r *replay, from, to uint64, pace time.Duration) (uint64, error) {
 	last := from - 1
 	req := &ledgerv1.FollowRequest{From: from, To: to, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}}
-	err := r.follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+	err := r.newReader().follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if last++; res.Block.Height != last || len(res.Block.Outcomes) == 0 {
 			t.Errorf("got %d bytes of block %d, want block %d", len(res.Block.Outcomes), res.Block.Height, last)
 		}
@@ -173,7 +177,7 @@ func TestAReplayKeepsSectionsApartWithinItsBoundAndNotForGood(t *testing.T) {
 			return len(r.at)
 		}
 		verdicts := []ledgerv1.Section{ledgerv1.Section_SECTION_VERDICTS}
-		err := r.follow(t.Context(), &ledgerv1.FollowRequest{From: 1, To: 500, Sections: verdicts},
+		err := r.newReader().follow(t.Context(), &ledgerv1.FollowRequest{From: 1, To: 500, Sections: verdicts},
 			func(*ledgerv1.FollowResponse) error { return nil })
 		if err != nil || kept() > replayBytes>>20 {
 			t.Errorf("%d blocks of 1 MiB are kept: %v", kept(), err)
@@ -183,6 +187,39 @@ func TestAReplayKeepsSectionsApartWithinItsBoundAndNotForGood(t *testing.T) {
 		}
 		if time.Sleep(returnWait + time.Second); kept() > 0 {
 			t.Errorf("%d blocks are still kept", kept())
+		}
+	})
+}
+
+func TestASparseReaderDoesNotShortenAnothersStretches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &oldLedger{events: []byte{1}}
+		requests := func(r *replay, from, to uint64) uint64 {
+			if last, err := replayed(t.Context(), t, r, from, to, 0); last != to || err != nil {
+				t.Fatalf("a reader up to block %d got to %d: %v", to, last, err)
+			}
+			return l.requests.Swap(0)
+		}
+		alone, shared := requests(newReplay(l.follow), 1, 300), newReplay(l.follow)
+		for height := uint64(1); height <= 300; height += 3 {
+			requests(shared, height, height)
+		}
+		if after := requests(shared, 1, 300); after > alone {
+			t.Errorf("a reader made %d requests alone, and %d after a sparse one", alone, after)
+		}
+	})
+}
+
+func TestAReaderAsksForTooManyBlocksOnlyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &oldLedger{events: make([]byte, 1<<20)}
+		reader, outcomes := newReplay(l.follow).newReader(), []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
+		for from := uint64(1); from <= 300; from += 100 {
+			err := reader.follow(t.Context(), &ledgerv1.FollowRequest{From: from, To: from + 99, Sections: outcomes},
+				func(*ledgerv1.FollowResponse) error { return nil })
+			if asked := l.asked.Swap(0); err != nil || from > 1 && asked != 100 {
+				t.Errorf("a read of 100 blocks from %d asked for %d: %v", from, asked, err)
+			}
 		}
 	})
 }

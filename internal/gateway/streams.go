@@ -79,12 +79,13 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 		}
 		return flush(&ferryv1.Cursor{Height: block.Height + 1})
 	}
+	old := g.replay.newReader()
 	return g.blocks(ctx, start.Height, visit, func(from, to uint64) (uint64, error) {
 		// A position is checked against its block, even one that has nothing for this stream.
 		if from == start.Height && start.Position > 0 {
 			to = from
 		}
-		return g.oldBlocks(ctx, g.replay.follow, s.wanted, from, to, visit)
+		return g.oldBlocks(ctx, old.follow, s.wanted, from, to, visit)
 	})
 }
 
