@@ -7,7 +7,6 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // A shape is a handler and its load. A share of its calls have a cost from least to most.
@@ -105,5 +104,7 @@ func TestHandlersOfManyShapesKeepUpAndStallNoCall(t *testing.T) {
 
 func TestAHandlerWhoseRareRoundTripsVaryKeepsUpOnSeveralLanes(t *testing.T) {
 	s := shape{4, 200, 0.1, 50 * time.Millisecond, 150 * time.Millisecond, true, 0}
-	openbug.Shows(t, "A Go worker gets short runs if its round trips vary and most calls need none", s.keepsUp(t))
+	if err := s.keepsUp(t); err != nil {
+		t.Error(err)
+	}
 }

@@ -9,10 +9,6 @@ const (
 	freeRun = 50 * time.Microsecond
 	// Two runs that differ by less than one part in chanceParts may be so close by chance.
 	chanceParts = 16
-	// A cost from leastSpared to longestTurn is remembered for mostSpared offers that do without it.
-	leastSpared, mostSpared = 2 * time.Millisecond, 24
-	// That ends for unsparedOffers once a run has cost more, as it does if each call pays for itself.
-	unsparedOffers = 2048
 )
 
 // A speed is what the handler has shown on one pair, which says nothing of another. Calls may turn slow at any time,
@@ -27,24 +23,23 @@ type speed struct {
 	// which finds a cost that only some runs have.
 	single time.Duration
 	trial  int
-	// spared counts the offers since the last run that took about that long, or longer.
-	spared int
-	// sparesAt is the count of timed offers from which a cost is remembered.
-	sparesAt int
 	// length is that of the last run, and further is what each offer after its first added to single.
 	length  int
 	further time.Duration
 	// timed counts the offers of all runs. No run is longer, unless lone offers are slow.
 	timed int
+	// stretch may lengthen the runs. The rest learns from those only while they have proved cheap.
+	stretch stretch
 }
 
 func (s speed) after(spent time.Duration, offers int) speed {
-	if s.spared += offers; spent >= s.single/2 || s.timed < s.sparesAt {
-		s.spared = 0
+	if s.stretch.length == 0 {
+		s.stretch.afterShort(spent, offers)
+	} else if s.stretch.afterLong(spent, offers); !s.stretch.proved() {
+		s.perOffer = max(s.perOffer, spent/time.Duration(offers))
+		return s
 	}
 	switch {
-	case s.spared > 0 && s.spared <= mostSpared && s.single >= leastSpared && s.single < longestTurn:
-		// A few runs without the cost do not show that it is gone.
 	case offers == 1:
 		s.alone, s.single, s.trial = 2*s.alone, spent, 2
 	case s.single < freeRun || spent < s.single/2:
@@ -53,9 +48,6 @@ func (s speed) after(spent time.Duration, offers int) speed {
 		s.trial = offers * 3 / 2
 	default:
 		s.trial = offers / 2
-		if s.single >= leastSpared {
-			s.sparesAt = s.timed + unsparedOffers
-		}
 	}
 	if s.alone == 0 || spent < s.alone {
 		s.alone = max(spent, 1)
@@ -76,7 +68,7 @@ func (s speed) runLength(turn time.Duration) int {
 	if s.timed == 0 {
 		return 1
 	}
-	return max(1, min(s.needed(), int(turn/s.perOffer), s.timed))
+	return max(1, s.stretch.length, min(s.needed(), int(turn/s.perOffer), s.timed))
 }
 
 // nextLength is the most offers for a pair with this share of a lap.

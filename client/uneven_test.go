@@ -78,9 +78,7 @@ func TestAHandlerWhoseRoundTripsVaryAndAreSeldomNeededKeepsUp(t *testing.T) {
 		furthest = max(furthest, behind)
 		return spent
 	})
-	var wrong error
 	if furthest > 15*time.Second {
-		wrong = fmt.Errorf("it falls %v behind", furthest)
+		t.Errorf("it falls %v behind", furthest)
 	}
-	openbug.Shows(t, "A Go worker gets short runs if its round trips vary and most calls need none", wrong)
 }

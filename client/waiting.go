@@ -24,6 +24,8 @@ const (
 	leastRunTime = time.Second
 	// Runs that slow pairs try in vain may add one part in trialParts to the time.
 	trialParts = 16
+	// Runs that end a stretch may take one part in stretchParts of the time.
+	stretchParts = 4
 	// maxSpeeds is where the pairs' speeds are forgotten.
 	maxSpeeds = 1 << 16
 )
@@ -52,11 +54,14 @@ type waiting struct {
 	speeds   map[pairName]speed
 	// tryAt is when a slow pair may next try a longer run.
 	tryAt time.Time
+	// stretchAt is when a pair may next try a stretch.
+	stretchAt time.Time
 }
 
 type waitingPair struct {
-	name pairName
-	runs []*ferryv1.Run
+	name   pairName
+	runs   []*ferryv1.Run
+	offers int
 }
 
 func newWaiting() *waiting {
@@ -88,8 +93,9 @@ func (q *waiting) add(ctx context.Context, runs []*ferryv1.Run) {
 			for _, void := range p.runs {
 				q.bytes -= bytesOf(void.Offers)
 			}
-			p.runs = nil
+			p.runs, p.offers = nil, 0
 		}
+		p.offers += len(run.Offers)
 		p.runs, q.bytes, q.height = append(p.runs, run), q.bytes+bytesOf(run.Offers), run.Height
 		wake.Raise(q.filled)
 	}
@@ -113,7 +119,12 @@ func (q *waiting) next(now time.Time) (run *ferryv1.Run, height uint64) {
 	for len(q.turns) > 0 {
 		p, share := q.turns[0], q.share()
 		if len(p.runs) > 0 && q.turnTook <= min(share, longestTurn) {
-			return q.take(p, q.speeds[p.name].nextLength(share, !now.Before(q.tryAt)), now), q.height
+			s := q.speeds[p.name]
+			if s.stretch.untried && now.Before(q.stretchAt) {
+				s.stretch.length, s.stretch.untried = 0, false
+				q.speeds[p.name] = s
+			}
+			return q.take(p, s.nextLength(share, !now.Before(q.tryAt)), now), q.height
 		}
 		q.endTurn(now)
 	}
@@ -134,12 +145,36 @@ func (q *waiting) took(run *ferryv1.Run, spent time.Duration) {
 		return
 	}
 	name := nameOf(run.Pair)
-	s := q.speeds[name].after(spent, len(run.Offers))
+	s := q.speeds[name]
+	if p := q.pairs[name]; p != nil {
+		s.stretch.sees(len(q.turns), p.offers)
+	}
+	stretched := s.stretch.length > 0
+	s = s.after(spent, len(run.Offers))
 	q.speeds[name] = s
+	if stretched {
+		if s.stretch.length == 0 {
+			q.stretchFailed(name, spent)
+		}
+		return
+	}
 	added, share := spent-s.single, q.share()
 	inVain := s.length > 1 && spent > leastRunTime && (s.further > min(share, s.single/2) || added > 2*share)
 	if next := q.takenAt.Add(trialParts * min(added, lapTime)); inVain && next.After(q.tryAt) {
 		q.tryAt = next
+	}
+}
+
+// stretchFailed holds back the other pairs' trials. If the calls have turned slow, each stretched pair begins anew.
+func (q *waiting) stretchFailed(failed pairName, spent time.Duration) {
+	q.stretchAt = q.takenAt.Add(spent + (stretchParts-1)*min(spent, lapTime))
+	if spent <= lapTime {
+		return
+	}
+	for name, s := range q.speeds {
+		if name == failed || s.stretch.length > 0 {
+			q.speeds[name] = speed{stretch: stretch{failures: s.stretch.failures}}
+		}
 	}
 }
 
@@ -198,6 +233,7 @@ func (q *waiting) take(p *waitingPair, most int, now time.Time) *ferryv1.Run {
 			p.runs = p.runs[1:]
 		}
 	}
+	p.offers -= len(run.Offers)
 	q.served[p.name.from], q.inHand, q.takenAt, q.bytes = now, run, now, q.bytes-bytesOf(run.Offers)
 	wake.Raise(q.drained)
 	return run

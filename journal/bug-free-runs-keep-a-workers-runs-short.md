@@ -23,3 +23,5 @@ Another tester, a model, found that this mended only part. With a trip of 100 ms
 A cost of 2 to 250 ms is now remembered until 24 offers in a row have done without it, and all 6,000 run. The first test above has that case now, and was seen to fail without this.
 
 **Cost:** a handler with some slow calls of that length gets somewhat longer runs, and so more chance of a stall if the rest turn slow. Rarer misses, and longer trips that most calls do without, still start the growth again.
+
+That memory is gone again. [Trials under a backlog](bug-varying-round-trips-keep-runs-short.md) serve the same handler, and those with rarer misses and longer trips.
