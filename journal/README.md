@@ -182,6 +182,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-indexes-believe-earlier-ledger](bug-deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
 - [deleted-indexes-stall-calls](bug-deleted-indexes-stall-calls.md): Three nodes with no index waited for the dead fourth.
 - [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
+- [disk-error-says-delete-last-signed](bug-disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
 - [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
 - [doctor-misses-a-new-chain-id](bug-doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
@@ -348,6 +349,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-is-swamped-by-its-streams](bug-restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
 - [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
 - [restore-fills-a-gap-from-one-copy](bug-restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
+- [restore-halts-on-a-precommitted-block](bug-restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
@@ -370,6 +372,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [seven-of-ten-validators-stay-halted](bug-seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [shared-full-node-supplies-a-root](bug-shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
+- [shared-reads-slow-a-lone-stream](bug-shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
 - [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](bug-shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
@@ -422,7 +425,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [validator-names-a-silent-node-as-holder](bug-validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](bug-validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
-- [varying-round-trips-keep-runs-short](bug-varying-round-trips-keep-runs-short.md): Round trips that vary keep a Go worker's runs short.
+- [varying-round-trips-keep-runs-short](bug-varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
 - [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.

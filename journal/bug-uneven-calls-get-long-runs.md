@@ -24,9 +24,9 @@ Trials still add a few seconds to a lap. In that model, twelve lanes of which fo
 
 `TestSlowAndQuickCallsInTurnKeepNoPairWaitingForTheStallLimit` and `TestAHandlerWhoseFewSlowCallsAddUpMostlyGetsShortRuns` were seen to fail without the fixes.
 
-## Open: round trips that vary
+## Round trips that vary
 
 Another tester, a model, ran a handler that answers nine calls in ten from memory, and otherwise makes one trip of 50 to 150 ms for its run. Of 6,000 calls at 200 a second it served 4,838 to 5,645 in the time allowed.
 The last release served all, and so did the client just before this fix. A slower trip looks like a second dear call, and each one begins the 2,048 offers again.
 
-No count mends both: in the model, 384 still gives a few dear calls long runs, and 512 already falls 28 s behind. Nothing was changed, so this costs nothing more. `TestAHandlerWhoseRoundTripsVaryAndAreSeldomNeededKeepsUp` shows it.
+No count mends both: in the model, 384 still gives a few dear calls long runs, and 512 already falls 28 s behind. [A later fix](bug-varying-round-trips-keep-runs-short.md) mends it, and removes the 2,048 offers.
