@@ -23,5 +23,5 @@ Read and not seen: a false node that is never stopped also has such precommits i
 
 **Cost:** none in speed. The halt remains.
 
-`TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther` shows the cause, as an expected failure: the node passes on the false quorum's precommits. An earlier form of it showed the halt in ten runs of ten.
+`TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther` shows the halt, as an expected failure. With the false precommits withheld, the same nodes go on.
 The first failure also logged parts of a block that CometBFT did not expect, which the runs that were looked at did not, so it may differ in some detail.

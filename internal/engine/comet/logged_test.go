@@ -81,24 +81,48 @@ func TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther(t *testing.T) {
 	top, putBack := s.runFalseHistory(20, s.snapshot)
 	height := s.decideWithout(int64(top) + 8)
 	s.stop(s.all()...)
-	// No precommit of the true history arrives at that height, so all that node 0 has there are false.
-	passedOn := map[string]bool{}
+	// No vote of the true history arrives at that height until each sound node has been given the false precommits.
+	given := map[int]map[string]bool{}
 	s.drop(func(p *comet.Packet) bool {
-		if !isOfBallot(p, height) || p.Kind() != "precommit" {
+		switch {
+		case !isOfBallot(p, height):
+			return false
+		case p.Kind() == "prevote" && given[p.From] == nil:
+			given[p.From] = map[string]bool{}
+		case p.From == 0 && precommitsBlock(p) && given[p.To] != nil:
+			place, _ := p.Claim()
+			given[p.To][place] = true
 			return false
 		}
-		if p.From == 0 && precommitsBlock(p) {
-			place, _ := p.Claim()
-			passedOn[place] = true
-		}
-		return true
+		return p.Kind() == "prevote" || p.Kind() == "precommit"
 	})
 	for node := 1; node < 4; node++ {
 		putBack[node]()
 		s.vouch(node)
 	}
 	s.start(s.all()...)
-	s.await("node 0 passes on a quorum's precommits, as is known", func() bool { return len(passedOn) >= 3 })
-	openbug.Shows(t, "A node that returns with a false history can halt the true one",
-		fmt.Errorf("node 0 passed on a quorum's precommits for false block %d", height))
+	s.await("node 0 passes on a quorum's precommits, as is known", func() bool {
+		return min(len(given[1]), len(given[2]), len(given[3])) >= 3
+	})
+	openbug.Shows(t, "A node that returns with a false history can halt the true one", s.healAndPass(height))
+}
+
+// healAndPass says so if the nodes other than 0 keep asking for a height, and do not go past it.
+func (s *switchboard) healAndPass(height int64) (halted error) {
+	const asksOfAHalt = 6
+	asks, passed := map[int]int{}, false
+	s.drop(func(p *comet.Packet) bool {
+		if p.To == 0 && isOfBallot(p, height) && p.Kind() == "ask" {
+			asks[p.From]++
+		}
+		passed = passed || p.From != 0 && p.Kind() == "draft" && p.Height() > height
+		return false
+	})
+	s.await("the sound nodes go on, or keep asking", func() bool {
+		if !passed && min(asks[1], asks[2], asks[3]) >= asksOfAHalt {
+			halted = fmt.Errorf("the three sound validators stay at height %d", height)
+		}
+		return passed || halted != nil
+	})
+	return halted
 }
