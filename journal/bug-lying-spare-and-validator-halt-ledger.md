@@ -11,3 +11,4 @@ together.
 
 It costs one signature check for each key of a peer, on each connection. `TestALyingSpareAndALyingValidatorStopNobody` shows both. Under rules 2 a
 peer's word is still taken, since the second release gives no proofs.
+`TestALyingSpareAndALyingValidatorStopNobodyUnderRules2` shows that, as an expected failure.

@@ -14,3 +14,4 @@ My first fix let such calls take the queue to one and a half times the limit. It
 **Cost:** beside very many services that each call rarely, the onset's queue may drain at a quarter of the pace. Once those have used the three quarters, a rare call is refused as before.
 
 `TestARareCallIsSparedBesideManyFloodsR8` was seen to fail without the change. `TestRareCallsOfManyServicesStillMeetALimitR8` guards the bound.
+`TestManyRareCallsAreSparedBesideManyFloodsR8` shows the refusal that is left, as an expected failure.

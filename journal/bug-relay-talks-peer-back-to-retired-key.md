@@ -10,3 +10,4 @@ a peer. Under older rules each mempool remembers the same and refuses the replay
 
 `TestR19ALateRotationDoesNotBringAnEarlierKeyBack`, `TestR19AThiefsKeyBehindItsOwnRotationsGivesWayToo` and
 `TestR19APoolRefusesAnEarlierKeyThatOlderRulesWouldTake` show it.
+`TestR19ARestartedPoolRefusesAnEarlierKeyThatOlderRulesWouldTake` shows the restart, as an expected failure.

@@ -15,3 +15,4 @@ Each further stuck callee halves what is left, so several on both sides can stil
 **Cost:** several stuck callees together hold up to twice as many waitlisted calls as before.
 
 `TestR8AStuckCalleeLeavesRoomOnTheWaitlist` was seen to fail without the change.
+`TestR8SeveralStuckCalleesLeaveRoomOnTheWaitlist` shows what is left, with six a side, as an expected failure.

@@ -1,11 +1,13 @@
 package host
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/sweep"
 )
@@ -83,5 +85,27 @@ func TestARelayThatOnlySurveysKeepsNoOtherFromBeingPrompted_R16(t *testing.T) {
 		if response, _ := honest.next(); !response.GetSweep() {
 			t.Error("the other relay has not been prompted in 3 s")
 		}
+	})
+}
+
+// Each of them surveys twice as often as its turn, and the other relays of 300 are dead.
+func TestManyRelaysThatOnlySurveyKeepNoOtherFromBeingPrompted_R16(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const faulty, relays = 100, 300
+		var p prompter
+		honest := newOutbox()
+		defer p.join(registry.Key{faulty}, honest)()
+		for i := range byte(faulty) {
+			defer p.join(registry.Key{i}, newOutbox())()
+		}
+		for i := range byte(2 * faulty) {
+			p.surveyed(registry.Key{i % faulty}, 2, relays)
+			time.Sleep(sweep.Period(relays) / 2 / faulty)
+		}
+		var wrong error
+		if response, _ := honest.next(); !response.GetSweep() {
+			wrong = fmt.Errorf("the sound relay has not been prompted in %v", sweep.Period(relays))
+		}
+		openbug.Shows(t, "Many faulty relays together can keep a sound one from being prompted", wrong)
 	})
 }

@@ -1,20 +1,28 @@
 package comet_test
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // withSpares returns a ledger whose nodes after the fourth have been rotated out.
-func withSpares(t *testing.T, spares int) *switchboard {
-	s := newSwitchboard(t, 4+spares, func(_ int, cfg *comet.Config) { cfg.MostValidators = 4 })
+func withSpares(t *testing.T, spares int, edits ...func(*comet.Config)) *switchboard {
+	s := newSwitchboard(t, 4+spares, func(_ int, cfg *comet.Config) {
+		cfg.MostValidators = 4
+		for _, edit := range edits {
+			edit(cfg)
+		}
+	})
 	s.settle()
 	s.change(registry.Change{Rotate: new(s.network.TrustRoot(s.ledger, s.ledger.Validators[:4]))})
 	for _, node := range s.all() {
@@ -56,9 +64,8 @@ func TestThreeValidatorsOfFourGoOnWithoutTheirSparesAfterOneMissedARotation(t *t
 	s.audit(3, s.save(3))
 }
 
-// Validator 3 and the spare say that the ledger is far ahead, and the spare that it is another validator.
-func TestALyingSpareAndALyingValidatorStopNobody(t *testing.T) {
-	s := withSpares(t, 1)
+// boastTogether has validator 3 and the spare say that the ledger is far ahead, and the spare that it is a validator.
+func (s *switchboard) boastTogether() {
 	lies := map[[2]int]bool{}
 	s.drop(func(p *comet.Packet) bool {
 		if p.From >= 3 && p.To < 3 && p.Kind() == "report" {
@@ -70,6 +77,25 @@ func TestALyingSpareAndALyingValidatorStopNobody(t *testing.T) {
 		return false
 	})
 	s.await("each has been lied to by both", func() bool { return len(lies) == 6 })
+}
+
+func TestALyingSpareAndALyingValidatorStopNobodyUnderRules2(t *testing.T) {
+	s := withSpares(t, 1, func(cfg *comet.Config) { cfg.Genesis.Versions = registry.Versions{Rules: 2} })
+	client := s.gateway(0)
+	s.boastTogether()
+	var first uint64
+	var silent error
+	s.until("node 0 goes on, or stops answering", func() bool {
+		info, err := client.Info(s.ctx, &ledgerv1.InfoRequest{})
+		first, silent = cmp.Or(first, info.GetHeight()), err
+		return err != nil || info.GetHeight() > first+500
+	})
+	openbug.Shows(t, "Under rules 2 a lying spare and a lying validator together can halt their ledger", silent)
+}
+
+func TestALyingSpareAndALyingValidatorStopNobody(t *testing.T) {
+	s := withSpares(t, 1)
+	s.boastTogether()
 	s.awaitBlocks(0, 5)
 	for node := range 3 {
 		s.save(node)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // So many services flood that an equal part of the limit is less than one call.
@@ -50,4 +52,28 @@ func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 			t.Errorf("%s settled %d calls, up to %v late", name, m.settled, m.lateness())
 		}
 	}
+}
+
+// The rare calls alone would fit.
+func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
+	const room, floods = 10, 50
+	var wrong error
+	for name, shorten := range shortages {
+		m := newModel(t)
+		shorten(m, room)
+		m.run(10, room/2)
+		for second := range 200 {
+			for i := range floods {
+				m.offer(fmt.Sprint("busy", i), "bank", 2)
+			}
+			for i := range room - 1 {
+				rare := fmt.Sprint("rare", second%20, "-", i)
+				if m.offer(rare, "bank", 1); m.refused[rare] > 0 {
+					wrong = fmt.Errorf("%s refused a service that calls once in 20 s", name)
+				}
+			}
+			m.block()
+		}
+	}
+	openbug.Shows(t, "Floods can get a quiet service refused if very many others are quiet too", wrong)
 }

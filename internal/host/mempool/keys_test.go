@@ -2,8 +2,10 @@ package mempool
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -63,4 +65,18 @@ func TestR19APoolRefusesAnEarlierKeyThatOlderRulesWouldTake(t *testing.T) {
 	// The admin sets the root by hand, which forgets the key.
 	l.setReceiver(func(r *route.Receiver) { r.Key = route.HeldKey{} })
 	l.expect(announcement(t, 1), Accepted)
+}
+
+func TestR19ARestartedPoolRefusesAnEarlierKeyThatOlderRulesWouldTake(t *testing.T) {
+	before, restarted := newLedger(t, "a"), newLedger(t, "a")
+	before.expect(announcement(t, 2), Accepted)
+	last, _ := before.Route("a")
+	restarted.setReceiver(func(r *route.Receiver) {
+		r.Root, r.Key = rootOf(validator+1), route.HeldKey{Key: route.Key{Public: last.Key.Public}}
+	})
+	var wrong error
+	if restarted.Admit(announcement(t, 1)).Admission == Accepted {
+		wrong = errors.New("it took the earlier key")
+	}
+	openbug.Shows(t, "Before rules 4 a faulty relay can bring back a peer's retired encryption key", wrong)
 }
