@@ -13,3 +13,4 @@ The tester's script now stops at that refusal. A node that dies in the moment be
 **Cost:** a ledger under rules 2 must start, replace or remove a silent node before it upgrades, whichever release that has.
 
 `TestANodeOfTheSecondReleaseThatIsLeftOutSaysWhatToInstall` runs that release, and `TestALedgerWithADeadMachineLeavesRules2OnceThatIsReplaced` takes the way out. Both were seen to fail without the check.
+`TestANodeOfTheSecondReleaseThatLacksTheUpgradesBlockSaysWhatToInstall` shows an empty node that blames its peers' blocks, as an expected failure.
