@@ -110,9 +110,10 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 	}
 	block, err := h.blockIn(ctx, manifest, height)
 	if archive.IsLoss(err) {
+		// Without an heir the loss stands for now, since the next span may need this read to be pinned.
 		if errOther := h.repin(ctx, span, manifest); errOther == nil {
 			return h.archivedBlock(ctx, height)
-		} else if !archive.IsLoss(errOther) {
+		} else if !archive.IsLoss(errOther) && !errors.Is(errOther, errNoHeir) {
 			return nil, fmt.Errorf("%s, but there may be another copy: %w", err.Error(), errOther)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 var (
@@ -40,6 +41,7 @@ func (h *History) pinIfWhole(ctx context.Context, span uint64, manifest archive.
 	if err := h.confirmWhole(ctx, span, manifest); err != nil {
 		return err
 	}
+	defer wake.Raise(h.published) // The indexer may wait for this pin.
 	return h.pins.pin(span, manifest)
 }
 

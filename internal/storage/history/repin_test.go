@@ -23,9 +23,8 @@ func reportOf(previous, block *ledgerv1.Block) []byte {
 	return report[:]
 }
 
-// groupThatLost returns three nodes whose archive has lost some spans. The blocks form a chain from a height on.
-func groupThatLost(t *testing.T, chainedFrom int, spans ...uint64) (*group, []*node) {
-	t.Parallel()
+// chainedGroup has blocks that form a chain from a height on.
+func chainedGroup(t *testing.T, chainedFrom int) *group {
 	g := newGroup(t)
 	for height := chainedFrom; height <= chainBlocks; height++ {
 		block := g.blocks[height]
@@ -37,6 +36,13 @@ func groupThatLost(t *testing.T, chainedFrom int, spans ...uint64) (*group, []*n
 		}
 		return nil
 	}
+	return g
+}
+
+// groupThatLost returns three nodes of a chainedGroup whose archive has lost some spans.
+func groupThatLost(t *testing.T, chainedFrom int, spans ...uint64) (*group, []*node) {
+	t.Parallel()
+	g := chainedGroup(t, chainedFrom)
 	nodes := g.startThree()
 	parts := objects(g.dir, "blocks")
 	for _, span := range spans {
@@ -90,6 +96,35 @@ func TestNodesThatAllPinLostCopiesFindThoseOfANodeThatLeft(t *testing.T) {
 	empty, d := g.start(3, forgettable)
 	awaitForgotten(t, empty, d)
 	g.checkServes(empty)
+}
+
+func TestNodesWhosePinsEndWithALostCopyArchiveOn(t *testing.T) {
+	t.Parallel()
+	g := chainedGroup(t, 1)
+	d := &disk{blocks: g.blocks}
+	writer := start(t, Config{Archive: g.archiveOf(0)}, d)
+	awaitForgotten(t, writer, d)
+	lost, err := writer.pins.pinned(0)
+	must(t, err)
+	writer.stop()
+	must(t, os.Remove(objects(g.dir, "blocks")[0]))
+	g.rewrite(0, 1, nil)
+
+	var nodes []*node
+	for rank := range 4 {
+		dir := t.TempDir()
+		backup, err := openPins(Config{PinDir: dir}, writer.logger)
+		must(t, err)
+		must(t, errors.Join(backup.pin(0, lost), backup.sync(), backup.close()))
+		nodes = append(nodes, g.startWithPins(rank, &disk{blocks: g.blocks, forgotten: forgettable}, dir))
+	}
+	for _, n := range nodes {
+		until(t, "the node reads the new copy", func() bool {
+			_, err := n.Block(t.Context(), 1)
+			return err == nil
+		})
+		g.checkServes(n)
+	}
 }
 
 func TestANewCopyIsHandedOnThoughNobodyReadsIt(t *testing.T) {

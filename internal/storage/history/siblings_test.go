@@ -80,9 +80,11 @@ func (g *group) start(rank int, forgotten uint64) (*node, *disk) {
 	return g.startOn(rank, d), d
 }
 
-func (g *group) startOn(rank int, d Local) *node {
+func (g *group) startOn(rank int, d Local) *node { return g.startWithPins(rank, d, g.t.TempDir()) }
+
+func (g *group) startWithPins(rank int, d Local, pinDir string) *node {
 	n := startOn(g.t, Config{
-		PinDir: g.t.TempDir(), Archive: g.archiveOf(rank), Rank: rank, Key: g.keys[rank], Verify: verifyUnspoiled,
+		PinDir: pinDir, Archive: g.archiveOf(rank), Rank: rank, Key: g.keys[rank], Verify: verifyUnspoiled,
 		Versioned: !g.unversioned,
 		Siblings:  slices.Delete(slices.Clone(g.places), rank, rank+1),
 		Needed:    func() ([]uint64, error) { return slices.Clone(*g.needed.Load()), nil },
