@@ -18,7 +18,7 @@ import (
 const (
 	// mostFileOperations bounds the threads that reads of a file system which hangs can keep.
 	mostFileOperations = 32
-	// slowestWrite is in bytes a second. A sync shows no progress, so a write gets silenceLimit on top of that.
+	// slowestWrite is in bytes a second. A sync shows no progress, so each gets silenceLimit on top of that.
 	slowestWrite = 64 << 10
 )
 
@@ -60,13 +60,21 @@ func run(ctx context.Context, turns chan struct{}, operation func(report chan<- 
 }
 
 func (d directory) put(ctx context.Context, name string, content []byte) error {
-	return d.inOrder(ctx, len(content), func() error { return d.write(name, content) })
+	return d.inOrder(ctx, len(content), func(progress func()) error { return d.write(name, content, progress) })
 }
 
-func (d directory) inOrder(ctx context.Context, size int, write func() error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit+time.Duration(size/slowestWrite)*time.Second, errSilent)
-	defer cancel()
-	return run(ctx, d.writing, func(report chan<- error) { report <- write() })
+// inOrder abandons a write that reports no progress for too long.
+func (d directory) inOrder(ctx context.Context, size int, write func(progress func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	limit := silenceLimit + time.Duration(size/slowestWrite)*time.Second
+	silence := time.AfterFunc(limit, func() { cancel(errSilent) })
+	defer silence.Stop()
+	progress := func() { silence.Reset(limit) }
+	return run(ctx, d.writing, func(report chan<- error) {
+		progress()
+		report <- write(progress)
+	})
 }
 
 func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
@@ -89,7 +97,7 @@ func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64,
 	return object, size, nil
 }
 
-func (d directory) write(name string, content []byte) error {
+func (d directory) write(name string, content []byte, progress func()) error {
 	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return err
@@ -111,6 +119,7 @@ func (d directory) write(name string, content []byte) error {
 		_ = root.Remove(temporary)
 	}
 	for dir := name; err == nil && dir != "."; {
+		progress()
 		dir = path.Dir(dir)
 		err = identity.SyncDir(filepath.Join(d.path, dir))
 	}

@@ -87,7 +87,7 @@ func TestAWriteToADirectoryThatHangsEnds(t *testing.T) {
 		d, answer := openDirectory(path), make(chan struct{})
 		var landed []int
 		for i := range 2 * mostFileOperations {
-			err := d.inOrder(t.Context(), 1, func() error {
+			err := d.inOrder(t.Context(), 1, func(func()) error {
 				<-answer
 				landed = append(landed, i)
 				return nil
@@ -104,9 +104,25 @@ func TestAWriteToADirectoryThatHangsEnds(t *testing.T) {
 		if len(landed) != 1 {
 			t.Errorf("the abandoned writes %v landed before the next", landed)
 		}
-		must(t, d.inOrder(t.Context(), mostObjectBytes, func() error {
+		must(t, d.inOrder(t.Context(), mostObjectBytes, func(func()) error {
 			time.Sleep(10 * silenceLimit)
 			return nil
 		}))
+	})
+}
+
+func TestAWriteWhoseSyncsAreAllSlowSucceeds(t *testing.T) {
+	path := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		d, began := openDirectory(path), time.Now()
+		must(t, d.inOrder(t.Context(), 0, func(progress func()) error {
+			return d.write("port/folder/object", nil, func() {
+				progress()
+				time.Sleep(silenceLimit - time.Second)
+			})
+		}))
+		if took := time.Since(began); took < 2*silenceLimit {
+			t.Errorf("the syncs of three folders took only %v", took)
+		}
 	})
 }

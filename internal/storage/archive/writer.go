@@ -18,6 +18,8 @@ type Writer struct {
 	// pending holds the blocks from height first up to next, which are in no part yet.
 	pending     []byte
 	first, next uint64
+	// sealed, once set, is pending as an object. Each attempt sends the same, since one that failed may have landed.
+	sealed []byte
 }
 
 // Begin starts a run at a height.
@@ -40,7 +42,7 @@ func (w *Writer) Add(ctx context.Context, block *ledgerv1.Block) (err error) {
 		}
 	}
 	w.pending, err = proto.MarshalOptions{}.MarshalAppend(codec.AppendUints(w.pending, uint64(size)), block)
-	w.next++
+	w.next, w.sealed = w.next+1, nil
 	return err
 }
 
@@ -48,10 +50,12 @@ func (w *Writer) writePart(ctx context.Context) error {
 	if w.next == w.first {
 		return nil
 	}
-	object := seal(w.archive.WithKey(w.manifest).key, w.archive.place(w.first), w.pending)
-	p := part{w.next - w.first, sha256.Sum256(object)}
+	if w.sealed == nil {
+		w.sealed = seal(w.archive.WithKey(w.manifest).key, w.archive.place(w.first), w.pending)
+	}
+	p := part{w.next - w.first, sha256.Sum256(w.sealed)}
 	name := w.archive.partName(w.first, p)
-	if err := w.archive.bucket.put(ctx, name, object); err != nil {
+	if err := w.archive.bucket.put(ctx, name, w.sealed); err != nil {
 		return objectError(name, err)
 	}
 	w.manifest.parts = append(w.manifest.parts, p)
