@@ -363,6 +363,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [returning-node-waits-for-each-span](bug-returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [search-and-archiver-wait-for-each-other](bug-search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
 - [second-adapter-locks-its-ledger](bug-second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
 - [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
@@ -383,6 +384,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-archive-fails-every-look-up](bug-slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
 - [slow-callbacks-make-an-outage-an-overload](bug-slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload (open).
 - [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
+- [slow-directory-fills-with-parts](bug-slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
 - [slow-finality-leaves-a-worker-idle](bug-slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-full-node-makes-query-blame-the-contract](bug-slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
