@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/storage/store"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
 )
 
 // donors are the stores that a restore is about to replace. They may have old blocks that its source cannot give.
@@ -48,11 +49,12 @@ func (all donors) sharing(blocks *store.Store, height uint64) donors {
 	return slices.DeleteFunc(slices.Clone(all), func(d donor) bool { return !d.shares(blocks, height) })
 }
 
-// shares goes by the first blocks that can be compared, since each commits to all before it.
+// shares goes by the first blocks that can be compared, since each commits to all before it. Those of rules version 1,
+// which a header attests, do not.
 func (d donor) shares(blocks *store.Store, height uint64) bool {
 	for ; height <= blocks.Attested(); height++ {
 		theirs, err := d.read(height)
-		if errors.Is(err, store.ErrCorrupt) {
+		if errors.Is(err, store.ErrCorrupt) || attest.IsHeader(theirs.GetAttestation()) {
 			continue
 		} else if err != nil {
 			return false
