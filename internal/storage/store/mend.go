@@ -40,8 +40,11 @@ func (h *history) rewrite(at int, sound func(height uint64) *ledgerv1.Block) (er
 	if runs[at], err = openRun(h.dir, h.salt, old.first); err != nil {
 		return err
 	}
-	h.runs.Store(&runs)
-	defer func() { err = errors.Join(err, old.close()) }()
+	// Until the end the store is read from the old files, since sound may compare its blocks.
+	defer func() {
+		h.runs.Store(&runs)
+		err = errors.Join(err, old.close())
+	}()
 	w := &writer{dir: h.dir, salt: h.salt}
 	for height := old.first; height <= old.height.Load(); height++ {
 		record, err := old.read(height)

@@ -47,3 +47,21 @@ func TestMendReplacesDamagedBlocksByRecordsOfAnotherSize(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterBlocksCanBeReadDuringAMend(t *testing.T) {
+	options := Options{GenerationBytes: tiny}
+	disk := closedAt(t, options, 60, 0)
+	s := mustOpen(t, "data", options.on(disk))
+	defer s.Close()
+	end, err := s.history.last().endOf(2)
+	must(t, err)
+	flipOn(t, disk, "data/"+historyName, int(8*end-1))
+	must(t, s.Mend(t.Context(), func(h uint64) *ledgerv1.Block {
+		if _, err := s.Block(h + 1); err != nil || s.Attested() <= h {
+			return nil
+		}
+		return recordAt(h, "signed")
+	}))
+	_, err = s.Block(2)
+	must(t, err)
+}
