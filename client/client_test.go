@@ -200,7 +200,7 @@ func TestRefusalAfterAnUnansweredAttemptWithdrawsTheKeyR7(t *testing.T) {
 	}
 
 	// The gateway is paused, so the attempt that goes out on the open stream is never answered.
-	n.Must(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
+	n.Pause(n.Process("port.gateway0"))
 	call.Key = ""
 	if got := stage(refused()); got != ferryv1.Stage_STAGE_WITHDRAWN {
 		t.Errorf("a key with an attempt in doubt is %v", got)

@@ -213,7 +213,7 @@ func TestGatewayServesAgainWhenItsLedgerReturns(t *testing.T) {
 	n.Must(err)
 	_, err = outcomes.Receive()
 	n.Must(err)
-	n.Must(n.Process("port.node0").Signal(syscall.SIGSTOP))
+	n.Pause(n.Process("port.node0"))
 	wantFailure(t, drain(outcomes.Receive), connect.CodeUnavailable, ferryv1.Cause_CAUSE_UNAVAILABLE,
 		ferryv1.Retry_RETRY_SAME_KEY)
 	n.Must(n.Process("port.node0").Signal(syscall.SIGCONT))

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -42,17 +43,12 @@ func TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp(t 
 	t.Parallel()
 	n, _ := start(t)
 	setToken(n, "leaked", "echo")
-	leaked, bank := n.Link("port", "leaked"), n.Client("bank")
-	nowMs := func() int64 {
-		info, err := bank.Info(n.Ctx)
-		n.Must(err)
-		return info.TimeUnixMs
-	}
-	n.Must(n.Process("port.gateway0").Signal(syscall.SIGSTOP))
-	pausedMs := nowMs()
+	leaked := n.Link("port", "leaked")
+	n.Pause(n.Process("port.gateway0"))
+	paused := time.Now()
 	n.Admin("port", registry.Change{RemoveToken: "leaked"})
-	n.Until("the pause has lasted", func() bool { return nowMs() > pausedMs+4000 })
-	n.Must(n.Process("port.node0").Signal(syscall.SIGSTOP))
+	n.Until("the pause has lasted", func() bool { return time.Since(paused) > 4*time.Second })
+	n.Pause(n.Process("port.node0"))
 	n.Must(n.Process("port.gateway0").Signal(syscall.SIGCONT))
 
 	var errInfo error

@@ -70,7 +70,7 @@ func TestAGatewayThatFellBehindNeedsNothingFromTheArchive(t *testing.T) {
 		return app
 	}
 	paused := n.Process("port.gateway0")
-	n.Must(paused.Signal(syscall.SIGSTOP))
+	n.Pause(paused)
 	n.Revive("port.node0") // Its stream ends, so that no later block waits in the socket.
 	loseFirstBlocks(n, through(1), port.Archive)
 	n.Must(paused.Signal(syscall.SIGCONT))

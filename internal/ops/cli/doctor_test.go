@@ -84,7 +84,7 @@ func TestPartition(t *testing.T) {
 	o.Expect("trace k", 0, "waiting delivered", "a relay to carry it", "the last to carry it was relay-0")
 
 	customs := o.Group.Process("customs.node0")
-	o.Must(customs.Signal(syscall.SIGSTOP))
+	o.Pause(customs)
 	diagnoses(o, "unreachable ledger: customs")
 	o.Must(customs.Signal(syscall.SIGCONT))
 	o.Stop("customs.node0", "port.gateway0")

@@ -42,7 +42,7 @@ func TestAPausedLedgerLeavesEveryTabLive(t *testing.T) {
 	o := testnet.Running(t)
 	url := serve(o)
 	first := browse(o, url)
-	o.Must(o.Group.Process("customs.node0").Signal(syscall.SIGSTOP))
+	o.Pause(o.Group.Process("customs.node0"))
 	defer func() { o.Must(o.Group.Process("customs.node0").Signal(syscall.SIGCONT)) }()
 	var tabs []browser
 	for i := range 7 {

@@ -21,7 +21,7 @@ func (o *Operator) Stall(key string) {
 func (o *Operator) Partition(key string) (heal func()) {
 	o.Helper()
 	relay := o.Group.Process("relay-0")
-	o.Must(relay.Signal(syscall.SIGSTOP))
+	o.Pause(relay)
 	o.Expect("call port/echo customs/echo --detach --key "+key, 0, "stage saved")
 	return func() { o.Must(relay.Signal(syscall.SIGCONT)) }
 }
