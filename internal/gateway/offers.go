@@ -335,7 +335,9 @@ func (s *offerStream) take(res *ledgerv1.InboxResponse, reading []*offered) (run
 		// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 		// that the other has not had the time to answer, unless it has let one end since it was last heard.
 		early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && res.Height < o.firstSince+patience(s.limits)
-		if status.AwaitsAck && !s.shift.held || early || !mayBid(o) {
+		// A removed caller's calls are hidden. It may be restored before an ack lets them be rolled back.
+		hidden := len(inbox.Calls) == 0 && inbox.Through > o.read
+		if status.AwaitsAck && (!s.shift.held || hidden) || early || !mayBid(o) {
 			s.count(o)
 			o.queued, s.blocked = true, append(s.blocked, o)
 			continue

@@ -40,3 +40,27 @@ func TestNoOfferComesFromABlockThatTheGatewayHasNotFollowed(t *testing.T) {
 		t.Errorf("the stream ends with %v", err)
 	}
 }
+
+func TestCallsThatAreHiddenWhileTheirPairAwaitsAnAckAreReadAgain(t *testing.T) {
+	t.Parallel()
+	g := gatewayOf(t, inboxNode{nodeAt{height: 5}})
+	g.feed.start(&ledgerv1.InfoResponse{Height: 5}, time.Now())
+	s := &offerStream{
+		gateway: g, service: "clerk", pairs: map[caller]*offered{}, window: newWindow(time.Minute),
+		readStride: firstStride, shift: shift{begun: true, held: true},
+	}
+	s.review(s.pair(caller{ledger: "bank", service: "echo"}, 5))
+	req, reading := s.nextRead()
+	s.take(&ledgerv1.InboxResponse{Height: 5, Inboxes: []*ledgerv1.Inbox{{
+		Pair: &ferryv1.PairStatus{Pair: req.Pairs[0].Pair, Received: 3, AwaitsAck: true}, Through: 3,
+	}}}, reading)
+	if req, _ = s.nextRead(); req != nil {
+		t.Errorf("the stream asks for %v before the next block", req)
+	}
+	if err := s.note(&ledgerv1.Block{Height: 6}); err != nil {
+		t.Fatal(err)
+	}
+	if req, _ = s.nextRead(); len(req.GetPairs()) != 1 || req.Pairs[0].After != 0 {
+		t.Errorf("after the next block the stream asks for %v", req)
+	}
+}
