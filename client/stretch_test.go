@@ -80,3 +80,25 @@ func TestAHandlerWithALongLapOfRoundTripsSoonKeepsUp(t *testing.T) {
 	}
 	openbug.Shows(t, "A Go worker's runs grow slowly if one round trip of each waiting pair takes many seconds", wrong)
 }
+
+func TestCallsThatTurnSlowDuringATrialDoNotStall(t *testing.T) {
+	const depth, dearEvery, firstSlow, slowCalls, stallLimit = 940, 50, 500, 40, 30 * time.Second
+	index, slowest := 0, time.Duration(0)
+	workOffShape(t, shape{lanes: 1}, depth, func(offers int, _ time.Duration) (spent time.Duration) {
+		for range offers {
+			if index >= firstSlow && index < firstSlow+slowCalls {
+				spent += time.Second
+			} else if index%dearEvery == dearEvery/2 {
+				spent += 300 * time.Millisecond
+			}
+			index++
+		}
+		slowest = max(slowest, spent)
+		return spent
+	})
+	var wrong error
+	if slowest > stallLimit {
+		wrong = fmt.Errorf("one run takes %v", slowest)
+	}
+	openbug.Shows(t, "A Go worker can stall calls when quick ones turn slow", wrong)
+}

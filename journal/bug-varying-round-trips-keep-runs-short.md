@@ -48,7 +48,9 @@ The earlier rule rolled back 0, 0 and 10 to 14, and this one 0, 0 and 11.
 
 ## Cost, and what is left
 
-- Calls that turn slow during a trial can stall, as the second table shows.
+- Calls that turn slow during a trial can stall, as the second table shows. An independent tester, a model, showed it on real processes, with one batch and no round trip.
+  One call in fifty took 300 ms, and then 40 in a row took 1 s. In three of four runs, 220 to 305 offers came at once, and one call each of that caller and of a quiet one stalled.
+  449317d stalled none, and f61d537 stalled the same two in the one case that it ran. `TestCallsThatTurnSlowDuringATrialDoNotStall` shows it.
 - A handler with a fixed trip that few calls need may now fall two seconds or more behind before it gets long runs.
 - **Open, and also a regression:** a pair learns only in its turns, so runs grow slowly where a lap is long. In 120 s on 64 pairs the model serves 100, 82 and 53% of the three handlers' calls, against 100, 100 and 95% for f61d537.
   With a fixed trip of 1.5 s on 14 pairs it serves 3.5%, as before this fix, against 94%. `TestAHandlerWithALongLapOfRoundTripsSoonKeepsUp` shows it.
