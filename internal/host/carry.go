@@ -32,6 +32,8 @@ type carry struct {
 	outgoing, incoming map[string]bool
 	// dozes says that the parking has the stream's switch.
 	dozes bool
+	// claimed is the name that the relay has given, if any.
+	claimed string
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -129,7 +131,10 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 		c.dozes = true
 		c.parking.enlist(c.outbox, rpcserver.Dozer(c.stream.ctx))
 	}
-	relay := c.chain.latest.Load().roles.relays[c.stream.key]
+	if name := request.GetRelay(); route.ValidName(name) {
+		c.claimed = name
+	}
+	relay := c.chain.latest.Load().roles.relayName(c.stream.key, c.claimed)
 	from := origin{client: true, carrier: relay, submitter: c.outbox, tacit: request.GetTacit()}
 	for _, raw := range request.GetDeliveries() {
 		if c.stream.ctx.Err() != nil {

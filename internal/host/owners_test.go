@@ -58,3 +58,15 @@ func TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey(t *testing.T) {
 		t.Errorf("the connected relays are %v, and not %v", names, want)
 	}
 }
+
+func TestARelayChoosesOnlyAmongTheNamesThatListItsKey(t *testing.T) {
+	borrowed, other := registry.Key{1}, registry.Key{2}
+	listed := newRoles(&registry.Registry{Relays: []registry.Node{
+		{Name: "bank.a", Key: borrowed}, {Name: "port.a", Key: borrowed}, {Name: "port.b", Key: other},
+	}})
+	for claimed, want := range map[string]string{"bank.a": "bank.a", "port.b": "port.a", "": "port.a"} {
+		if name := listed.relayName(borrowed, claimed); name != want {
+			t.Errorf("a relay that claims %q is named %q, and not %q", claimed, name, want)
+		}
+	}
+}

@@ -58,7 +58,7 @@ const maxCarries = 4
 type roles struct {
 	registry *registry.Registry
 	byKey    map[registry.Key]Role
-	relays   map[registry.Key]string
+	relays   map[registry.Key][]string
 	// owners has each relay's member, or its own name if no record owns it. A record can list another's key, so a key
 	// that several list is on an account of them all together, which none of them can fill alone.
 	owners map[registry.Key]string
@@ -68,7 +68,7 @@ type roles struct {
 
 func newRoles(current *registry.Registry) *roles {
 	r := &roles{
-		registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key]string{},
+		registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key][]string{},
 		owners: map[registry.Key]string{},
 	}
 	r.recordIDs = sync.OnceValue(func() (ids []uint64) {
@@ -83,7 +83,7 @@ func newRoles(current *registry.Registry) *roles {
 	listers := map[registry.Key][]string{}
 	for _, relay := range current.Relays {
 		r.byKey[relay.Key] |= Relay
-		r.relays[relay.Key] = relay.Name
+		r.relays[relay.Key] = append(r.relays[relay.Key], relay.Name)
 		lister := relay.Name
 		for _, record := range current.Members {
 			if member.Owns(record.Name, relay.Name) {
@@ -97,6 +97,17 @@ func newRoles(current *registry.Registry) *roles {
 		r.owners[key] = strings.Join(slices.Compact(names), " ")
 	}
 	return r
+}
+
+// relayName lets a key's holder choose among the names that list it. A relay that saw its own deliveries under another
+// member's name would step back for them.
+func (r *roles) relayName(key registry.Key, claimed string) (name string) {
+	for _, name = range r.relays[key] {
+		if name == claimed {
+			break
+		}
+	}
+	return name
 }
 
 // Authorize returns the error with which to refuse a request, unless its caller has one of the roles.

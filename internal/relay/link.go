@@ -133,7 +133,7 @@ func (l *link) serve(reached func()) error {
 		return err
 	}
 	s := newStream(ctx, cancel, l.relay.now, l.relay.strained, l.doubt)
-	s.moved = carry.Moved
+	s.moved, s.unsentName = carry.Moved, l.relay.config.Name
 	written := make(chan struct{})
 	go func() {
 		defer close(written)

@@ -69,6 +69,8 @@ type stream struct {
 	reading  atomic.Pointer[reading]
 
 	mu sync.Mutex
+	// unsentName is the relay's, until the first request has taken it.
+	unsentName string
 	// Only the last interest in each peer matters, which bounds these.
 	outgoing, incoming map[string]ledgerv1.Interest
 	offers             []offer
@@ -240,6 +242,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		// After one tacit request the link pads all others, which only a node that holds has a use for.
 		Tacit: !asking && s.timetable().Interval > 0,
 	}
+	request.Relay, s.unsentName = s.unsentName, ""
 	if asking {
 		s.asking, s.asked = false, s.now()
 		s.firstAsked, request.Echo = cmp.Or(s.firstAsked, s.asked), uint64(s.asked)

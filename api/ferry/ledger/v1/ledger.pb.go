@@ -341,7 +341,9 @@ type CarryRequest struct {
 	// Peers' announcements of their encryption keys. Taken before all else, and not answered.
 	Announcements [][]byte `protobuf:"bytes,12,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// A delivery that is accepted need not be answered, unless the route's root or room changes with it.
-	Tacit         bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
+	Tacit bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
+	// The relay's name, in its first request. It counts only if the ledger lists it with the caller's key.
+	Relay         string `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +418,13 @@ func (x *CarryRequest) GetTacit() bool {
 		return x.Tacit
 	}
 	return false
+}
+
+func (x *CarryRequest) GetRelay() string {
+	if x != nil {
+		return x.Relay
+	}
+	return ""
 }
 
 type CarryResponse struct {
@@ -3079,7 +3088,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"X\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
-	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\xec\x01\n" +
+	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\x82\x02\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
@@ -3088,7 +3097,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"deliveries\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
 	"\rannouncements\x18\f \x03(\fR\rannouncements\x12\x14\n" +
-	"\x05tacit\x18\r \x01(\bR\x05tacitJ\x04\b\x05\x10\b\"\x8b\x02\n" +
+	"\x05tacit\x18\r \x01(\bR\x05tacit\x12\x14\n" +
+	"\x05relay\x18\x0e \x01(\tR\x05relayJ\x04\b\x05\x10\b\"\x8b\x02\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
