@@ -322,6 +322,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [record-hides-later-blocks-of-another-ledger](bug-record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](bug-record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
+- [record-renames-anothers-relay](bug-record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](bug-record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [refusals-that-hide-a-saved-call](bug-refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
 - [refused-skip-waives-callback-later](bug-refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
@@ -351,12 +352,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-fills-a-gap-from-one-copy](bug-restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-halts-on-a-precommitted-block](bug-restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
+- [restore-mends-nothing-in-the-last-file](bug-restore-mends-nothing-in-the-last-file.md): `restore` mended nothing in the history's last file.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
 - [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
 - [restore-spreads-a-damaged-block](bug-restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
 - [restore-takes-data-without-its-history](bug-restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
 - [restore-takes-data-without-its-votes](bug-restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
+- [restored-callers-call-is-never-offered](bug-restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
 - [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
