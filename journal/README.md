@@ -352,6 +352,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-fills-a-gap-from-one-copy](bug-restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-halts-on-a-precommitted-block](bug-restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
+- [restore-lacks-an-attestation-after-a-catch-up](bug-restore-lacks-an-attestation-after-a-catch-up.md): A restore cannot fill a gap from the log of a node that had just caught up.
 - [restore-mends-nothing-in-the-last-file](bug-restore-mends-nothing-in-the-last-file.md): `restore` mended nothing in the history's last file.
 - [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
@@ -423,6 +424,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
 - [unchecked-seam-stops-live-calls](bug-unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [uneven-calls-get-long-runs](bug-uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
+- [unproved-copy-is-called-lost](bug-unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](bug-unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.

@@ -8,7 +8,7 @@ that those named had since been lost, and written again. They archived nothing m
 
 **Fix.** While the search has no later block to go by, the read reports the loss. The archiver passes over one span and pins the rest. A later search then proves both spans from those.
 
-**Cost.** Until the next span is pinned, such a read gives `HISTORY_LOST`, as it did before there was a search, and the node may log a loss that it then mends. An archive so slow that the search needs over 10 s
+**Cost.** The node may log a loss that it then mends. At first [apps heard of it too](bug-unproved-copy-is-called-lost.md). An archive so slow that the search needs over 10 s
 to find the second manifest still holds the archiver up, until it is faster.
 
 I first meant to take the block before from any copy. But a rotation in the lost span is fetched by the same read, and the next span cannot be verified without it.

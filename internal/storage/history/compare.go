@@ -94,7 +94,7 @@ func (h *History) checkHole(ctx context.Context, manifest archive.Manifest, heig
 	}
 	var previous *ledgerv1.Block
 	if height > 1 {
-		if previous, err = h.Block(ctx, height-1); err != nil {
+		if previous, err = h.provedBlock(ctx, height-1); err != nil {
 			return nil, err
 		}
 	}

@@ -134,7 +134,7 @@ func (h *History) fetchWanted(ctx context.Context) (failure error) {
 	for wanted := range h.wanted.Range {
 		height := wanted.(uint64)
 		if h.keepVouched(ctx, height) != nil {
-			block, err := h.Block(ctx, height)
+			block, err := h.provedBlock(ctx, height)
 			if err == nil {
 				err = h.keep(block)
 			} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {

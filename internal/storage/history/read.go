@@ -35,6 +35,16 @@ func WithoutArchive(ctx context.Context) context.Context {
 
 // Block returns the record of a published block, from the node's disk or else from the archive.
 func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	block, err := h.provedBlock(ctx, height)
+	if errors.Is(err, ErrLost) && errors.Is(err, errNoHeir) {
+		return nil, fmt.Errorf("block %d is %w: it has another copy, but %w", height, ErrOutOfReach, errNoHeir)
+	}
+	return block, err
+}
+
+// provedBlock is Block for the node's own work. It takes a copy that only a later span can prove for lost, since the
+// pin of that span may wait for this read.
+func (h *History) provedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
 	block, localErr := h.local.Block(height)
 	if errors.Is(localErr, store.ErrCorrupt) {
 		return h.otherCopy(ctx, height, localErr)
@@ -110,10 +120,11 @@ func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.B
 	}
 	block, err := h.blockIn(ctx, manifest, height)
 	if archive.IsLoss(err) {
-		// Without an heir the loss stands for now, since the next span may need this read to be pinned.
 		if errOther := h.repin(ctx, span, manifest); errOther == nil {
 			return h.archivedBlock(ctx, height)
-		} else if !archive.IsLoss(errOther) && !errors.Is(errOther, errNoHeir) {
+		} else if errors.Is(errOther, errNoHeir) {
+			return nil, errors.Join(err, errOther)
+		} else if !archive.IsLoss(errOther) {
 			return nil, fmt.Errorf("%s, but there may be another copy: %w", err.Error(), errOther)
 		}
 	}

@@ -117,6 +117,13 @@ func TestNodesWhosePinsEndWithALostCopyArchiveOn(t *testing.T) {
 		must(t, err)
 		must(t, errors.Join(backup.pin(0, lost), backup.sync(), backup.close()))
 		nodes = append(nodes, g.startWithPins(rank, &disk{blocks: g.blocks, forgotten: forgettable}, dir))
+		if rank > 0 {
+			continue
+		}
+		// Alone it pins no later span, and so cannot prove the new copy yet.
+		if _, err := nodes[0].Block(t.Context(), 1); errors.Is(err, ErrLost) || !errors.Is(err, ErrOutOfReach) {
+			t.Fatalf("beside a copy that may be true, it says: %v", err)
+		}
 	}
 	for _, n := range nodes {
 		until(t, "the node reads the new copy", func() bool {

@@ -179,7 +179,7 @@ func (h *History) proveAfter(
 // for will do, since the later block commits to it.
 func (h *History) blockBefore(ctx context.Context, span uint64, manifest archive.Manifest) (*ledgerv1.Block, error) {
 	if _, err := h.pins.pinned(span - 1); !errors.Is(err, errUnpinned) || h.holds(lastOf(span-1)) {
-		return h.Block(ctx, lastOf(span-1))
+		return h.provedBlock(ctx, lastOf(span-1))
 	}
 	first, err := h.unpinnedBlock(ctx, manifest, firstOf(span))
 	if err != nil {
