@@ -156,6 +156,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [calls-to-two-ledgers-deadlock](bug-calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
 - [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
+- [cancelled-calls-are-read-in-every-block](bug-cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
 - [change-of-nodes-restarts-them-all](bug-change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](bug-checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
 - [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.

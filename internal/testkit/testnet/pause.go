@@ -11,7 +11,8 @@ func (o *Operator) Pause(p *launch.Process) {
 	o.Helper()
 	o.Must(p.Signal(syscall.SIGSTOP))
 	var status syscall.WaitStatus
-	if _, err := syscall.Wait4(p.Pid(), &status, syscall.WUNTRACED, nil); err != nil || status.Exited() {
+	_, err := syscall.Wait4(p.Pid(), &status, syscall.WUNTRACED, nil)
+	if err != nil || status.Exited() || status.Signaled() {
 		o.Fatalf("%s did not pause: status %#x, %v", p.Name, status, err)
 	}
 }
