@@ -483,3 +483,26 @@ Each run had four cores to itself, unless it says eight. Every run is listed, in
 - **The last reading** held, with 1,308,499 listed calls in 41 s. Neither it nor its limit was changed, and it was not timed against `f61d537`.
 - **The load.** Four cores were about 80% busy between peaks. `--large-blocks` saved under half of what it has on an idle machine, and four of the five runs of the default faults 11 to 17% less.
 - `--upgrade-second` was not run.
+
+## On the last fixes
+
+These are all the runs at `92b48a8`. Four ran at once, on four cores each, while other tests loaded the rest of the machine. The three that failed then ran once more on eight cores, with the same schedule and limits.
+
+| Schedule | Calls | On four cores | On eight |
+|---|---|---|---|
+| none, `--overload`, `--aimed` | 462,138; 297,258; 620,254 | Passed. | |
+| `--disks`, `--bad-disks`, `--storm` | 348,343; 248,337; 293,738 | Passed. | |
+| `--bucket`, `--upgrade`, `--uneven` | 281,370; 263,333; 201,636 | Passed. | |
+| `--liars` | 268,518; 269,617 | **Failed:** a silence of 16.2 s. | Passed. |
+| `--large-blocks` | 426,373; 698,617 | **Failed:** a silence of 15.5 s. | Passed. |
+| `--snapshots` | 105,243; 273,032 | **Failed:** `comet-0` halted for good, so its books could not be read and 15 checks broke. | Passed. |
+
+- **Liars.** A validator that was put back took 8.4 s to copy 35 blocks, and beside a liar the ledger needed its vote. Why it took so long was not traced.
+- **Large blocks.** `sim-0` was ready half a second after its start, and made no block for over ten more. That was not traced either. The passes on eight cores suggest a lack of CPU in both, and do not prove it.
+- **Snapshots.** The schedule takes it that blocks are made between its backup at 104 s and the return to that at 107 s. `comet-0` attested none, so it rightly went on from block 181, to 185.
+  At 114 s the schedule put back all four disks of 107 s, and so the only copies of those four blocks were gone. Every node then refused to answer, on a peer's proof of block 185.
+  The schedule should wait for a block there. It was not changed.
+- `--collect`, `--upgrade-second` and the two that must fail were not run again.
+
+A checker by another model, which wrote none of Ferry, passed 32 storms of 2,290,821 calls at `80adcae`, and caught each of 14 faults that were planted in a record.
+It only counts refusals for load. Five storms had some, and whether they were needed is not known.
