@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 var seed = flag.Uint64("seed", 0, "fixes the moments of the faults (default a random one)")
@@ -22,6 +24,18 @@ func (p *party) forget(name string) {
 	layout := p.machines[name].Layout
 	p.Must(os.RemoveAll(layout.Data))
 	p.Must(os.RemoveAll(filepath.Join(layout.Dir, "network.records")))
+}
+
+// awaitHeardOf waits until a process's machine has a record that lists a node of its ledger.
+func (p *party) awaitHeardOf(name, node string) {
+	ctx, cancel := context.WithTimeout(p.Context(), patience)
+	defer cancel()
+	isNode := func(listed netfile.Process) bool { return listed.Name == node }
+	for !slices.ContainsFunc(p.machines[name].Network().Processes(), isNode) {
+		if !wake.Sleep(ctx, 20*time.Millisecond) {
+			p.Fatalf("%s has not heard of %s", name, node)
+		}
+	}
 }
 
 // R20, P1 to P3: three of four machines are replaced, each while something else fails.
@@ -44,12 +58,22 @@ func TestReplacingMachinesThroughFaults(t *testing.T) {
 			time.AfterFunc(3*time.Second, func() { _ = paused.Signal(syscall.SIGCONT) })
 		},
 		func() { bank.kill(gateway); bank.run(netfile.RoleGateway, gateway) },
-		// Its file now lists two machines that are gone.
-		func() { bank.kill(survivor); bank.forget(survivor); bank.run(netfile.RoleLedger, survivor) },
+		func() {
+			bank.kill(survivor)
+			bank.Must(os.RemoveAll(bank.machines[survivor].Layout.Data))
+			bank.run(netfile.RoleLedger, survivor)
+		},
 	}
 	for i, fault := range faults {
 		old, node := fmt.Sprint(bank.name, ".node", i), fmt.Sprint(bank.name, ".node", 4+i)
 		key := bank.enrol(node, "--node")
+		if i == len(faults)-1 {
+			// Its file now lists two machines that are gone. Once the third is, lost records need `member fetch`.
+			bank.kill(survivor)
+			bank.forget(survivor)
+			bank.run(netfile.RoleLedger, survivor)
+			bank.awaitHeardOf(survivor, bank.name+".node5")
+		}
 		address, consensus := spareAddresses(t)
 		bank.run(netfile.RoleLedger, node)
 		replace := fmt.Sprintf("admin node add %s %s %s --consensus %s --key %s --replace %s", bank.name, node, address,
