@@ -147,6 +147,7 @@ linters:
             - tidewater.example/ferry/internal/wire
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport/rpc$
+            - tidewater.example/ferry/internal/transport/failover
             - tidewater.example/ferry/internal/transport/pace
             - tidewater.example/ferry/internal/transport/wake
         cli:
@@ -163,7 +164,7 @@ linters:
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport
             - tidewater.example/ferry/internal/ops
-            - tidewater.example/ferry/internal/gateway$
+            - tidewater.example/ferry/internal/gateway/content$
             - tidewater.example/ferry/internal/adapter$
         cosmos:
           list-mode: lax

@@ -17,7 +17,7 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 	change, field, err := registry.DecodeChange(encoded)
 	switch {
 	case err != nil:
-	case change.Rules() > max(b.settings.Versions.Rules, registry.FirstRules):
+	case change.Rules() > b.settings.versions.Rules:
 		err = registry.ErrNotAChange
 	case change.Basis != nil && *change.Basis != b.settings.BasisOf(change):
 		return refuse(event.Conflict, "what the change would overwrite is not as its admin read it")
@@ -29,6 +29,8 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		}
 	case change.Upgrade != nil:
 		err = b.planUpgrade(*change.Upgrade, field)
+	case change.SetPace != nil:
+		err = b.planPace(*change.SetPace, field)
 	case change.Trust != nil:
 		err = b.trust(change.Trust, field)
 	case change.Reseal != "":
@@ -73,7 +75,9 @@ func (b *Block) register(change registry.Change, field string) error {
 		}
 		b.noteRaise(peer)
 	}
+	b.noteWithdrawal(next)
 	b.setRegistry(next, field)
+	b.admitEndorsed(change)
 	return nil
 }
 
@@ -96,10 +100,11 @@ func (b *Block) replaceRoot(peer *registry.Peer) {
 	// Whoever held the replaced validators' keys may have announced an encryption key, under any number.
 	b.store.Delete(peerKey(nil, tagPeerKey, peer.Name))
 	b.endPardon(peer.Name)
+	b.noteMoved(peer.Name)
 }
 
 func (b *Block) setRegistry(next *registry.Registry, field string) {
-	saveRegistry(b.store, next)
+	saveRegistry(b.store, b.settings.stored, *next)
 	b.settings, b.lastService = b.broker.settings(b.store), nil
 	for name, r := range b.routes {
 		r.peer = b.settings.peers[name]
@@ -137,13 +142,16 @@ func (b *Block) waive(w *registry.Waiver) error {
 		return fmt.Errorf("%.80q is not a peer", w.Peer)
 	}
 	p := b.pair(r, true, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
-	if w.Index <= p.done || w.Index > p.received {
+	switch {
+	case b.waivePending(p, w.Index):
+	case w.Index <= p.done || w.Index > p.received:
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
+	default:
+		m := b.remark(p, w.Index)
+		m.waived = true
+		b.setRemark(p, w.Index, m)
 	}
-	m := b.remark(p, w.Index)
-	m.waived = true
-	b.setRemark(p, w.Index, m)
 	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, index %d", w.From, w.To, w.Lane, w.Index))
 	return nil
 }

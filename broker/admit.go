@@ -32,8 +32,11 @@ const (
 // this one may follow those that it has admitted since the view's block, which it remembers in waiting. That
 // is a store of the caller's which starts each block empty. Its keys there begin with "r/", "s/" or "n/".
 func (v *View) Admit(waiting Store, tx *Tx, now time.Time) error {
+	if err := tx.CheckRules(v.settings.versions.Rules); err != nil {
+		return err
+	}
 	switch {
-	case v.Registry().Versions.Rules >= sizedAdmissionRules && v.Oversized(tx):
+	case v.Oversized(tx):
 		return ErrTooLarge
 	case tx.Batch != nil:
 		return v.admitBatch(waiting, tx.Batch)
@@ -46,9 +49,6 @@ func (v *View) Admit(waiting Store, tx *Tx, now time.Time) error {
 	}
 	return errors.New("the ledger does not take this kind of transaction")
 }
-
-// sizedAdmissionRules is the first version of the rules under which Admit refuses what is Oversized.
-const sizedAdmissionRules = 4
 
 // Oversized reports whether a peer's delivery or announcement is over the size in its terms, so that no block runs it.
 func (v *View) Oversized(tx *Tx) bool {

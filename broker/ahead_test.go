@@ -61,7 +61,7 @@ func TestSegmentsFollowTheTermsAtTheEndOfTheirBlock(t *testing.T) {
 			f.admin(f.b, registry.Change{SetPeer: &source})
 			out := f.inParts(f.a, f.a.Sign("gateway", f.calls(0, large, large, large, large, large)...),
 				f.a.Sign("admin", txn.Op{Kind: txn.Admin, Body: (&registry.Change{SetPeer: &destination}).Encode()}))
-			f.equal(len(out.Segments), c.segments)
+			f.equal(len(out.Segments), c.segments+greeting)
 			f.equal(f.b.Receive(f.a).Stats.Decided, c.sealed)
 			f.a.Step()
 			f.roundTrip()

@@ -65,13 +65,3 @@ func TestAChangeOnAFalseBasisChangesNothing(t *testing.T) {
 		})
 	}
 }
-
-// R17: a validator whose program knows no basis rejects such a change.
-func TestAChangeHasNoBasisUnderTheFirstRules(t *testing.T) {
-	f := &fixture{T: t, a: brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", FirstRules: true})[0]}
-	current, change := f.a.View().Registry(), registry.Change{SetKeyWindowS: 60}
-	bound := change
-	bound.Basis = new(current.BasisOf(change))
-	f.equal(f.a.Admin(bound).Code, event.Rejected)
-	f.equal(f.a.Admin(current.Bind(change)).Code, event.Done)
-}

@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -40,19 +39,21 @@ type Env struct {
 	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
 	// itself bounds the bytes of its transactions.
 	Steps, Bytes int
+	// FollowsPace says that the engine takes those three from the registry, once an admin has set them there.
+	FollowsPace bool
 	// Proposal comes from the node that proposed the block, and must be the same on all.
 	Proposal Proposal
-	// Limits bounds the runs of slow services. It too comes from the proposer, and any bytes are safe.
-	Limits []byte
-	// Orders are the admin's, to skip calls (R23). If there are none here, any at the end of Limits count.
+	// Limits bounds the runs of slow services. It too comes from the proposer. It has the limit of each service's
+	// queued work, in the registry's order, and then likewise of each Send.
+	Limits []Limit
+	// Orders are the admin's, to skip calls (R23). Any bytes are safe.
 	Orders []byte
+	// PassedOver names the peers whose deliveries the proposer has seen wait for room (R8). Any names are safe.
+	PassedOver []string
 	// Allow, if set, takes the place of Limits. It may read a clock, so it is only for a block that no other node runs.
 	Allow func(Work) Allowance
 	// CheckRotation, if set, refuses a trust root that the engine could not move to.
 	CheckRotation func(route.TrustRoot) error
-	// PlacelessErrors keeps files and lines out of handlers' errors under rules 2, as later rules do. It is for a
-	// ledger whose validators all change to a new version of Ferry at one height.
-	PlacelessErrors bool
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
@@ -95,16 +96,19 @@ type Block struct {
 	// nowMs is the block's time. clockMs is for deadlines and trust roots, and is less only while the ledger is ahead.
 	nowMs, clockMs int64
 	agenda         agenda
-	// quotas are in the order of EncodeLimits.
+	// quotas are in the order of Env.Limits.
 	quotas   []quota
 	skipping skipping
 	retries  retries
+	backlogs backlogs
 
 	stats     Stats
 	rotation  *route.TrustRoot
 	adopted   *route.Key
 	resealing []*peerRoutes
 	freezes   []route.Freeze
+	// moved has the peers whose Receiver the block has changed.
+	moved []string
 	// rehearsal means that the block has no time, and is never made.
 	rehearsal bool
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
@@ -112,6 +116,8 @@ type Block struct {
 	produced, sendsWrote int
 	// worked counts the steps of queued work that were taken before End.
 	worked int
+	// appointmentTurns is how many more steps may go to timers and abandoned calls.
+	appointmentTurns int
 	// brokerKeys counts the keys given to handlers' sends.
 	brokerKeys uint64
 	// settledChild means that an outcome that is not hashed yet has a parent.
@@ -129,11 +135,13 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
 	}
 	block.adoptVersions()
+	block.adoptPace()
 	block.readClock()
-	block.quotas = readQuotas(env.Limits, len(block.settings.Services), block.settings.versions.Rules)
+	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
 	block.agenda = block.readAgenda()
 	block.retries.lead = block.retriesLead()
+	block.appointmentTurns = (env.Steps + appointmentParts - 1) / appointmentParts
 	block.handler.block = block
 	block.adoptKey()
 	return block
@@ -155,11 +163,15 @@ func (b *Block) set(key, value []byte) {
 // Room is how many more operations the block takes. Waiting calls and receipts that can move have a
 // claim on up to half of it, so deliveries should be applied first.
 func (b *Block) Room() int {
-	return max(0, b.env.Steps-int(min(b.agenda.claim(), uint64(max(0, b.env.Steps/2-b.worked))))-b.stats.Steps)
+	claim := b.agenda.claim() + b.appointmentsClaim()
+	return max(0, b.env.Steps-int(min(claim, uint64(max(0, b.env.Steps/2-b.worked))))-b.stats.Steps)
 }
 
 // Apply runs a transaction. After an error nothing has changed, and it need not be in the block.
 func (b *Block) Apply(tx *txn.Tx) (err error) {
+	if err := tx.CheckRules(b.settings.versions.Rules); err != nil {
+		return err
+	}
 	var proofBytes int
 	switch {
 	case tx.Delivery != nil:
@@ -198,17 +210,22 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 
 	b.results = emptied(b.results)
 	for run := range slices.Chunk(batch.Ops, runSteps) {
-		b.runOps(batch.Session.Signer, run)
+		b.runOps(batch, run)
 	}
 	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
 	b.events.Results = answer.AppendTo(b.events.Results)
 	return nil
 }
 
-func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
+func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 	targets := b.prefetchOps(ops)
 	for i := range ops {
-		var result event.Result
+		result := b.checkToken(batch, len(b.results))
+		if result.Code.Refusal() {
+			b.stats.Steps++
+			b.results = append(b.results, result)
+			continue
+		}
 		switch op := &ops[i]; op.Kind {
 		case txn.Send:
 			result = b.send(op, &targets[i])
@@ -216,10 +233,14 @@ func (b *Block) runOps(signer registry.Key, ops []txn.Op) {
 			result = b.withdraw(op, &targets[i].key)
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
-		case txn.Vote:
-			result = b.vote(op)
+		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped:
+			result = b.work(op)
+		case txn.Complete:
+			result = b.complete(op)
+		case txn.Invoke:
+			result = b.invoke(op, b.tokenOf(batch))
 		case txn.Admin:
-			result = b.administer(signer, op.Body)
+			result = b.administer(batch.Session.Signer, op.Body)
 		}
 		if result.Code != event.Saved {
 			b.stats.Steps++
@@ -247,16 +268,13 @@ func (b *Block) End() Output {
 		r := b.routes[peer]
 		b.surveyLag(r)
 		b.seal(r, &out)
+		b.reportBacklog(r)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
 			b.agenda.holding = append(b.agenda.holding, r)
 		}
 		b.stats.Held += r.held.len()
 		if r.dirty {
-			b.saveTurns(&r.ready)
-			b.saveTurns(&r.held)
-			b.saveQueue(&r.unsealed)
-			b.saveQueue(&r.waitlist.pairs)
-			b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
+			b.saveRoutes(r)
 		}
 	}
 	for _, r := range b.resealing {
@@ -266,6 +284,8 @@ func (b *Block) End() Output {
 		b.savePair(p)
 	}
 	b.forget()
+	b.saveMoves()
+	b.saveSchedule()
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}

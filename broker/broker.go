@@ -12,7 +12,6 @@
 package broker
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -47,8 +46,9 @@ type Broker struct {
 	watcher Watcher
 
 	mu sync.Mutex
-	// decoded remembers a few registries by the hash of their encoding.
+	// decoded remembers a few registries by their hashes. The next one shares what it can with the latest.
 	decoded map[route.Hash]*settings
+	latest  *settings
 
 	spare atomic.Pointer[scratch]
 }
@@ -57,10 +57,13 @@ const rememberedRegistries = 8
 
 // New returns a ledger's broker.
 func New(config Config) *Broker {
-	return &Broker{config: config, build: BuildWith(config.Contracts), decoded: map[route.Hash]*settings{}}
+	return &Broker{
+		config: config, build: BuildWith(config.Contracts), decoded: map[route.Hash]*settings{},
+		latest: &settings{Registry: new(registry.Registry)},
+	}
 }
 
-// Genesis writes a new ledger's first state.
+// Genesis writes a new ledger's first state. One that names no rules, or older ones, starts under OldestRules.
 func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 	if store.Get(registryKey) != nil {
 		return errors.New("the ledger already has a genesis")
@@ -70,15 +73,20 @@ func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 		errs = append(errs, b.checkPeer(&genesis.Peers[i]))
 	}
 	errs = append(errs, genesis.Versions.Validate(), b.mayRun(&genesis, 1))
+	genesis.Versions.Rules = max(genesis.Versions.Rules, OldestRules)
 	if err := errors.Join(errs...); err != nil {
 		return fmt.Errorf("genesis of %s: %w", b.config.Ledger, err)
 	}
 	for _, peer := range genesis.Peers {
 		store.Set(peerKey(nil, tagRoot, peer.Name), peer.Root.Encode())
 	}
-	remembered := memory{groupedFromMs: firstGroupedMs(store, genesis.InForce().Rules, 0)}
+	remembered := memory{groupedFromMs: firstGroupedMs(store, 0)}
 	store.Set(memoryKey, remembered.append(nil))
-	saveRegistry(store, &genesis)
+	saveRegistry(store, entries{}, genesis)
+	if genesis.Versions.Rules >= movedRules {
+		first := moves{mark: route.Hash(store.Get(registryHashKey))}
+		store.Set(movedKey, first.append(nil))
+	}
 	return nil
 }
 
@@ -95,12 +103,14 @@ func (b *Broker) checkPeer(peer *registry.Peer) error {
 // settings is a registry, indexed.
 type settings struct {
 	*registry.Registry
+	stored entries
 	// versions are those in force, and runnable says that this program has them all.
 	versions registry.Versions
 	runnable bool
 	peers    map[string]*registry.Peer
 	services map[string]*service
 	gateways map[registry.Key]bool
+	grants   grants
 	// closed says why no new call is saved to a peer.
 	closed map[string]string
 }
@@ -114,13 +124,6 @@ type service struct {
 
 func (s *service) isWorker() bool { return s != nil && s.Contract == Worker }
 
-func saveRegistry(store kv.Store, next *registry.Registry) {
-	encoded := next.Encode()
-	hash := sha256.Sum256(encoded)
-	store.Set(registryKey, encoded)
-	store.Set(registryHashKey, hash[:])
-}
-
 func (b *Broker) settings(reader kv.Reader) *settings {
 	var hash route.Hash
 	copy(hash[:], reader.Get(registryHashKey))
@@ -129,16 +132,19 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	if found := b.decoded[hash]; found != nil {
 		return found
 	}
-	decoded, err := registry.Decode(reader.Get(registryKey))
-	mustDecode("registry", err)
+	decoded, stored := loadRegistry(reader, b.latest.stored)
 	s := &settings{
-		Registry: decoded, versions: decoded.InForce(),
-		peers: map[string]*registry.Peer{}, services: map[string]*service{}, gateways: map[registry.Key]bool{},
+		Registry: decoded, stored: stored, versions: decoded.InForce(),
+		peers: b.latest.peers, services: map[string]*service{}, gateways: map[registry.Key]bool{},
 	}
+	s.grants = grantsOf(decoded)
 	s.closed = closures(b.config.Ledger, decoded)
 	s.runnable = b.build.Lacks(s.versions).Empty()
-	for i, peer := range decoded.Peers {
-		s.peers[peer.Name] = &decoded.Peers[i]
+	if !registry.Shared(decoded.Peers, b.latest.Peers) {
+		s.peers = make(map[string]*registry.Peer, len(decoded.Peers))
+		for i := range decoded.Peers {
+			s.peers[decoded.Peers[i].Name] = &decoded.Peers[i]
+		}
 	}
 	for i, registered := range decoded.Services {
 		handlers := b.handlers(registered.Contract, s.versions)
@@ -150,6 +156,6 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	if len(b.decoded) >= rememberedRegistries {
 		clear(b.decoded)
 	}
-	b.decoded[hash] = s
+	b.decoded[hash], b.latest = s, s
 	return s
 }

@@ -22,16 +22,10 @@ func TestR17AFailuresTextHasNoPlaceInTheSource(t *testing.T) {
 	const stack = "pay [urgent]: no funds\nbank.Pay(0xc0001)\n\t/src/bank.go:12 +0x1f\nruntime.goexit\n\t/go/asm.s:7"
 	// The path alone would fill the text, if that were cut first.
 	long := "pay [urgent] [/" + strings.Repeat("deep/", 200) + "bank.go:12]: no funds"
-	for _, c := range []struct {
-		name, text            string
-		firstRules, placeless bool
-		want                  string
-	}{
+	for _, c := range []struct{ name, text, want string }{
 		{name: "a file and line", text: placed, want: "pay [urgent]: no funds"},
 		{name: "a stack", text: stack, want: "pay [urgent]: no funds"},
 		{name: "a long path", text: long, want: "pay [urgent]: no funds"},
-		{name: "rules 2", text: placed, firstRules: true, want: placed},
-		{name: "rules 2, if asked", text: placed, firstRules: true, placeless: true, want: "pay [urgent]: no funds"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			services := map[string]contract.Contract{"app": {
@@ -43,9 +37,8 @@ func TestR17AFailuresTextHasNoPlaceInTheSource(t *testing.T) {
 				},
 			}}
 			ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
-				brokertest.Spec{Name: "b", Services: services, FirstRules: c.firstRules})
+				brokertest.Spec{Name: "b", Services: services})
 			f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
-			f.b.Env.PlacelessErrors = c.placeless
 			f.a.Do(f.calls(0, "refused", "panics")...)
 			f.roundTrip()
 			f.equal(string(f.a.Outcomes()[0].Result), c.want)

@@ -3,6 +3,7 @@ package broker
 import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -13,7 +14,7 @@ type callRecord struct {
 	digest              route.Hash
 	size, savedHeight   uint64
 	savedMs, deadlineMs int64
-	cancelSent          bool
+	cancelSent, long    bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64
 	// parent is as in event.Outcome.
@@ -36,6 +37,9 @@ const (
 	parentBit
 	packedBits = iota
 )
+
+// longBit is added to the size of a long call.
+const longBit = 4 * limit.PayloadBytes
 
 // storedCall is for decodeCall. It is nil for a call that is done, unless that settled under rules version 1.
 func (s *state) storedCall(p *pair, index uint64) []byte {
@@ -64,6 +68,7 @@ func decodeCall(stored []byte) callRecord {
 	r := codec.NewReader(record)
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
 	c.deadlineMs, c.position, c.followed = c.savedMs+r.Int(), position, len(rest) > 0
+	c.size, c.long = c.size&^longBit, c.size&longBit != 0
 	// Under rules version 1 this number was cancelSentBit alone.
 	packed := r.Uint()
 	c.ahead, c.cancelSent = packed>>packedBits, packed&cancelSentBit != 0
@@ -78,7 +83,7 @@ func decodeCall(stored []byte) callRecord {
 	return c
 }
 
-// Most pairs have a call or two open at a time. From rules 3 the pair's record, which is written anyway, carries
+// Most pairs have a call or two open at a time. The pair's record, which is written anyway, carries
 // the records of those that were among its first few when they were saved. That spares each a write and a deletion.
 
 func (p *pair) slotOf(index uint64) *[]byte { return &p.carried[index%pairSlots] }
@@ -89,7 +94,11 @@ func (p *pair) carries(index uint64) bool { return p.hasSlotFor(index) && *p.slo
 
 func (c *callRecord) append(out []byte) []byte {
 	out = append(codec.AppendBytes(out, c.key), c.digest[:]...)
-	out = codec.AppendUints(out, c.size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
+	size := c.size
+	if c.long {
+		size |= longBit
+	}
+	out = codec.AppendUints(out, size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits
 	if c.cancelSent {
 		packed |= cancelSentBit
@@ -103,12 +112,9 @@ func (c *callRecord) append(out []byte) []byte {
 // addCall writes a new call's record. The caller touches the pair.
 func (b *Block) addCall(p *pair, index uint64, c *callRecord) {
 	b.value = c.append(b.value[:0])
-	switch {
-	case !b.usesSlots():
-		b.set(b.keys.numbered(tagCall, p.id, index), b.value)
-	case p.hasSlotFor(index):
+	if p.hasSlotFor(index) {
 		*p.slotOf(index) = b.arena.clone(b.value)
-	default:
+	} else {
 		b.addToRun(p, index, b.value)
 	}
 }
@@ -123,7 +129,7 @@ func (b *Block) replaceCall(p *pair, index uint64, c *callRecord) {
 	}
 }
 
-// dropCall removes the record of a call that this block settles, and leaves its key what it needs.
+// dropCall removes the record of a call that this block settles or passes over.
 func (b *Block) dropCall(p *pair, index uint64, c *callRecord) {
 	if p.carries(index) {
 		*p.slotOf(index) = nil
@@ -132,9 +138,13 @@ func (b *Block) dropCall(p *pair, index uint64, c *callRecord) {
 	}
 	b.numberPair(p, p.outbound)
 	p.settling = true
+}
+
+// releaseKey leaves the key of a call that has settled what it needs.
+func (b *Block) releaseKey(p *pair, index uint64, c *callRecord) {
 	if dateMs, dated := txn.KeyDate(c.key); dated && txn.SettledNearDate(dateMs, b.nowMs) {
 		b.forgetLater(new(idOf(p.name.From, c.key)))
 	} else if index <= p.lastPlain {
-		b.setKey(new(idOf(p.name.From, c.key)), p, index, c, "")
+		b.setKey(new(idOf(p.name.From, c.key)), p, index, c, txn.AfterDigest{})
 	}
 }

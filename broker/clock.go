@@ -54,7 +54,7 @@ func (v *View) ClockMs(blockTimeMs int64) int64 {
 // readClock sets the block's clockMs, and records it while it is behind the block's time.
 func (b *Block) readClock() {
 	b.clockMs = b.nowMs
-	if b.env.Clock.IsZero() || b.settings.versions.Rules < twoTimesRules {
+	if b.env.Clock.IsZero() {
 		return
 	}
 	lastMs, wasAhead := b.lastClockMs()

@@ -26,6 +26,9 @@ const (
 	codePayloadTooLarge = "payload_too_large"
 	codeWindowFull      = "window_full"
 	codePeerFrozen      = "peer_frozen"
+	codeUnsupported     = "unsupported"
+	codeOlderRules      = "older_rules"
+	codeTooManyTimers   = "too_many_timers"
 	codePeerClosed      = "peer_closed"
 )
 
@@ -34,6 +37,10 @@ func sendError(refusal event.Result) error {
 	switch {
 	case refusal.Code == event.PeerFrozen:
 		return fmt.Errorf("%w: %s", contract.ErrNotReady, codePeerFrozen)
+	case refusal.Code == event.Unsupported && refusal.RetryAfter > 0:
+		return fmt.Errorf("%w: %s", contract.ErrNotReady, codeUnsupported)
+	case refusal.Code == event.Unsupported:
+		return errors.New(codeUnsupported)
 	case refusal.RetryAfter > 0:
 		return fmt.Errorf("%w: %s", contract.ErrNotReady, codeWindowFull)
 	case refusal.Code == event.UnknownPeer:

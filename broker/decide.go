@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // ruling is a verdict, or the hold that puts it off.
@@ -41,11 +42,17 @@ func (b *Block) decide(p *pair) bool {
 
 	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason}
 	if service.isWorker() {
-		verdict.Payload, verdict.Result = call.Body, ruled.result
-		b.produced += len(call.Body)
+		// A proof of the verdict would otherwise show the worker what a barred caller sent.
+		if verdict.Result = ruled.result; b.settings.versions.Rules < txn.WorkRules || service.admits(p) {
+			verdict.Payload = call.Body
+		}
+		b.produced += len(verdict.Payload)
 	}
 	if service == nil || service.isWorker() {
 		b.noteVerdict(p, &call, service, &m, ruled.reason)
+	}
+	if ruled.reason == contract.Pending {
+		b.keepDeferred(p, &call)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	b.emit(&outgoing{
@@ -58,6 +65,7 @@ func (b *Block) decide(p *pair) bool {
 	b.produced += len(ruled.result)
 	r.undecided, r.decided = r.undecided-1, r.decided+1
 	b.stats.Decided++
+	b.noteUnstored(p, &call)
 	b.finish(p, ruled.reason, m.stored)
 	return true
 }
@@ -70,10 +78,14 @@ func (p *pair) awaitsAck() bool {
 
 // waited is how long the pair's head has been not ready.
 func (b *Block) waited(p *pair) time.Duration {
-	if p.hold != ferryv1.Hold_HOLD_NOT_READY && p.hold != ferryv1.Hold_HOLD_WORKER {
+	switch p.hold {
+	case ferryv1.Hold_HOLD_NOT_READY:
+		return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
+	case ferryv1.Hold_HOLD_WORKER:
+		return time.Duration(b.nowMs-b.awaitedSinceMs(p)) * time.Millisecond
+	default:
 		return 0
 	}
-	return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
 }
 
 func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) ruling {
@@ -95,11 +107,11 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	var result []byte
 	oversized := false
 	h := b.open(service.Name, true)
-	h.callBytes = uint64(len(call.Body))
+	h.index, h.callBytes, h.mayDefer = call.Index, uint64(len(call.Body)), b.mayDefer(p, call)
 	failed := h.run(func() (err error) {
 		result, err = service.handlers.Execute(h, contract.Call{
 			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
-			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p),
+			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p), Long: call.Long,
 		})
 		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
 			oversized = true
@@ -108,6 +120,8 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 		return err
 	})
 	switch {
+	case failed == nil && h.defers:
+		return ruling{reason: contract.Pending}
 	case failed == nil:
 		return ruling{result: b.arena.clone(result)}
 	case failed.notReady:

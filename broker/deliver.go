@@ -25,6 +25,15 @@ type intake struct {
 	// receipts and ackedCalls are the route's totals as they would be. A peer that answers a call has
 	// acked it, which keeps the segments that wait for an ack within the window.
 	receipts, ackedCalls uint64
+	// heard is what it says of its source, and stated says that the segment in hand has had terms.
+	heard  route.Stated
+	stated bool
+	// landed is the route's as it would be, and loadStated is as stated.
+	landed     landing
+	loadStated bool
+	queues     statedQueues
+	// room is what the segment in hand offers.
+	room uint64
 }
 
 // arrival is a message of one of the block's deliveries.
@@ -39,11 +48,13 @@ type arrival struct {
 	next   uint32
 	kind   route.Kind
 	reason contract.Reason
+	long   bool
 }
 
 func (a *arrival) message() route.Message {
 	return route.Message{
 		Kind: a.kind, Pair: a.pair.name, Index: a.index, DeadlineMs: a.deadlineMs, Reason: a.reason, Body: a.body,
+		Long: a.long,
 	}
 }
 
@@ -95,9 +106,11 @@ func (b *Block) deliver(tx *txn.Tx) error {
 		return nil
 	}
 
-	r.dirty = true
+	r.dirty, r.heard, r.flight.room = true, true, b.intake.room
 	b.takeAck(r, delivery.Seal.Ack)
+	b.takeHeard(r)
 	b.chargeRate(r, b.arrivals[before:], checked.AttestedMs)
+	b.takeBacklog(r, b.arrivals[before:])
 	for position := before; position < len(b.arrivals); position++ {
 		b.prefetchArrivals(b.arrivals[before:], position-before)
 		b.take(r, uint32(position))
@@ -106,6 +119,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 		b.keepLink(r, cursor)
 	}
 	r.cursor, r.receivedMs = checked.Next.Cursor, b.nowMs
+	b.noteMoved(r.peer.Name)
 	if !checked.Next.Root.Equal(receiver.Root) {
 		b.store.Set(b.keys.plain(tagRoot, r.id), checked.Next.Root.Encode())
 		b.setPeerKey(r, b.peerKey(r).After(checked.Next.Root))
@@ -118,13 +132,14 @@ func (b *Block) deliver(tx *txn.Tx) error {
 func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
 	b.intake = intake{
 		number: b.intake.number + 1, window: r.inbound, receipts: r.saved - r.unanswered(), ackedCalls: r.ackedCalls,
-		acked: max(r.acked.Segment, ack.Segment),
+		acked: max(r.acked.Segment, ack.Segment), landed: r.landed,
 	}
 	b.releases = emptied(b.releases)
 	if err := b.vetAck(r, ack); err != nil {
 		return err
 	}
 	for i, body := range bodies {
+		b.hearGreeting(body)
 		if err := b.vetSegment(r, route.Unsalted(body)); err != nil {
 			return fmt.Errorf("segment %d: %w", r.cursor.Segment+uint64(i)+1, err)
 		}
@@ -142,6 +157,7 @@ func (b *Block) vetAck(r *peerRoutes, ack route.Cursor) error {
 		record := b.segmentRecord(r, made.Segment+1)
 		made, b.intake.ackedCalls = record.head, record.sealedCalls
 		b.intake.released.add(record.noted)
+		b.intake.landed.add(&record, b.nowMs)
 		b.listReleases(r, record.tally)
 	}
 	b.fetch()
@@ -180,12 +196,29 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 		if err := reader.Err(); err != nil {
 			return err
 		}
-		if m.Kind == route.Rotation {
+		var err error
+		switch m.Kind {
+		case route.Rotation:
 			return b.vetRotation(r, m.Body, reader.Len() == 0)
+		case route.Terms:
+			err = b.vetTerms(m.Body)
+		case route.Backlog:
+			err = b.vetBacklog(m.Body)
+		case route.Load:
+			err = b.vetLoad(m.Body)
+		case route.Call, route.Receipt, route.Cancel, route.Ending:
+			if m.OfLongCall() && !b.settings.reads().Has(route.ReadsLong) {
+				return codec.ErrMalformed
+			}
+			p = b.wishPair(p, m.Kind == route.Receipt || m.Kind == route.Ending, r.peer.Name, m.Pair)
+			b.arrivals = append(b.arrivals, arrival{
+				pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body,
+				long: m.Long,
+			})
 		}
-		p = b.wishPair(p, m.Kind == route.Receipt, r.peer.Name, m.Pair)
-		b.arrivals = append(b.arrivals,
-			arrival{pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body})
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -196,7 +229,7 @@ func (b *Block) vetRotation(r *peerRoutes, encoded []byte, last bool) error {
 		return errors.New("a rotation is malformed or not the last message")
 	}
 	// Validators' builds may differ in their verifiers for other kinds.
-	if b.settings.versions.Rules >= sameKindRules && root.Kind != r.peer.Root.Kind {
+	if root.Kind != r.peer.Root.Kind {
 		return errors.New("a rotation changes the kind of trust root")
 	}
 	return b.broker.config.Verifier.CheckRoot(root)
@@ -209,6 +242,7 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	switch {
 	case size > terms.PayloadBytes:
 		problem, kind = "is over the size in the terms", errTerms
+	case message.kind == route.Ending: // One for a call that is not pending has no effect.
 	case message.kind == route.Cancel:
 		if message.index > t.received {
 			problem = "is cancelled before it was sent"
@@ -255,7 +289,7 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
 		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
 	}
-	r.acked, r.ackedCalls = ack, b.intake.ackedCalls
+	r.acked, r.ackedCalls, r.landed = ack, b.intake.ackedCalls, b.intake.landed
 }
 
 // take puts a vetted message in its pair's inbox.
@@ -269,19 +303,30 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			m := b.remark(p, message.index)
 			m.condemn(contract.Cancelled, p)
 			b.setRemark(p, message.index, m)
+		} else {
+			b.cancelDeferred(p, message.index)
 		}
 		return
+	case route.Ending:
+		if !b.takeEnding(message) {
+			return
+		}
+		p = message.pair
 	case route.Call:
 		for _, window := range [2]*usage{&p.usage, &r.inbound} {
 			window.calls, window.bytes = window.calls+1, window.bytes+size
 		}
 		r.undecided++
-		r.known.cover(p.window(), r.inbound)
+		r.noteOpen(p.window())
 	case route.Receipt:
 		message.call = b.storedCall(p, message.index)
 		call, windows := decodeCall(message.call), b.windows(p)
 		b.timeReceipt(p, &call, message.reason)
+		if message.reason == contract.Pending {
+			b.notePending(message, &call)
+		}
 		b.noteReceipt(p, message.reason)
+		b.wakeWaitlist(r)
 		for _, window := range windows {
 			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}
 		}

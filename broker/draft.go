@@ -30,6 +30,8 @@ type draft struct {
 	// segmentBytes is the bound under which they were filled.
 	segmentBytes   uint64
 	messages, size uint64
+	// load is that of its calls.
+	load uint64
 	// usual is the size of the route's bodies in recent blocks.
 	usual forecast
 }
@@ -42,8 +44,11 @@ type openSegment struct {
 	tree   merkle.Builder
 	hashed int
 
-	size, calls uint64
-	rotation    bool
+	size, calls, load  uint64
+	rotation, greeting bool
+	// endedBytes is the size of the results in its endings, of which it has some if ends is set.
+	endedBytes uint64
+	ends       bool
 }
 
 func (b *Block) draftOf(r *peerRoutes) *draft {
@@ -73,9 +78,12 @@ func (d *draft) add(o *outgoing) {
 	d.messages, d.size = d.messages+1, d.size+size
 	switch o.message.Kind {
 	case route.Call:
-		s.calls++
+		load := loadOf(&o.message)
+		s.calls, s.load, d.load = s.calls+1, s.load+load, d.load+load
 	case route.Receipt:
 		s.receipts = append(s.receipts, pairRelease{o.pair, release{1, o.callBytes, uint64(len(o.message.Body))}})
+	case route.Ending:
+		s.endedBytes, s.ends = s.endedBytes+uint64(len(o.message.Body)), true
 	case route.Rotation:
 		s.rotation = true
 	}
@@ -103,7 +111,7 @@ func (d *draft) empty() {
 		clear(d.segments[1:])
 		d.segments[0].body = nil
 	}
-	d.segments, d.messages, d.size = d.segments[:0], 0, 0
+	d.segments, d.messages, d.size, d.load = d.segments[:0], 0, 0, 0
 }
 
 // takeBack starts the route's draft again under the present terms, and hands over its messages in order.
@@ -119,7 +127,7 @@ func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
 				o.callBytes, receipts = receipts[0].bytes, receipts[1:]
 			}
 			mustDecode("segment", body.Err())
-			o.pair = b.pair(r, o.message.Kind != route.Receipt, o.message.Pair)
+			o.pair = b.pair(r, o.message.Kind == route.Call || o.message.Kind == route.Cancel, o.message.Pair)
 			take(&o)
 		}
 	}
@@ -138,6 +146,9 @@ func (s *openSegment) close(seed *route.Seed, position uint64) (body []byte, roo
 		return []byte{}, s.tree.Finish()
 	}
 	s.hash()
+	if s.greeting {
+		return s.body, s.tree.Finish()
+	}
 	salt := codec.NewReader(seed.AppendSaltMessage(s.body[:0], position))
 	return fitted(s.body), s.tree.Close(salt.Bytes())
 }

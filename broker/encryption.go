@@ -80,9 +80,6 @@ func (b *Block) retireKey() {
 	}
 }
 
-// keyPathRules is the first version of the rules that remembers the rotations by which a peer's key was proved.
-const keyPathRules = 4
-
 // peerKey is zero until the peer has announced one.
 func (s *state) peerKey(r *peerRoutes) (key route.HeldKey) {
 	if stored := s.reader.Get(s.keys.plain(tagPeerKey, r.id)); stored != nil {
@@ -94,10 +91,8 @@ func (s *state) peerKey(r *peerRoutes) (key route.HeldKey) {
 }
 
 func (b *Block) setPeerKey(r *peerRoutes, key route.HeldKey) {
-	if b.settings.versions.Rules < keyPathRules {
-		key.Via = ""
-	}
 	b.set(b.keys.plain(tagPeerKey, r.id), append(append(key.Append(b.value[:0]), key.Attester[:]...), key.Via...))
+	b.noteMoved(r.peer.Name)
 }
 
 // takeKey records a peer's key, so that no node of this ledger can be talked back to an earlier one.

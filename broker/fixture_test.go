@@ -86,14 +86,9 @@ func newFixtureUnder(t *testing.T, terms registry.Terms, rules uint32) *fixture 
 	}
 	services := map[string]contract.Contract{"app": app, "other": app}
 	spec := func(name string) brokertest.Spec {
-		return brokertest.Spec{Name: name, Services: services, FirstRules: rules < broker.NewestRules}
+		return brokertest.Spec{Name: name, Services: services, Rules: rules}
 	}
 	ledgers := brokertest.New(t, terms, spec("a"), spec("b"), spec("c"))
-	if rules < broker.NewestRules {
-		for _, l := range ledgers {
-			f.admin(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}})
-		}
-	}
 	f.a, f.b, f.c = ledgers[0], ledgers[1], ledgers[2]
 	return f
 }

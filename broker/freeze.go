@@ -14,6 +14,7 @@ import (
 // freeze stops intake from a peer that has contradicted itself, and keeps the delivery (R15).
 func (b *Block) freeze(r *peerRoutes, evidence []byte, contradiction error) {
 	r.frozen, r.frozenFrom, r.dirty = freezeCode(contradiction), b.env.Height, true
+	b.noteMoved(r.peer.Name)
 	b.store.Set(b.keys.numbered(tagEvidence, r.id, b.env.Height), evidence)
 	b.notice(event.Frozen, r.peer.Name, cleanText(contradiction.Error()))
 }
@@ -25,6 +26,7 @@ func (b *Block) thaw(peer string) error {
 		return fmt.Errorf("%.80q is not a frozen peer", peer)
 	}
 	r.frozen, r.dirty = "", true
+	b.noteMoved(r.peer.Name)
 	b.notice(event.Thawed, peer, "")
 	return nil
 }

@@ -75,7 +75,7 @@ func TestR15AThawPardonsAllOfALostHistoryAndNothingLater(t *testing.T) {
 			f.thaw(uint64(ahead.Milliseconds()))
 
 			// What the true history sealed during the freeze is as old, and is taken.
-			f.equal(f.pool().Admit(f.a.Delivery("b", 2, 2)).Admission, mempool.Accepted)
+			f.equal(f.pool().Admit(f.a.Pending(f.b)[0]).Admission, mempool.Accepted)
 			f.roundTrip()
 			f.reasons(contract.Executed, contract.Executed)
 			for _, raw := range lost {

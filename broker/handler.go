@@ -36,6 +36,13 @@ type handlerContext struct {
 	// stepping is the pair whose head the queued work is for, and settling the name of its handler at a source.
 	stepping *pair
 	settling string
+	// index is that of the call which the queued work is for.
+	index uint64
+	// aside names a run that is for no pair's head and no app's call. Its calls have asideParent.
+	aside       Run
+	asideParent []byte
+	// mayDefer is set for the Execute of a long call, and defers once that has asked to.
+	mayDefer, defers bool
 	// callBytes is the size of the call that an Execute is for.
 	callBytes uint64
 
@@ -44,6 +51,8 @@ type handlerContext struct {
 	latest  map[string]int
 	written int
 	sends   []send
+	endings []*ending
+	timers  []timer
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
 	logsFrom int
 	keysFrom uint64
@@ -69,8 +78,27 @@ func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
 	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
 	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
-	h.latest = nil
+	h.latest, h.endings, h.timers = nil, nil, nil
+	h.aside.Handler, h.mayDefer, h.defers = "", false, false
 	return h
+}
+
+// openAside is open for an Abandon, an Invoke or a Timer.
+func (b *Block) openAside(run Run, queued bool) *handlerContext {
+	h := b.open(run.Service, queued)
+	h.aside, h.asideParent = run, nil
+	h.aside.Height = b.env.Height
+	return h
+}
+
+func (h *handlerContext) isAside() bool { return h.aside.Handler != "" }
+
+// inBrokerDo runs the broker's own code for a handler. A panic there must leave inBroker set.
+func (h *handlerContext) inBrokerDo(work func()) {
+	before := h.inBroker
+	h.inBroker = true
+	work()
+	h.inBroker = before
 }
 
 // lend copies bytes for one run. The original is what gets sealed, retried and proven, and a handler
@@ -83,8 +111,9 @@ func (h *handlerContext) lend(original []byte) []byte {
 	return slices.Clip(h.lent)
 }
 
-// guard runs contract code, and returns nil if it succeeded. panicked gets what the failure's text leaves out.
-func guard(inBroker *bool, words wording, handler func() error, panicked func(cause any)) (failed *failure) {
+// guard runs contract code, and returns nil if it succeeded. word makes a failure's text, and panicked gets what that
+// leaves out.
+func guard(inBroker *bool, word func(string) string, handler func() error, panicked func(cause any)) (failed *failure) {
 	defer func() {
 		cause := recover()
 		if *inBroker {
@@ -95,11 +124,11 @@ func guard(inBroker *bool, words wording, handler func() error, panicked func(ca
 		}
 		if cause != nil {
 			panicked(cause)
-			failed = &failure{text: words.of(codePanic + ": " + describe(cause)), panicked: true}
+			failed = &failure{text: word(codePanic + ": " + describe(cause)), panicked: true}
 		}
 	}()
 	if err := handler(); err != nil {
-		return &failure{text: words.of(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+		return &failure{text: word(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
 	}
 	return nil
 }
@@ -121,13 +150,13 @@ func (h *handlerContext) run(handler func() error) *failure {
 func (h *handlerContext) commit() {
 	b := h.block
 	// An engine's digest may follow the order of writes, and a handler that ranges over a map must not change that.
-	if len(h.writes) > 1 && b.settings.versions.Rules >= sortingRules {
+	if len(h.writes) > 1 {
 		slices.SortStableFunc(h.writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	}
 	logged := len(b.events.Logs) - h.logsFrom
 	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
 		b.sendsWrote += size
-	} else if b.settings.versions.Rules >= boundRules {
+	} else {
 		b.produced += size
 	}
 	for _, w := range h.writes {
@@ -139,6 +168,13 @@ func (h *handlerContext) commit() {
 	}
 	for i := range h.sends {
 		b.save(&h.sends[i])
+	}
+	for _, e := range h.endings {
+		b.endDeferred(e)
+		b.stats.Steps++
+	}
+	for i := range h.timers {
+		b.setTimer(h.service, &h.timers[i])
 	}
 }
 
@@ -221,12 +257,12 @@ func (h *handlerContext) charge(size int) {
 }
 
 func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
-	if len(h.sends) >= MaxSends {
+	if len(h.sends)+len(h.endings) >= MaxSends {
 		return contract.Call{}, errors.New(codeTooManySends)
 	}
 	op := txn.Op{
 		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
-		Timeout: request.Timeout, Body: bytes.Clone(request.Payload),
+		Timeout: request.Timeout, Body: bytes.Clone(request.Payload), Long: request.Long,
 	}
 	if len(op.Body) > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
@@ -238,10 +274,17 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
 	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
 
-	before := h.inBroker
-	h.inBroker = true
-	call, refusal := h.reserve(&op, b.targetOf(&op))
-	h.inBroker = before
+	var call contract.Call
+	var refusal event.Result
+	var busy bool
+	h.inBrokerDo(func() {
+		t := b.targetOf(&op)
+		call, refusal = h.reserve(&op, t)
+		busy = refusal.Code == event.Full && h.mustNotWait(t.pair)
+	})
+	if busy {
+		return contract.Call{}, contract.ErrBusy
+	}
 	if refusal.Code.Refusal() {
 		return contract.Call{}, sendError(refusal)
 	}

@@ -56,8 +56,8 @@ type keyed struct {
 	pair              *pair
 	savedHeight       uint64
 	digest            shortDigest
-	// after is zero if the call named none, or was saved before txn.StrictAfterRules.
-	after txn.AfterDigest
+	// mark is that of the call's operation, or zero if it was saved before rules 4.
+	mark txn.AfterDigest
 
 	barred, forgotten bool
 }
@@ -76,7 +76,7 @@ func (s *state) keyed(id *keyID, service, key string) keyed {
 		k := keyed{pairNumber: r.Uint(), index: r.Uint(), savedHeight: r.Uint()}
 		copy(k.digest[:], r.Take(uint64(len(k.digest))))
 		if r.Len() > 0 {
-			copy(k.after[:], r.Take(uint64(len(k.after))))
+			copy(k.mark[:], r.Take(uint64(len(k.mark))))
 		}
 		mustDecode("key", r.Done())
 		return k
@@ -113,12 +113,11 @@ func (s *state) pairOf(k *keyed) *pair {
 	return k.pair
 }
 
-func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord, after string) {
+func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord, mark txn.AfterDigest) {
 	value := codec.AppendUints(b.value[:0], p.number, index, call.savedHeight)
 	value = append(value, call.digest[:len(shortDigest{})]...)
-	if after != "" && b.settings.versions.Rules >= txn.StrictAfterRules {
-		digest := txn.DigestAfter(after)
-		value = append(value, digest[:]...)
+	if mark != (txn.AfterDigest{}) {
+		value = append(value, mark[:]...)
 	}
 	b.set(b.keys.whole(id.bytes[:]), value)
 }
@@ -129,7 +128,7 @@ var noAfter = txn.DigestAfter("")
 // unmetAfter says why a call on this pair may not follow the one that it names, or returns "" (R7).
 func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 	key, itsAfter, strict := txn.CutStrictAfter(op.After)
-	if strict = strict && b.settings.versions.Rules >= txn.StrictAfterRules; !strict {
+	if !strict {
 		key = op.After
 	}
 	id := idOf(op.Service, key)
@@ -141,7 +140,9 @@ func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 		return "the after key is forgotten: look it up, and if it has a call, send this one with no after"
 	case !before.on(p):
 		return "the after key has no saved call on this pair"
-	case strict && cmp.Or(before.after, noAfter) != itsAfter:
+	case op.InSeries() && before.mark != op.Series:
+		return "the after key's call was not saved in this series"
+	case strict && cmp.Or(before.mark, noAfter) != itsAfter:
 		return "the after key's call was saved with another after of its own"
 	}
 	return ""

@@ -166,13 +166,13 @@ func TestASessionIsForgottenOnlyWhenUnusedAndThenRunsNothing(t *testing.T) {
 func TestR15ASealWhoseLinkIsGoneIsAReplay(t *testing.T) {
 	const segments = 2100
 	f := newFixture(t, brokertest.Terms())
-	for range segments {
+	for range segments - greeting {
 		f.a.Do(f.calls(0, "stall")...)
 	}
 	f.stalling = true
 	f.b.Receive(f.a)
 	twin := newFixture(t, brokertest.Terms()).a
-	for range segments {
+	for range segments - greeting {
 		twin.Do(f.calls(0, "lost")...)
 	}
 	for _, l := range []*brokertest.Ledger{f.a, twin} {

@@ -40,10 +40,23 @@ const (
 	tagDatedKey   = 'D'
 	tagOwnKey     = kv.PermanentTag // hash of service and key: the same, for good
 	tagRecentLink = 'L'             // peer, slot: one of the last segments received, with its link
+	tagEntry      = 'M'             // list: its index; list, position: a peer, relay or member of the registry
 	tagPairNumber = 'N'             // number: the source's pair that has it
+	tagParked     = 'P'             // peer, position: a pair whose outbox waits for room at its callee
+	tagAnswered   = 'Q'             // peer, position: a pair with outcomes to apply
 	tagSettled    = 'S'             // pair's number, page: the blocks in which its calls settled
-	tagEndedKeys  = 'X'             // position: dated keys that wait to be forgotten
-	tagSessions   = 'Y'             // position: a session that waits to be forgotten
+	// The engines keep their catalog of the history under 'T'.
+	tagAnswering   = 'W' // peer, position: a pair with receipts in its outbox
+	tagAppointment = 'B' // service, second, position: a timer, or a pending call to abandon
+	tagSecondList  = 'G' // service, second: the bounds of its appointments
+	tagDeferred    = 'J' // pair, index: the destination's record of a pending call
+	tagLongTally   = 'O' // peer, [callee, [caller, lane]]: its counts of long calls
+	tagPending     = 'U' // pair, index: the source's record of a call that was deferred, until it settles
+	tagRoster      = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
+	tagLateSettled = 'y' // pair, page: the blocks in which calls that were deferred settled
+	tagSecondsHeap = 'z' // service, position: a second in which it has appointments
+	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
+	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )
 
 var (
@@ -52,6 +65,8 @@ var (
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
 	clockKey        = []byte("C")
+	movedKey        = []byte("I")
+	scheduleKey     = []byte("Z")
 	ownKeyKey       = []byte("E")
 )
 

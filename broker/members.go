@@ -17,14 +17,20 @@ func (b *Block) takeRecord(record *member.Record) error {
 
 // closures says why no new call is saved to each peer to which none is (R21).
 func closures(ledger string, r *registry.Registry) map[string]string {
-	closed := map[string]string{}
-	for _, peer := range r.Peers {
+	closed, leaving := map[string]string{}, map[string]member.Standing{}
+	for _, record := range r.Members {
+		if record.Standing != member.Active {
+			leaving[record.Name] = record.Standing
+		}
+	}
+	for i := range r.Peers {
+		peer := &r.Peers[i]
 		if peer.Suspended {
 			closed[peer.Name] = ledger + " has suspended " + peer.Name
 		}
 		for _, name := range [...]string{ledger, peer.Name} {
-			if record := r.Member(name); record != nil && record.Standing != member.Active {
-				closed[peer.Name] = name + " is " + record.Standing.String()
+			if standing, leaves := leaving[name]; leaves {
+				closed[peer.Name] = name + " is " + standing.String()
 			}
 		}
 	}
@@ -40,7 +46,8 @@ func (s *service) admits(p *pair) bool {
 // peer's record shows that: a suspension can end.
 func (v *View) Drained(peer string) bool {
 	r, record := v.routesWith(peer), v.settings.Member(peer)
-	return r == nil || record != nil && record.Standing != member.Active && r.unanswered() == 0
+	return r == nil ||
+		record != nil && record.Standing != member.Active && r.unanswered()+v.longTally(r.id).pending == 0
 }
 
 // maxPairsRead bounds the work of one answer from OpenPairs.
@@ -59,7 +66,7 @@ func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus,
 		if _, to, _ := readPairID(id); to != peer {
 			continue
 		}
-		if p := v.pairByID(id); p.outbound > p.received {
+		if p := v.pairByID(id); p.outbound > p.received || v.longTally(p.longID()).pending > 0 {
 			open = append(open, v.pairStatus(p))
 		}
 	}

@@ -174,14 +174,3 @@ func TestAdminDropsARecordUntilItApprovesAnother(t *testing.T) {
 	f.admin(f.a, registry.Change{SetMember: recordOf("b", "b", 2, member.Active, "b.two")})
 	f.relays("b.two")
 }
-
-// A node of the last release runs the same block, and has never heard of these fields.
-func TestNewerChangesFailUnderTheFirstRulesAsUnknownOnesDo(t *testing.T) {
-	l := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", FirstRules: true})[0]
-	for _, change := range []registry.Change{{DropRecord: "b"}, {RetireKey: true, Basis: new(registry.Key)}} {
-		got := l.Admin(change)
-		if got.Code != event.Rejected || got.Detail != "not the encoding of exactly one change" {
-			t.Errorf("%s gave %+v", change.Encode(), got)
-		}
-	}
-}

@@ -18,6 +18,8 @@ type pair struct {
 	name   route.Pair
 	// routes is nil until the record has been read.
 	routes *peerRoutes
+	// early is set for a late twin, and is the pair whose pending calls it settles.
+	early *pair
 
 	// The counters of R1. done is `callback` on the source and `inbound` on the destination.
 	outbound, received, done, rollback uint64
@@ -36,7 +38,7 @@ type pair struct {
 	settled           settledLog
 	// allowed, if not zero, bounds a source's open calls while the peer is behind.
 	allowed uint64
-	// allowedMs is when a receipt last set that, from distanceRules on.
+	// allowedMs is when a receipt last set that.
 	allowedMs int64
 	// A source may carry the records of its first open calls, and a destination what acks will release.
 	carried [pairSlots][]byte
@@ -55,22 +57,12 @@ type pair struct {
 	trial                              trial
 }
 
-// pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each, above its hold.
-// Above those it counts the settled calls of its oldest run, and above that is allowedMs.
-const pairSlots, holdBits, settledBits = 2, 4, 8
+// pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each.
+const pairSlots = 2
 
-// usesSlots reports whether the block may fill a pair's slots.
-func (b *Block) usesSlots() bool { return b.settings.versions.Rules >= slotRules }
-
-func (p *pair) append(out []byte) []byte {
+func (p *pair) append(out []byte, rules uint32) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
-	used := (uint64(p.allowedMs)<<settledBits | uint64(p.runs.settled)) << pairSlots
-	for i := range pairSlots {
-		if p.carried[i] != nil || p.unacked[i].segment > 0 {
-			used |= 1 << i
-		}
-	}
-	out = codec.AppendUints(p.outbox.append(out), used<<holdBits|uint64(p.hold), uint64(p.heldSinceMs))
+	out = codec.AppendUints(p.appendStanding(p.outbox.append(out), rules), uint64(p.heldSinceMs))
 	out = codec.AppendBytes(out, p.holdDetail)
 	for i := range pairSlots {
 		if p.carried[i] != nil {
@@ -90,12 +82,10 @@ func (p *pair) read(r *codec.Reader) {
 		r.Uint(), r.Uint()
 	p.usage.read(r)
 	p.outbox.read(r)
-	packed := r.Uint()
-	p.hold, p.heldSinceMs, p.holdDetail = ferryv1.Hold(packed%(1<<holdBits)), r.Int(), r.Text()
-	p.runs.settled = uint8(packed >> (holdBits + pairSlots))
-	p.allowedMs = int64(packed >> (holdBits + pairSlots + settledBits))
+	slots := p.readStanding(r)
+	p.heldSinceMs, p.holdDetail = r.Int(), r.Text()
 	for i := range pairSlots {
-		switch used := packed>>(holdBits+i)&1 == 1; {
+		switch used := slots>>i&1 == 1; {
 		case used && p.source:
 			p.carried[i] = r.Bytes()
 		case used:
@@ -151,12 +141,19 @@ func (s *state) readPair(p *pair, routes *peerRoutes) *pair {
 // pairByID is pair for a stored item of a queue.
 func (s *state) pairByID(id []byte) *pair {
 	source, peer, name := readPairID(id)
-	return s.pair(s.routesWith(peer), source, name)
+	p := s.pair(s.routesWith(peer), source, name)
+	if len(id) > len(p.id) {
+		return s.lateTwin(p)
+	}
+	return p
 }
 
 func readPairID(id []byte) (source bool, peer string, name route.Pair) {
 	r := codec.NewReader(id)
 	source, peer, name = r.Bool(), r.Text(), route.ReadPair(&r)
+	if r.Len() > 0 && r.Byte() != lateMark {
+		r.Fail()
+	}
 	mustDecode("queue", r.Done())
 	return source, peer, name
 }
@@ -207,7 +204,7 @@ func (b *Block) head(p *pair) (message route.Message, call []byte) {
 		first := &b.arrivals[p.firstArrival]
 		return first.message(), first.call
 	}
-	if p.source {
+	if p.source && p.early == nil {
 		call = b.storedCall(p, p.done+1)
 	}
 	return b.inbox(p, p.done+1), call
@@ -233,7 +230,7 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 		b.store.Delete(b.keys.numbered(tagRemark, p.id, p.done))
 		p.remarks--
 	}
-	if reason != contract.Executed {
+	if reason != contract.Executed && reason != contract.Pending {
 		p.rollback = p.done
 	}
 	if p.held() {
@@ -265,6 +262,7 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 func (b *Block) savePair(p *pair) {
 	for position := p.firstArrival; p.arrived > 0; p.arrived, position = p.arrived-1, b.arrivals[position].next {
 		message := b.arrivals[position].message()
+		b.noteStored(&message)
 		b.set(b.keys.numbered(tagInbox, p.id, message.Index), message.AppendTo(b.value[:0]))
 	}
 	b.saveQueue(&p.outbox)
@@ -272,7 +270,7 @@ func (b *Block) savePair(p *pair) {
 	if p.settling {
 		b.logSettled(p)
 	}
-	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
+	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0], b.settings.versions.Rules))
 	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
 		b.saveWorker(w)
 	}

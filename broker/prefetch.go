@@ -96,7 +96,7 @@ func (b *Block) prefetchOps(ops []txn.Op) []target {
 
 // wishCall leaves out a call that is likely to be in the same run as the one before.
 func (b *Block) wishCall(p *pair, index uint64) {
-	startsRun := index == p.done+1 || index%runCalls == 0 || p.carries(index-1) || !b.usesSlots()
+	startsRun := index == p.done+1 || index%runCalls == 0 || p.carries(index-1)
 	if startsRun && !p.carries(index) {
 		b.wish(b.keys.numbered(tagCall, p.id, p.latestStart(index)))
 	}

@@ -1,6 +1,6 @@
 package broker
 
-import "tidewater.example/ferry/internal/wire/codec"
+import "math"
 
 // Allowance is how many more runs a block gives to one kind of work (R9).
 type Allowance uint8
@@ -20,16 +20,7 @@ type Work struct {
 	Send    bool
 }
 
-// EncodeLimits gives Env.Limits. It takes the most runs of each service's queued work, in the registry's order,
-// and then likewise of each Send. Zero is no limit. Any orders, as in Env.Orders, come after those.
-func EncodeLimits(runs []uint64, orders ...byte) []byte {
-	for len(orders) == 0 && len(runs) > 0 && runs[len(runs)-1] == 0 {
-		runs = runs[:len(runs)-1]
-	}
-	return append(codec.AppendUints(nil, runs...), orders...)
-}
-
-// A Pool is time that several kinds of work share in a block, from rules 4.
+// A Pool is time that several kinds of work share in a block.
 type Pool uint8
 
 // The pools. Work that has never been timed has its own, so that slow work cannot keep it from its trial.
@@ -42,42 +33,21 @@ const (
 	RestedSends
 )
 
-// A pooled limit has its runs in its lowest bits, then its pool, and then what one run costs of poolSize.
-const (
-	runBits, poolBits = 32, 2
-	poolSize          = 1 << 16
-)
-
-// Pooled is a limit for EncodeLimits whose work also stops once a pool is spent. A pool holds so many such runs.
-// Zero runs here means none. Before rules 4 it would be a far higher limit, so it must not be used then.
-func Pooled(runs uint64, pool Pool, inPool uint64) uint64 {
-	cost := max(1, poolSize/max(1, inPool))
-	return (cost<<poolBits|uint64(pool))<<runBits | min(runs, 1<<runBits-1)
+// A Limit bounds one kind of work in a block. The zero Limit is none, and any Limit is safe.
+type Limit struct {
+	Runs uint32
+	// Cost, unless it is zero, is what one run takes of Pool. The work then also stops once that is spent, and zero
+	// Runs means none.
+	Pool Pool
+	Cost uint32
 }
 
-// PoolsLimits reports whether a version of the rules takes Pooled limits.
-func PoolsLimits(rules uint32) bool { return rules >= poolRules }
+// poolSize is what a pool holds, in the unit of Limit.Cost.
+const poolSize = 1 << 16
 
-// RunsOf is the most runs that a limit allows under a version of the rules.
-func RunsOf(limit uint64, rules uint32) uint64 {
-	if PoolsLimits(rules) {
-		return limit & (1<<runBits - 1)
-	}
-	return limit
-}
-
-// DecodeLimits accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
-func DecodeLimits(encoded []byte, services int) []uint64 {
-	runs, _ := splitLimits(encoded, services)
-	return runs
-}
-
-func splitLimits(encoded []byte, services int) (runs []uint64, orders []byte) {
-	runs, in := make([]uint64, 2*services), codec.NewReader(encoded)
-	for i := 0; i < len(runs) && in.Len() > 0 && in.Err() == nil; i++ {
-		runs[i] = in.Uint()
-	}
-	return runs, in.Rest()
+// Pooled is a limit of so many runs, in a pool that holds inPool such runs.
+func Pooled(runs uint64, pool Pool, inPool uint64) Limit {
+	return Limit{uint32(min(runs, math.MaxUint32)), pool, uint32(max(1, poolSize/max(1, inPool)))}
 }
 
 // quota is one limit in this block, if it is not zero, and the runs so far.
@@ -103,22 +73,23 @@ func (q *quota) poolHasRun() bool {
 	return q.cost == 0 || q.pool.spent < poolSize || q.rested && q.used == 0 && !q.pool.overdrawn
 }
 
-func readQuotas(limits []byte, services int, rules uint32) (quotas []quota) {
+func quotasOf(limits []Limit, services int) []quota {
 	if len(limits) == 0 {
 		return nil
 	}
-	pools := new([RestedSends]poolUse)
-	for _, limit := range DecodeLimits(limits, services) {
-		pool := Pool(limit >> runBits % (1 << poolBits))
-		q := quota{most: RunsOf(limit, rules), rested: pool == RestedSends}
-		if q.rested {
-			pool = SlowSends
+	quotas, pools := make([]quota, 2*services), new([RestedSends]poolUse)
+	for i := range quotas {
+		var limit Limit
+		if i < len(limits) {
+			limit = limits[i]
 		}
-		q.pool = &pools[pool]
-		if PoolsLimits(rules) {
-			q.cost = min(limit>>(runBits+poolBits), poolSize)
+		rested := limit.Pool >= RestedSends
+		if rested {
+			limit.Pool = SlowSends
 		}
-		quotas = append(quotas, q)
+		quotas[i] = quota{
+			most: uint64(limit.Runs), cost: uint64(min(limit.Cost, poolSize)), pool: &pools[limit.Pool], rested: rested,
+		}
 	}
 	return quotas
 }

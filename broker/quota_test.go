@@ -1,7 +1,6 @@
 package broker_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -13,32 +12,32 @@ import (
 )
 
 func TestR9ALimitedServiceSharesItsRunsAndHoldsUpNoOther(t *testing.T) {
-	// Held pairs have every other block's runs, and from RetryRules those of one block in four, such as block 2.
-	for rules, progress := range map[uint32][]uint64{broker.RetryRules - 1: {1, 1, 2}, broker.NewestRules: {0, 1, 2}} {
-		f := newFixtureUnder(t, brokertest.Terms(), rules)
-		others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
-		for i := range others {
-			others[i].Peer.Service = "other"
-		}
-		f.stalling = true
-		f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"),
-			f.calls(3, "ok", "ok"), others)...)
-		f.b.Env.Limits = broker.EncodeLimits([]uint64{2}) // app is the first service
-
-		// The two runs of this block end in holds.
-		f.equal(f.b.Receive(f.a).Stats.Decided, 50)
-		for _, want := range progress {
-			f.b.Step()
-			f.equal([]uint64{f.pair(f.b, 2).Inbound, f.pair(f.b, 3).Inbound}, []uint64{want, want})
-		}
-		f.stalling = false
-		f.equal(f.b.Step().Stats.Decided, 2)
-		f.equal(f.b.Step().Due, false)
+	f := newFixture(t, brokertest.Terms())
+	others := f.calls(9, slices.Repeat([]string{"ok"}, 50)...)
+	for i := range others {
+		others[i].Peer.Service = "other"
 	}
+	f.stalling = true
+	f.a.Do(slices.Concat(f.calls(0, "stall"), f.calls(1, "stall"), f.calls(2, "ok", "ok"),
+		f.calls(3, "ok", "ok"), others)...)
+	f.b.Env.Limits = []broker.Limit{{Runs: 2}} // app is the first service
+
+	// The two runs of this block end in holds.
+	f.equal(f.b.Receive(f.a).Stats.Decided, 50)
+	// Held pairs have the runs of one block in four, such as block 2.
+	for _, want := range []uint64{0, 1, 2} {
+		f.b.Step()
+		f.equal([]uint64{f.pair(f.b, 2).Inbound, f.pair(f.b, 3).Inbound}, []uint64{want, want})
+	}
+	f.stalling = false
+	f.equal(f.b.Step().Stats.Decided, 2)
+	f.equal(f.b.Step().Due, false)
 }
 
 func TestR9AnyLimitsAreSafeToDecide(t *testing.T) {
-	for _, limits := range [][]byte{{0x80}, bytes.Repeat([]byte{0xff}, 99), bytes.Repeat([]byte{1}, 1<<16)} {
+	for _, limits := range [][]broker.Limit{
+		{{Runs: 1, Pool: 255, Cost: 1 << 31}}, slices.Repeat([]broker.Limit{{Runs: 1}}, 1<<16),
+	} {
 		f := newFixture(t, brokertest.Terms())
 		f.a.Do(f.calls(0, "ok")...)
 		f.b.Env.Limits = limits
@@ -48,8 +47,8 @@ func TestR9AnyLimitsAreSafeToDecide(t *testing.T) {
 
 func TestR9ASendOverItsLimitIsRefusedAndMayBeSentAgain(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	limits := make([]uint64, len(f.a.View().Registry().Services))
-	f.a.Env.Limits = broker.EncodeLimits(append(limits, 2))
+	limits := make([]broker.Limit, len(f.a.View().Registry().Services))
+	f.a.Env.Limits = append(limits, broker.Limit{Runs: 2})
 	ops := f.calls(0, "ok", "ok", "ok", "ok")
 	ops[3].Service = "other"
 
@@ -77,7 +76,7 @@ func TestR9ServicesTakeTurnsAtAPoolHoweverManyPairsEachHas(t *testing.T) {
 	f.a.Do(slices.Concat(ops, others, quick)...)
 	// The services are app, echo, other and worker. One run of either slow one takes all their time.
 	whole := broker.Pooled(1, broker.SlowQueued, 1)
-	f.b.Env.Limits = broker.EncodeLimits([]uint64{whole, 0, whole})
+	f.b.Env.Limits = []broker.Limit{whole, {}, whole}
 	f.equal(f.b.Receive(f.a).Stats.Decided, 1+len(quick))
 	for range 5 {
 		f.equal(f.b.Step().Stats.Decided, 1)
@@ -93,7 +92,7 @@ func TestR9OneRestedSendMayOverdrawAPoolThatAFloodHasSpent(t *testing.T) {
 		f.equal(f.a.Admin(registry.Change{SetService: &service}).Code, event.Done)
 	}
 	services := f.a.View().Registry().Services
-	limits := make([]uint64, len(services))
+	limits := make([]broker.Limit, len(services))
 	for _, service := range services {
 		pool := broker.RestedSends
 		if service.Name == "app" {
@@ -101,7 +100,7 @@ func TestR9OneRestedSendMayOverdrawAPoolThatAFloodHasSpent(t *testing.T) {
 		}
 		limits = append(limits, broker.Pooled(2, pool, 2))
 	}
-	f.a.Env.Limits = broker.EncodeLimits(limits)
+	f.a.Env.Limits = limits
 	from := func(services ...string) []event.Result {
 		ops := f.calls(0, many("ok", len(services))...)
 		for i := range ops {
@@ -116,10 +115,10 @@ func TestR9OneRestedSendMayOverdrawAPoolThatAFloodHasSpent(t *testing.T) {
 
 func TestR9APooledLimitOfNoRunsAllowsNone(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
-	limits := make([]uint64, 2*len(f.a.View().Registry().Services))
+	limits := make([]broker.Limit, 2*len(f.a.View().Registry().Services))
 	for i := len(limits) / 2; i < len(limits); i++ {
 		limits[i] = broker.Pooled(0, broker.SlowSends, 2)
 	}
-	f.a.Env.Limits = broker.EncodeLimits(limits)
+	f.a.Env.Limits = limits
 	f.codes(f.a.Do(f.calls(0, "ok")...), event.Full)
 }

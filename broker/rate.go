@@ -38,9 +38,7 @@ func intakeCost(terms *registry.Terms, messages, bytes uint64) time.Duration {
 // A source seals whole messages, so its last one may cost far more than the block's interval. The rest is a debt that
 // later blocks repay. Otherwise the excess would wait at the destination, where pairs take no turns.
 
-func (b *Block) keepsDebts() bool {
-	return b.settings.versions.Rules >= debtRules && b.env.Interval > 0
-}
+func (b *Block) keepsDebts() bool { return b.env.Interval > 0 }
 
 func (b *Block) debtOf(r *peerRoutes) time.Duration {
 	if !b.keepsDebts() {

@@ -7,8 +7,8 @@ import (
 
 // The ack of a segment gives back the room of the calls that its receipts answer, to their pairs and their route (R8).
 //
-// A segment's tally names the pair of each receipt, and the ack then has to read and write all those pairs. So from
-// rules 3 a pair notes its own part of a segment while it has a slot free, and the segment keeps only the sum of such
+// A segment's tally names the pair of each receipt, and the ack then has to read and write all those pairs. So
+// a pair notes its own part of a segment while it has a slot free, and the segment keeps only the sum of such
 // parts. The ack leaves those pairs alone, and whoever needs a pair's window takes off what has been acked.
 
 // release is the room that an ack gives back.
@@ -79,7 +79,7 @@ func (b *Block) tallyReceipts(record *segmentRecord, receipts []pairRelease) {
 	for i := range receipts {
 		receipt, p := receipts[i].release, receipts[i].pair
 		// A worker is offered its pair's calls whenever the pair is written, and so again after an ack.
-		if b.usesSlots() && !b.service(p.name.To).isWorker() && p.note(record.head.Segment, receipt) {
+		if !b.service(p.name.To).isWorker() && p.note(record.head.Segment, receipt) {
 			record.noted.add(receipt)
 		} else {
 			b.tally = codec.AppendUints(p.name.Append(b.tally), receipt.bytes, receipt.resultBytes)

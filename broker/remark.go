@@ -5,6 +5,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // remark is what has been said about a message in an inbox before its turn.
@@ -15,19 +16,13 @@ type remark struct {
 	doom       contract.Reason
 	hiddenFrom uint64
 	// A worker's vote counts only in the round that it was cast in.
-	voted, accept bool
-	round         uint64
-	result        []byte
-	// oversized says that the vote accepts with a result over the terms, which is not kept.
-	oversized bool
+	voted  bool
+	answer txn.Answer
+	round  uint64
+	result []byte
 }
 
-// A stored vote has one of these answers.
-const (
-	refusing = iota
-	accepting
-	acceptingOversized
-)
+func (m *remark) accepts() bool { return m.answer != txn.Refuses && m.answer != txn.Passes }
 
 // storedCancel starts a cancel's remark that has no hiddenFrom, as rules version 1 wrote it.
 const storedCancel = 1
@@ -58,8 +53,7 @@ func (s *state) remark(p *pair, index uint64) remark {
 		m.hiddenFrom = r.Uint()
 	}
 	m.waived, m.voted = r.Bool(), r.Bool()
-	answer := r.UpTo(acceptingOversized)
-	m.accept, m.oversized, m.round, m.result = answer != refusing, answer == acceptingOversized, r.Uint(), r.Rest()
+	m.answer, m.round, m.result = txn.Answer(r.UpTo(uint64(txn.Defers))), r.Uint(), r.Rest()
 	mustDecode("remark", r.Done())
 	m.voted = m.voted && m.round == s.round(p)
 	return m
@@ -74,12 +68,6 @@ func (b *Block) setRemark(p *pair, index uint64, m remark) {
 	if m.doom != contract.Executed {
 		out = codec.AppendUints(out, m.hiddenFrom)
 	}
-	answer := uint64(refusing)
-	if m.oversized {
-		answer = acceptingOversized
-	} else if m.accept {
-		answer = accepting
-	}
-	out = codec.AppendUints(codec.AppendBool(codec.AppendBool(out, m.waived), m.voted), answer, m.round)
+	out = codec.AppendUints(codec.AppendBool(codec.AppendBool(out, m.waived), m.voted), uint64(m.answer), m.round)
 	b.set(b.keys.numbered(tagRemark, p.id, index), append(out, m.result...))
 }

@@ -20,7 +20,7 @@ const (
 	creditGrowth = 4
 	// Those that have shown nothing leave this part to those that have.
 	provenReserveParts = 4
-	// Before roomRules, a peer that is silent for this long gets its whole window.
+	// A peer that has said nothing for this long is silent.
 	silence = 30 * time.Second
 )
 
@@ -41,7 +41,7 @@ func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
 		!p.caller.crowded(terms.RouteCalls/2, terms.RouteBytes/2) &&
 			!p.routes.outbound.crowded(terms.RouteCalls, terms.RouteBytes):
 		callee.credit = credit{}
-	case reason == contract.Executed || reason == contract.Refused:
+	case reason == contract.Executed || reason == contract.Refused || reason == contract.Pending:
 		callee.credit = credit{
 			max(callee.credit.calls, creditGrowth*callee.calls), max(callee.credit.bytes, creditGrowth*callee.bytes),
 		}
@@ -51,12 +51,12 @@ func (b *Block) noteReceipt(p *pair, reason contract.Reason) {
 // barredFromReserve takes a shared window's use with a new call of some size, and its limits. It explains why
 // the call may not have the window's reserve, or returns "".
 func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string {
-	callee, keepsRoom := p.callee, b.settings.versions.Rules >= roomRules
+	callee := p.callee
 	barred := func(use, limit, size, held, credit uint64) bool {
 		switch reserve := limit / reserveParts; {
 		case use <= limit-reserve:
 			return false
-		case keepsRoom && callee.credit.calls == 0 && use-size >= limit-reserve/provenReserveParts:
+		case callee.credit.calls == 0 && use-size >= limit-reserve/provenReserveParts:
 			return true
 		default:
 			return callee.calls > 0 && held+size > max(min(credit, reserve/mostReserveParts), reserve/leastReserveParts)
@@ -69,9 +69,6 @@ func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string
 			return ""
 		}
 	}
-	if !keepsRoom && b.silent(p.routes) {
-		return ""
-	}
 	return fmt.Sprintf("is near its limit of unsettled %s, and %s has its share of the rest", unit, p.name.To)
 }
 
@@ -80,7 +77,7 @@ func (b *Block) barredFromReserve(p *pair, size uint64, use, limit usage) string
 func (b *Block) barredByOutcomes(p *pair, window *usage, use, limit usage) string {
 	reserve := usage{calls: limit.calls / reserveParts, bytes: limit.bytes / reserveParts}
 	inReserve := use.calls > limit.calls-reserve.calls || use.bytes > limit.bytes-reserve.bytes
-	if b.settings.versions.Rules < roomRules || window == &p.usage || !inReserve {
+	if window == &p.usage || !inReserve {
 		return ""
 	}
 	callerIsStuck := p.caller.outcomes > reserve.calls/mostReserveParts ||

@@ -17,12 +17,12 @@ const (
 	routeBytes = 1024 * largeCall
 )
 
-func narrowRoute(t *testing.T) *fixture { return narrowRouteUnder(t, broker.NewestRules) }
+func narrowRoute(t *testing.T) *fixture { return newFixture(t, narrowTerms()) }
 
-func narrowRouteUnder(t *testing.T, rules uint32) *fixture {
+func narrowTerms() registry.Terms {
 	terms := brokertest.Terms()
 	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = largeCall, routeBytes/4, routeBytes
-	return newFixtureUnder(t, terms, rules)
+	return terms
 }
 
 // flood makes large calls from one of a's services to one of b's, on a few lanes.
@@ -71,19 +71,17 @@ func TestR8StuckCalleesLeaveAHealthyOneItsShare(t *testing.T) {
 	}
 }
 
-func TestR8ASilentPeerGetsItsWholeWindowOnlyBeforeRules4(t *testing.T) {
-	// From rules 4 an app's call is saved if a sixteenth of the window is free below the reserve.
-	for rules, want := range map[uint32][]int{3: {1024 * 7 / 8, 1024 / 8}, broker.NewestRules: {1024*13/16 + 1, 0}} {
-		f := narrowRouteUnder(t, rules)
-		fill := func() int {
-			return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
-		}
-		f.equal(fill(), want[0])
-		for range 31 {
-			f.a.Step()
-		}
-		f.equal(fill(), want[1])
+func TestR8ASilentPeerGetsNoMoreOfItsWindow(t *testing.T) {
+	f := narrowRoute(t)
+	fill := func() int {
+		return saved(f.a.Do(append(f.flood("app", "app", 600), f.flood("other", "other", 600)...)...))
 	}
+	// An app's call is saved if a sixteenth of the window is free below the reserve.
+	f.equal(fill(), 1024*13/16+1)
+	for range 31 {
+		f.a.Step()
+	}
+	f.equal(fill(), 0)
 }
 
 // deadWorker gives b a service that never answers.
@@ -92,8 +90,10 @@ func (f *fixture) deadWorker(name string) {
 	f.admin(f.b, registry.Change{SetService: &dead})
 }
 
+// A peer under rules 4 does not state its terms, so it may accept far more than is sent.
 func TestR8APeerThatAcksNothingLeavesTheReserveAsItIs(t *testing.T) {
-	f := narrowRoute(t)
+	f := newFixtureUnder(t, narrowTerms(), broker.OldestRules)
+	f.upgrade(f.a)
 	f.deadWorker("dead")
 	raised := *f.b.View().Registry().Peer("a")
 	raised.Accept.PairBytes, raised.Accept.RouteBytes = 10*raised.Accept.PairBytes, 10*routeBytes

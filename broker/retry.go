@@ -20,7 +20,7 @@ type retries struct {
 // service that runs in every fourth block does not get only one kind.
 func (b *Block) retriesLead() bool {
 	const golden = 0x9e3779b97f4a7c15
-	return b.settings.versions.Rules >= RetryRules && b.agenda.held > 0 && b.env.Height*golden>>62 == 0
+	return b.agenda.held > 0 && b.env.Height*golden>>62 == 0
 }
 
 // workQueued does all the queued work that fits. The held pairs of a limited service get what its others leave,
@@ -28,13 +28,14 @@ func (b *Block) retriesLead() bool {
 func (b *Block) workQueued() {
 	b.placeWaitlisted()
 	b.retryHeld()
+	b.keepAppointments()
 	if b.retries.lead {
 		b.retryLimited()
 		b.retries.lead = false
 	}
-	b.workReady()
+	b.workReady(b.env.turnBytes())
 	if moved := b.retryLimited(); moved {
-		b.workReady()
+		b.workReady(b.env.turnBytes())
 	}
 	b.agenda.expected = 2 * uint64(b.stats.Resumed)
 	if b.stats.Crowded {
@@ -51,7 +52,7 @@ func (b *Block) workQueued() {
 	b.holdStuck()
 }
 
-// retryHeld gives each held pair one turn, in a quarter of the block's steps at most.
+// retryHeld gives each held pair one turn, in a quarter of the block's steps and bytes at most.
 //
 // Asking takes no step unless the pair moves. So held pairs claim room in the next block only as far
 // as they moved in this one, and those that wait for a dead peer claim none.
@@ -59,18 +60,20 @@ func (b *Block) retryHeld() {
 	for _, r := range b.agenda.holding {
 		r.unasked = r.held.len()
 	}
-	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, func(r *peerRoutes) bool {
-		switch p := b.nextTurn(&r.held); {
-		case b.allowance(p.queuedWork()) == Unlimited:
+	wholeBytes, turnBytes := b.env.Bytes, b.env.turnBytes()
+	if b.settings.versions.Rules >= overdraftRules {
+		b.env.Bytes = min(wholeBytes, b.produced+wholeBytes/4+1)
+	}
+	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, turnBytes, func(r *peerRoutes) bool {
+		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) == Unlimited {
 			b.retry(p)
-		case b.settings.versions.Rules >= RetryRules:
+		} else {
 			b.retries.limited = append(b.retries.limited, p)
-		default:
-			b.makeReady(p)
 		}
 		r.unasked--
 		return r.unasked > 0
 	})
+	b.env.Bytes = wholeBytes
 	b.stats.Crowded = b.full()
 }
 

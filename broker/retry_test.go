@@ -24,7 +24,7 @@ func (f *fixture) stall(source *brokertest.Ledger, lanes int) {
 
 // budgets give b/app so many runs in each block: as a proposer's limit, or as the engine's own count of time or gas.
 var budgets = map[string]func(f *fixture, runs uint64){
-	"limit": func(f *fixture, runs uint64) { f.b.Env.Limits = broker.EncodeLimits([]uint64{runs}) },
+	"limit": func(f *fixture, runs uint64) { f.b.Env.Limits = []broker.Limit{{Runs: uint32(runs)}} },
 	"meter": func(f *fixture, runs uint64) {
 		used := uint64(0)
 		f.b.Env.AfterRun, f.b.Env.AfterHandlers = func(bool) { used++ }, func() { used = 0 }

@@ -17,10 +17,13 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// greeting is the one segment that follows a route's first calls (R26).
+const greeting = 1
+
 func TestR10ABlockCutsSeveralBoundedSegments(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.calls(0, many(strings.Repeat("x", 256<<10), 3)...)...)
-	f.equal(len(f.a.Blocks[0].Segments), 3)
+	f.equal(len(f.a.Blocks[0].Segments), 3+greeting)
 	f.equal(f.b.Step(f.a.Delivery("b", 1, 3)).Stats.Decided, 3)
 }
 
@@ -34,7 +37,7 @@ func TestR12TheCursorIsTheFence(t *testing.T) {
 	altered := f.a.Delivery("b", 1, 3)
 	altered[len(altered)-1] ^= 1
 	f.unchanged(f.b, altered, route.ErrProof)
-	f.equal(f.b.Step(f.a.Delivery("b", 1, 2), f.a.Delivery("b", 1, 3)).Errors, []error{nil, nil})
+	f.equal(f.b.Step(f.a.Delivery("b", 1, 3), f.a.Delivery("b", 1, 3+greeting)).Errors, []error{nil, nil})
 	f.unchanged(f.b, f.a.Delivery("b", 3, 3), route.ErrReplay)
 	f.unchanged(f.b, f.a.Delivery("b", 1, 1), route.ErrReplay)
 	f.runs(f.b, "run1 run2 run3")
@@ -43,11 +46,14 @@ func TestR12TheCursorIsTheFence(t *testing.T) {
 func TestR13SegmentsStayUntilAcked(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	f.a.Do(f.calls(0, "ok")...)
+	head, _, _ := f.a.View().Outgoing("b")
 	f.b.Receive(f.a)
-	_, kept := f.a.View().Segment("b", 1)
+	_, kept := f.a.View().Segment("b", head.Segment)
 	f.equal(kept, true)
 	f.equal(len(f.a.Receive(f.b).Segments), 0)
-	_, kept = f.a.View().Segment("b", 1)
+	_, kept = f.a.View().Segment("b", head.Segment)
 	f.equal(kept, false)
 }
 
@@ -59,7 +65,7 @@ func TestR14RotationsTravelOnTheRoute(t *testing.T) {
 		f.a.Keys = append(f.a.Keys, keys...)
 		f.admin(f.a, registry.Change{Rotate: &root})
 	}
-	f.unchanged(f.b, f.a.Delivery("b", 1, 3), route.ErrProof)
+	f.unchanged(f.b, f.a.Delivery("b", 1, 3+greeting), route.ErrProof)
 	f.roundTrip()
 
 	raised := f.b.View().Registry().Peers[0]

@@ -6,11 +6,11 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// A busy pair saves many calls in a block, and settles them in order. So from rules 3 the records of those that it
+// A busy pair saves many calls in a block, and settles them in order. So the records of those that it
 // does not carry are stored in runs, each under the key of its first call. That spares most calls a write, a look-up
 // and a deletion. See journal/call-runs.md.
 //
-// Each entry of a run is runMark, its position in the run, and a call's record with its length. Under rules 2 a key
+// Each entry of a run is runMark, its position in the run, and a call's record with its length. A key from rules 2
 // has one bare record, which starts with the length of a key and so never with runMark.
 const runMark = 0
 

@@ -17,12 +17,21 @@ type Sealed struct {
 
 // seal cuts the route's segments for this block.
 func (b *Block) seal(r *peerRoutes, out *Output) {
-	terms := &r.peer.Send
 	debt := b.debtOf(r)
+	b.unpark(r)
+	b.pace(r)
 	b.admitToRoute(r, b.env.Interval-debt)
-	if inDebt := b.carryDebt(r, debt); inDebt || r.unsealed.len() > 0 || r.waitlist.calls > 0 {
+	// Calls that wait for an ack need no block until it comes.
+	sealable := r.unsealed.answers.len() + r.sealableCalls(r.draft.load)
+	if inDebt := b.carryDebt(r, debt); inDebt || sealable > 0 || b.waitlistIsDue(r) {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
+	b.stateBacklog(r)
+	b.stateTerms(r)
+	if r.draft.messages > 0 || r.owesAck() {
+		b.stateLoad(r)
+	}
+	defer b.greet(r, out)
 	if b.rotation != nil {
 		b.draftOf(r).add(&outgoing{message: route.Message{Kind: route.Rotation, Body: b.rotation.Encode()}})
 	}
@@ -32,13 +41,20 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 		}
 		return
 	}
+	if r.owesAck() {
+		b.cut(r, new(openSegment), out)
+	}
+}
+
+// owesAck reports whether an ack must not wait for other traffic.
+func (r *peerRoutes) owesAck() bool {
+	terms := &r.peer.Send
 	// The peer stops deciding a pair at PairBytes of unacked results, so the ack must not wait that long (R13).
 	// With its window filling, it must also be able to tell stuck callees from a silent ledger.
 	filling := r.owedMessages > 0 &&
 		(4*r.inbound.calls >= r.peer.Accept.RouteCalls || 4*r.inbound.bytes >= r.peer.Accept.RouteBytes)
-	if filling || 4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes {
-		b.cut(r, new(openSegment), out)
-	}
+	return filling || r.mayAwaitAck() || r.tookEnding ||
+		4*r.owedMessages >= terms.PairCalls || 4*r.owedBytes >= terms.PairBytes
 }
 
 // intakeOf is what the peer takes in the part of a block's interval that is left once any debt is paid.
@@ -53,7 +69,8 @@ func (b *Block) intakeOf(r *peerRoutes, left time.Duration) (messages, bytes uin
 // takesAll reports whether the route can seal all of the block's messages so far.
 func (b *Block) takesAll(r *peerRoutes, left time.Duration) bool {
 	maxMessages, maxBytes := b.intakeOf(r, left)
-	return r.unsealed.len() == 0 && r.draft.messages <= maxMessages && r.draft.size <= maxBytes
+	return r.unsealed.len() == 0 && r.draft.messages <= maxMessages && r.draft.size <= maxBytes &&
+		(r.draft.load == 0 || r.flight.hasRoom(r.draft.load) && !r.mayLackRoom())
 }
 
 // admitToRoute leaves the messages to seal in the route's draft. A route is first in, first out from here on, so it
@@ -69,19 +86,29 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 	r.unsealedMessages += d.messages
 	b.takeBack(r, func(o *outgoing) {
 		if o.pair.outbox.len() == 0 {
-			r.unsealed.push(o.pair.id)
+			b.pushUnsealed(o.pair)
 		}
+		b.noteUnsealed(o)
 		o.pair.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
 	})
 	maxMessages, maxBytes := b.intakeOf(r, left)
-	for r.unsealed.len() > 0 && d.messages < maxMessages && d.size < maxBytes {
-		p := b.pairByID(b.pop(&r.unsealed))
+	for d.messages < maxMessages && d.size < maxBytes {
+		p := b.nextUnsealed(r, d.load)
+		if p == nil {
+			break
+		}
+		if b.lacksRoom(p) {
+			r.unsealed.parked.push(p.id)
+			r.dirty = true
+			continue
+		}
 		stored := codec.NewReader(b.pop(&p.outbox))
 		o := outgoing{pair: p, callBytes: stored.Uint(), message: route.ReadMessage(&stored)}
 		mustDecode("outbox", stored.Done())
 		if p.outbox.len() > 0 {
-			r.unsealed.push(p.id)
+			b.pushUnsealed(p)
 		}
+		b.noteSealed(&o)
 		b.emit(&o)
 	}
 	r.unsealedMessages -= d.messages
@@ -97,6 +124,8 @@ type segmentRecord struct {
 	sealedCalls uint64
 	cutMs       int64
 	rotation    bool
+	// load is its part of the route's flight.
+	load uint64
 	// noted is the sum of the receipts that their pairs have noted. tally has the pair, call bytes and result bytes
 	// of each of the others.
 	noted release
@@ -107,6 +136,7 @@ type segmentRecord struct {
 const (
 	rotationBit = 1 << iota
 	notedBit
+	loadBit
 )
 
 func (s *segmentRecord) append(out []byte) []byte {
@@ -116,10 +146,17 @@ func (s *segmentRecord) append(out []byte) []byte {
 	if s.rotation {
 		flags |= rotationBit
 	}
-	if s.noted.calls == 0 {
-		return append(append(out, flags), s.tally...)
+	at := len(out)
+	out = append(out, flags)
+	if s.noted != (release{}) {
+		out[at] |= notedBit
+		out = s.noted.append(out)
 	}
-	return append(s.noted.append(append(out, flags|notedBit)), s.tally...)
+	if s.load > 0 {
+		out[at] |= loadBit
+		out = codec.AppendUints(out, s.load)
+	}
+	return append(out, s.tally...)
 }
 
 // segmentRecord returns the record of a segment from acked+1 to head.
@@ -129,9 +166,12 @@ func (s *state) segmentRecord(r *peerRoutes, number uint64) segmentRecord {
 		head: route.ReadCursor(&in), previous: in.Hash(), height: in.Uint(), position: in.Uint(),
 		sealedCalls: in.Uint(), cutMs: in.Int(),
 	}
-	flags := in.UpTo(rotationBit | notedBit)
+	flags := in.UpTo(rotationBit | notedBit | loadBit)
 	if flags&notedBit != 0 {
 		record.noted = readRelease(&in)
+	}
+	if flags&loadBit != 0 {
+		record.load = in.Uint()
 	}
 	record.rotation, record.tally = flags&rotationBit != 0, in.Rest()
 	mustDecode("segment", in.Done())
@@ -146,7 +186,14 @@ func (b *Block) cut(r *peerRoutes, segment *openSegment, out *Output) {
 
 	record := segmentRecord{
 		head: r.head, previous: previous, height: b.env.Height, position: position, sealedCalls: r.sealedCalls,
-		cutMs: b.nowMs, rotation: segment.rotation,
+		cutMs: b.nowMs, rotation: segment.rotation, noted: release{resultBytes: segment.endedBytes},
+	}
+	if r.paced() {
+		record.load = segment.load
+		r.flight.add(segment.load, b.nowMs)
+	}
+	if segment.ends {
+		b.editLongTally(r.id, func(t *longTally) { t.endedIn = r.head.Segment })
 	}
 	b.tallyReceipts(&record, segment.receipts)
 	b.set(b.keys.numbered(tagSegment, r.id, r.head.Segment), record.append(b.value[:0]))

@@ -6,7 +6,7 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// The dated keys of one second are a group in the store. From rules 3 its head has a record, and if nothing holds any
+// The dated keys of one second are a group in the store. Its head has a record, and if nothing holds any
 // of them back, deleting that record forgets them all. See journal/expired-keys.md.
 
 // second is the record of the keys with one date.
@@ -22,8 +22,8 @@ type second struct {
 
 // firstGroupedMs is the date from which keys are grouped, on a ledger whose keys have dates up to latestMs. It is
 // zero if they are not to be.
-func firstGroupedMs(store kv.Store, rules uint32, latestMs int64) uint64 {
-	if _, able := store.(kv.Grouper); !able || rules < groupRules {
+func firstGroupedMs(store kv.Store, latestMs int64) uint64 {
+	if _, able := store.(kv.Grouper); !able {
 		return 0
 	}
 	return uint64(latestMs) + 1
@@ -32,7 +32,7 @@ func firstGroupedMs(store kv.Store, rules uint32, latestMs int64) uint64 {
 // startGrouping follows a change of rules.
 func (b *Block) startGrouping() {
 	m := b.memory()
-	first := firstGroupedMs(b.store, b.settings.versions.Rules, b.nowMs+limit.KeyLead.Milliseconds())
+	first := firstGroupedMs(b.store, b.nowMs+limit.KeyLead.Milliseconds())
 	if m.groupedFromMs == 0 && first > 0 {
 		m.groupedFromMs, m.dirty = first, true
 	}

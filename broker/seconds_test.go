@@ -10,7 +10,6 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -69,9 +68,9 @@ func TestR7AnOpenCallKeepsNoKeyButItsOwn(t *testing.T) {
 }
 
 // No record counts the keys that were saved under rules 2, so none of their seconds may go as one.
-func TestR7KeysFromBeforeAnUpgradeOutliveThoseThatShareTheirSecond(t *testing.T) {
+func TestR7KeysFromBeforeALiftOutliveThoseThatShareTheirSecond(t *testing.T) {
 	f := &fixture{T: t}
-	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", FirstRules: true},
+	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a"},
 		brokertest.Spec{Name: "b"}, brokertest.Spec{Name: "c"})
 	f.a, f.b, f.c = ledgers[0], ledgers[1], ledgers[2]
 	echo := func(offset time.Duration) txn.Op {
@@ -82,11 +81,8 @@ func TestR7KeysFromBeforeAnUpgradeOutliveThoseThatShareTheirSecond(t *testing.T)
 	open := echo(time.Minute)
 	beside := open
 	open.Peer.Ledger, beside.Key = "c", strings.ToLower(open.Key)
+	f.a.Age(nil)
 	f.codes(f.a.Do(open), event.Saved)
-	f.admin(f.a, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: 3}}})
-	for f.a.View().Registry().InForce().Rules < 3 {
-		f.a.Step()
-	}
 	f.codes(f.a.Do(beside), event.Saved)
 	f.roundTrip()
 	f.pass(time.Minute)

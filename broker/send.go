@@ -19,7 +19,7 @@ type send struct {
 	pair    *pair
 	message route.Message
 	key     string
-	after   string
+	mark    txn.AfterDigest
 	id      keyID
 	digest  route.Hash
 	parent  []byte
@@ -64,8 +64,10 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
-	if why := b.noRunForSend(service); why != "" {
-		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
+	if service.handlers.Send != nil {
+		if why := b.noRunForApp(service); why != "" {
+			return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
+		}
 	}
 	h := b.open(op.Service, false)
 	call, refusal := h.reserve(op, t)
@@ -78,23 +80,26 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 		call.Payload = h.lend(call.Payload)
 		return service.handlers.Send(h, call)
 	}); failed != nil {
-		result := event.Result{Code: event.Declined, Detail: failed.text}
-		if failed.notReady {
-			result.RetryAfter = b.retryAfter()
-		}
-		return result
+		return b.declined(failed)
 	}
 	return event.Result{Code: event.Saved, Place: event.Place{Index: call.Index}}
 }
 
-// noRunForSend explains why the block has no more runs for a service's Send handler, or returns "" (R9).
-func (b *Block) noRunForSend(s *service) string {
+func (b *Block) declined(failed *failure) event.Result {
+	result := event.Result{Code: event.Declined, Detail: failed.text}
+	if failed.notReady {
+		result.RetryAfter = b.retryAfter()
+	}
+	return result
+}
+
+// noRunForApp explains why the block has no more runs for a service's Send or Invoke handler, or returns "" (R9).
+func (b *Block) noRunForApp(s *service) string {
 	switch {
-	case s.handlers.Send == nil:
 	case b.allowance(Work{s.Name, true}) == Spent:
 		return "the service's Send handler is slow, and has had its share of this block"
 	// A batch has room for its own operations, so only what their handlers add can use that up.
-	case b.settings.versions.Rules >= boundRules && (b.Room() == 0 || b.sendsWrote >= b.env.Bytes):
+	case b.Room() == 0 || b.sendsWrote >= b.env.Bytes:
 		return "the calls and writes of Send handlers have filled this block"
 	}
 	return ""
@@ -106,6 +111,10 @@ func (b *Block) retryAfter() time.Duration {
 
 // diskRetryAfter is long, because each refusal is recorded on that disk too.
 const diskRetryAfter = 10 * time.Second
+
+var shortOfDisk = event.Result{
+	Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space",
+}
 
 func (b *Block) unknownService(name string) event.Result {
 	return refuse(event.UnknownService, "%s has no service %s", b.broker.config.Ledger, name)
@@ -140,6 +149,11 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			return contract.Call{}, event.Result{Code: event.AfterMissing, Detail: why}
 		}
 	}
+	if op.Long {
+		if refusal := h.refuseLong(p); refusal.Code.Refusal() {
+			return contract.Call{}, refusal
+		}
+	}
 	full := b.fullWindow(p, size, h.claimant())
 	if full == "" && p.waitlisted() > 0 {
 		full = fmt.Sprintf("the pair to %s has %d calls that wait for a place", routes.peer.Name, p.waitlisted())
@@ -149,12 +163,11 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
 	}
 	if b.env.Proposal.DiskLow && !h.queued {
-		return contract.Call{},
-			event.Result{Code: event.Full, RetryAfter: diskRetryAfter, Detail: "the ledger is short of disk space"}
+		return contract.Call{}, shortOfDisk
 	}
 	p.outbound++
 	if waitlisted {
-		p.list(size)
+		b.list(p, size)
 	} else {
 		b.takePlace(p, size)
 	}
@@ -163,15 +176,13 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		timeout = txn.DefaultTimeout
 	}
 	deadlineMs := b.clockMs + timeout.Milliseconds()
-	message := route.Message{Kind: route.Call, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body}
-	_, shown := h.sentWith(size)
-	// The next such run may find the route of an earlier call full, before it has shown anything.
-	for i := range h.sends {
-		h.sends[i].gain = shown
+	message := route.Message{
+		Kind: route.Call, Long: op.Long, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body,
 	}
-	h.sends = append(h.sends, send{p, message, op.Key, op.After, t.key, op.Digest, h.parent(), waitlisted, shown})
+	shown := h.showGain(size)
+	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown})
 	return contract.Call{
-		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body,
+		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
 	}, event.Result{}
 }
@@ -179,8 +190,10 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 // parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
 func (h *handlerContext) parent() []byte {
 	switch {
+	case h.isAside():
+		return h.asideParent
 	case h.queued:
-		return event.AppendParent(nil, h.stepping.place(h.stepping.done+1), !h.stepping.source)
+		return event.AppendParent(nil, h.stepping.place(h.index), !h.stepping.source)
 	case len(h.sends) > 0:
 		return event.AppendParent(nil, h.sends[0].pair.place(h.sends[0].message.Index), false)
 	}
@@ -204,13 +217,16 @@ func (b *Block) save(s *send) {
 	record := callRecord{
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
-		ahead: index - 1 - p.received,
+		ahead: index - 1 - p.received, long: s.message.Long,
 	}
 	if record.ahead == 0 {
 		b.endOldHold(p)
 	}
+	if record.long {
+		b.openLong(p)
+	}
 	b.addCall(p, index, &record)
-	b.setKey(&s.id, p, index, &record, s.after)
+	b.setKey(&s.id, p, index, &record, s.mark)
 	b.noteKey(&s.id)
 	if s.waitlisted {
 		b.addToWaitlist(s)
@@ -253,7 +269,9 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 		return event.Result{Code: event.Forgotten}
 	case !known.saved():
 		return refuse(event.NotFound, "the key has no saved call")
-	case known.index <= b.pairOf(&known).done:
+	case b.cancelPending(b.pairOf(&known), known.index):
+		return event.Result{Code: event.Done}
+	case known.index <= known.pair.done:
 		return refuse(event.TooLate, "the call is already decided")
 	}
 	p := known.pair

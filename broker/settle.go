@@ -4,49 +4,66 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // settle applies the pair's next outcome, or holds the pair if its handler fails (R6). A proven
 // receipt is the only way to get here: the source's clock plays no part (R4).
 func (b *Block) settle(p *pair) bool {
+	if p.early != nil {
+		return b.settleLate(p)
+	}
 	receipt, call := b.head(p)
 	m, record := b.remark(p, receipt.Index), decodeCall(call)
+	deferred := receipt.Reason == contract.Pending
+	if !deferred && !b.apply(p, &receipt, &record, m.waived) {
+		return false
+	}
+	if b.dropCall(p, receipt.Index, &record); !deferred {
+		b.releaseKey(p, receipt.Index, &record)
+	}
+	for _, window := range b.windows(p) {
+		window.outcomes, window.resultBytes = window.outcomes-1, window.resultBytes-uint64(len(receipt.Body))
+	}
+	p.routes.settled++
+	b.finish(p, receipt.Reason, m.stored)
+	return true
+}
 
+// apply runs the handler of an outcome and reports the outcome, or else holds the pair.
+func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waived bool) bool {
 	handlers := &b.service(p.name.From).handlers
 	handler, name := handlers.Rollback, "Rollback"
 	if receipt.Reason == contract.Executed {
 		handler, name = handlers.Callback, "Callback"
 	}
-	if handler != nil && !m.waived {
+	if handler != nil && !waived {
 		h := b.open(p.name.From, true)
-		h.settling = name
+		h.settling, h.index = name, receipt.Index
 		outcome := contract.Outcome{
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
 			Result: h.lend(receipt.Body),
 		}
 		if failed := h.run(func() error { return handler(h, outcome) }); failed == skipped {
-			m.waived = true
+			waived = true
 		} else if failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)
 			return false
 		}
 	}
 
-	b.dropCall(p, receipt.Index, &record)
 	outcome := event.Outcome{
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
-		Reason: receipt.Reason, Waived: m.waived, Parent: record.parent, Result: receipt.Body,
+		Reason: receipt.Reason, Waived: waived, Parent: record.parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
 		TimeoutMs: record.deadlineMs - record.savedMs,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
 	b.settledChild = b.settledChild || record.parent != nil
 	b.produced += len(receipt.Body)
-	for _, window := range b.windows(p) {
-		window.outcomes, window.resultBytes = window.outcomes-1, window.resultBytes-uint64(len(receipt.Body))
+	if record.long {
+		b.closeLong(p)
 	}
-	p.routes.settled++
 	b.stats.Applied++
-	b.finish(p, receipt.Reason, m.stored)
 	return true
 }

@@ -41,8 +41,23 @@ func (b *Block) logSettled(p *pair) {
 	}
 }
 
+// lateCalls is how many indices share a page of the calls that were deferred, and so settled in no order. Each entry
+// is an index's last byte and a height.
+const lateCalls = 256
+
+func (b *Block) logLate(p *pair, index uint64) {
+	key := b.keys.numbered(tagLateSettled, p.id, index/lateCalls)
+	page := append(append(b.value[:0], b.store.Get(key)...), byte(index))
+	b.set(key, codec.AppendUints(page, b.env.Height))
+}
+
 // settledHeight returns the block that settled a call which has no record any more.
 func (s *state) settledHeight(p *pair, index uint64) uint64 {
+	for late := codec.NewReader(s.reader.Get(s.keys.numbered(tagLateSettled, p.id, index/lateCalls))); late.Len() > 0; {
+		if lastByte, height := late.Byte(), late.Uint(); lastByte == byte(index) {
+			return height
+		}
+	}
 	scan := func(page int) (height, last uint64) {
 		if uint64(page) == p.settled.pages {
 			return scanPage(p.settled.tail, index)

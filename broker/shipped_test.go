@@ -34,7 +34,7 @@ func TestShippedABacklogResubmittedOutOfOrder(t *testing.T) {
 		for range 3 {
 			f.a.Do(f.calls(0, "ok")...)
 		}
-		backlog := f.a.Pending(f.b)
+		backlog := [][]byte{f.a.Delivery("b", 1, 1+greeting), f.a.Delivery("b", 3, 3), f.a.Delivery("b", 4, 4)}
 		for range 3 {
 			f.b.Step(backlog[order[0]], backlog[order[1]], backlog[order[2]])
 		}
@@ -125,7 +125,7 @@ func TestShippedTwoCarriersSharingANonce(t *testing.T) {
 
 	f.c.Do(f.calls(0, "ok")...)
 	block := f.b.Step(f.a.Delivery("b", 1, 1), f.a.Delivery("b", 1, 1), f.c.Delivery("b", 1, 1),
-		f.a.Delivery("b", 1, 2))
+		f.a.Delivery("b", 1, 2+greeting))
 	f.equal(block.Errors, []error{nil, route.ErrReplay, nil, nil})
 	f.equal(block.Stats.Decided, 3)
 }

@@ -24,15 +24,11 @@ type skipping struct {
 }
 
 func (b *Block) readOrders() {
-	encoded := b.env.Orders
-	if len(encoded) == 0 && len(b.env.Limits) > 0 {
-		_, encoded = splitLimits(b.env.Limits, len(b.settings.Services))
-	}
-	if len(encoded) == 0 || b.settings.versions.Rules < skip.FirstRules {
+	if len(b.env.Orders) == 0 {
 		return
 	}
 	b.skipping = skipping{orders: map[skip.Call]skip.Order{}, admin: b.settings.Admin, rested: map[Work]bool{}}
-	for _, order := range skip.Decode(encoded) {
+	for _, order := range skip.Decode(b.env.Orders) {
 		if order.Reaches(b.env.Height) {
 			b.skipping.orders[order.Call] = order
 		}

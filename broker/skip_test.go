@@ -3,7 +3,6 @@ package broker_test
 import (
 	"testing"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
@@ -25,8 +24,7 @@ func signed(order skip.Order, ledger, signer string) []byte {
 func TestR23ASkippedExecuteFailsAndItsServiceRestsForTheBlock(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.calls(0, "ok", "ok", "ok")...)
-	runs := make([]uint64, 2*len(f.b.View().Registry().Services))
-	f.b.Env.Limits = broker.EncodeLimits(runs, signed(orderFor("Execute", 2, ""), "b", "admin")...)
+	f.b.Env.Orders = signed(orderFor("Execute", 2, ""), "b", "admin")
 	f.b.Receive(f.a)
 	f.runs(f.b, "run1")
 	f.roundTrip()
@@ -123,13 +121,4 @@ func TestR23AnOrderIsObeyedOnlyAsTheAdminGaveIt(t *testing.T) {
 			f.reasons(contract.Executed)
 		})
 	}
-}
-
-func TestR23RulesBefore3ObeyNoOrder(t *testing.T) {
-	services := map[string]contract.Contract{"app": {Send: func(contract.Context, contract.Call) error { return nil }}}
-	ledgers := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services, FirstRules: true},
-		brokertest.Spec{Name: "b"})
-	f := &fixture{T: t, a: ledgers[0]}
-	f.a.Env.Orders = signed(orderFor("Send", 0, "k1"), "a", "admin")
-	f.codes(f.a.Do(f.calls(0, "ok")...), event.Saved)
 }

@@ -68,15 +68,15 @@ func TestR12SegmentsThatALedgerHasTakeNoRoom(t *testing.T) {
 		}
 		return raws
 	}
-	for _, last := range []uint64{2, 4} {
+	for _, last := range []uint64{3, 5} {
 		f.equal(pool.Admit(f.a.Delivery("b", 1, last)).Admission, mempool.Accepted)
 	}
-	f.equal(waiting(), [][]byte{f.a.Delivery("b", 2, 2), f.a.Delivery("b", 3, 4)})
+	f.equal(waiting(), [][]byte{f.a.Delivery("b", 3, 3), f.a.Delivery("b", 4, 5)})
 
 	// Another node's block brings a part of what waits here.
-	f.b.Step(f.a.Delivery("b", 2, 3))
+	f.b.Step(f.a.Delivery("b", 3, 4))
 	pool.Advance(f.b.View())
-	f.equal(waiting(), [][]byte{f.a.Delivery("b", 4, 4)})
+	f.equal(waiting(), [][]byte{f.a.Delivery("b", 5, 5)})
 	f.equal(f.b.Step(waiting()...).Stats.Decided, 1)
 }
 

@@ -18,6 +18,7 @@ type state struct {
 	keys       keys
 	id         []byte
 	remembered memory
+	scheduled  schedule
 }
 
 func (b *Broker) newState(reader kv.Reader, decoded *cache) state {
@@ -36,8 +37,9 @@ type peerRoutes struct {
 	// owedMessages and owedBytes arrived after the last seal, which carried the last ack.
 	owedMessages, owedBytes uint64
 	// ready has the pairs with work, held those whose head cannot move, and unsealed those with an outbox.
-	ready, held                         turns
-	unsealed                            queue
+	ready                               readyPairs
+	held                                turns
+	unsealed                            unsealedPairs
 	unsealedMessages, undecided         uint64
 	saved, settled, decided, frozenFrom uint64
 	// sealedCalls counts the calls in segments up to head, and ackedCalls those up to acked.
@@ -48,25 +50,56 @@ type peerRoutes struct {
 	paidUntilUs int64
 	lag         lag
 	waitlist    waitlist
-	known       peerWindows
+	known       windowSizes
+	told        acquaintance
+	flight      flight
 
 	// The rest lasts for one block.
 	dirty   bool
 	draft   *draft
 	unasked uint64
+	landed  landing
+	// heard says that a delivery was taken.
+	heard bool
+	// tookEnding calls for an ack at once. No receipt will show the peer that its ending has arrived.
+	tookEnding bool
 }
 
 func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
-	out = codec.AppendUints(r.unsealed.append(r.held.append(r.ready.append(out))), r.owedMessages, r.owedBytes,
+	out = r.unsealed.calls.append(r.held.append(r.ready.calls.append(out)))
+	out = codec.AppendUints(out, r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
-	if r.waitlist.gain == (gain{}) && r.lag.overstay == (wait{}) && r.lag.survey.overstay == (wait{}) &&
-		r.known == (peerWindows{}) {
-		return out
+	// Each part is left out while it and all that follow are zero.
+	hasFlight := r.flight != flight{} || r.ready.answers.len()+r.unsealed.answers.len()+r.unsealed.parked.len() > 0
+	hasTold := hasFlight || r.told != acquaintance{}
+	hasKnown := hasTold || r.known != windowSizes{}
+	if hasKnown || r.waitlist.gain != (gain{}) || r.lag.overstay != (wait{}) || r.lag.survey.overstay != (wait{}) {
+		out = r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))
 	}
-	return r.known.append(r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out))))
+	if hasKnown {
+		out = r.known.append(out)
+	}
+	if hasTold {
+		out = r.told.append(out)
+	}
+	if hasFlight {
+		out = r.unsealed.parked.append(r.unsealed.answers.append(r.ready.answers.append(r.flight.append(out))))
+	}
+	return out
+}
+
+func (b *Block) saveRoutes(r *peerRoutes) {
+	b.saveTurns(&r.ready.calls)
+	b.saveTurns(&r.ready.answers)
+	b.saveTurns(&r.held)
+	b.saveQueue(&r.unsealed.calls)
+	b.saveQueue(&r.unsealed.answers)
+	b.saveQueue(&r.unsealed.parked)
+	b.saveQueue(&r.waitlist.pairs)
+	b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 }
 
 // unanswered counts the saved calls whose receipts have not arrived.
@@ -76,9 +109,9 @@ func (r *peerRoutes) read(in *codec.Reader) {
 	r.head, r.acked, r.cursor = route.ReadCursor(in), route.ReadCursor(in), route.ReadCursor(in)
 	r.outbound.read(in)
 	r.inbound.read(in)
-	r.ready.read(in)
+	r.ready.calls.read(in)
 	r.held.read(in)
-	r.unsealed.read(in)
+	r.unsealed.calls.read(in)
 	r.owedMessages, r.owedBytes, r.unsealedMessages, r.undecided = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.saved, r.settled, r.decided, r.frozenFrom = in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	r.sealedCalls, r.ackedCalls, r.receivedMs, r.frozen = in.Uint(), in.Uint(), in.Int(), in.Text()
@@ -92,7 +125,19 @@ func (r *peerRoutes) read(in *codec.Reader) {
 		r.waitlist.read(in)
 		r.lag.overstay.read(in)
 		r.lag.survey.overstay.read(in)
-		r.known.read(in)
+	}
+	if in.Len() > 0 {
+		r.known = readWindowSizes(in)
+	}
+	// That of rules 4 ends here at the latest.
+	if in.Len() > 0 {
+		r.told.read(in)
+	}
+	if in.Len() > 0 {
+		r.flight.read(in)
+		r.ready.answers.read(in)
+		r.unsealed.answers.read(in)
+		r.unsealed.parked.read(in)
 	}
 }
 
@@ -106,10 +151,11 @@ func (s *state) routesWith(peer string) *peerRoutes {
 		return nil
 	}
 	id, r := s.arena.clone(codec.AppendBytes(make([]byte, 0, 1+limit.NameBytes), peer)), s.decoded.routeSlab.take()
+	under := func(tag byte) queue { return queue{tag: tag, owner: id} }
 	*r = peerRoutes{
-		id: id, peer: registered,
-		ready: turns{queue: queue{tag: tagReady, owner: id}}, held: turns{queue: queue{tag: tagHeld, owner: id}},
-		unsealed: queue{tag: tagUnsealed, owner: id}, waitlist: waitlist{pairs: queue{tag: tagWaitingPair, owner: id}},
+		id: id, peer: registered, held: turns{queue: under(tagHeld)}, waitlist: waitlist{pairs: under(tagWaitingPair)},
+		ready:    readyPairs{calls: turns{queue: under(tagReady)}, answers: turns{queue: under(tagAnswered)}},
+		unsealed: unsealedPairs{calls: under(tagUnsealed), answers: under(tagAnswering), parked: under(tagParked)},
 	}
 	if stored := s.reader.Get(s.keys.plain(tagRoute, id)); stored != nil {
 		in := codec.NewReader(stored)
@@ -127,7 +173,6 @@ func (s *state) receiver(r *peerRoutes) route.Receiver {
 	config := &s.broker.config
 	return route.Receiver{
 		Network: config.Network, Source: r.peer.Name, Destination: config.Ledger, Cursor: r.cursor, Root: root,
-		Rules: max(s.settings.versions.Rules, OldestRules),
 	}
 }
 
@@ -139,6 +184,11 @@ type agenda struct {
 	backlog, blocked uint64
 	// held counts the heads that are held, and expected those that may move in the next block.
 	held, expected uint64
+	// stored is the load of the calls that have been written to inboxes.
+	stored uint64
+	// routesOver is kept for the routes that stay ready. pairsOver lasts for one block.
+	routesOver overdrafts[*peerRoutes]
+	pairsOver  overdrafts[*pair]
 }
 
 // claim is the number of steps that waiting messages could take.
@@ -153,7 +203,16 @@ func (a *agenda) append(out []byte) []byte {
 			out = append(out, r.id...)
 		}
 	}
-	return codec.AppendUints(out, a.backlog, a.blocked, a.expected)
+	out = codec.AppendUints(out, a.backlog, a.blocked, a.expected)
+	if a.stored > 0 || len(a.routesOver) > 0 {
+		out = codec.AppendUints(out, a.stored)
+	}
+	if len(a.routesOver) > 0 {
+		for _, r := range a.ready {
+			out = codec.AppendUints(out, a.routesOver[r])
+		}
+	}
+	return out
 }
 
 func (s *state) readAgenda() agenda {
@@ -172,6 +231,16 @@ func (s *state) readAgenda() agenda {
 	// The record of rules version 1 ends here.
 	if r.Len() > 0 {
 		a.expected = r.Uint()
+	}
+	// That of rules 4 ends here.
+	if r.Len() > 0 {
+		a.stored = r.Uint()
+	}
+	// A record with no overdraft ends here.
+	if r.Len() > 0 {
+		for _, ready := range a.ready {
+			a.routesOver.add(ready, r.Uint())
+		}
 	}
 	mustDecode("agenda", r.Done())
 	for _, holding := range a.holding {

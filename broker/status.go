@@ -75,6 +75,9 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 }
 
 func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
+	if c, found := v.pendingCall(p, index); found {
+		return v.pendingStatus(p, index, &c)
+	}
 	stored := v.storedCall(p, index)
 	if stored == nil && index <= p.done {
 		return &ferryv1.CallStatus{
@@ -83,14 +86,7 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 		}
 	}
 	record := decodeCall(stored)
-	status := &ferryv1.CallStatus{
-		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
-		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs,
-		CancelSent:    record.cancelSent,
-		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
-		Result:        record.result,
-		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
-	}
+	status := v.savedStatus(p, index, &record)
 	switch {
 	case index > p.received:
 		return status
@@ -100,11 +96,26 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 	default:
 		status.Stage = ferryv1.Stage_STAGE_SETTLED
 	}
-	status.Verdict, status.Reason = ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(record.reason)
-	if record.reason == contract.Executed {
+	setVerdict(status, record.reason)
+	return status
+}
+
+func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.CallStatus {
+	return &ferryv1.CallStatus{
+		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
+		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs,
+		CancelSent:    record.cancelSent,
+		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
+		Result:        record.result,
+		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
+	}
+}
+
+func setVerdict(status *ferryv1.CallStatus, reason contract.Reason) {
+	status.Verdict, status.Reason = ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(reason)
+	if reason == contract.Executed {
 		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
 	}
-	return status
 }
 
 // Pair returns this ledger's end of a pair. A pair that has had no call is all zero.
@@ -125,6 +136,9 @@ func (u *usage) window(source bool, maxCalls, maxBytes uint64) *ferryv1.Window {
 }
 
 func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
+	if p.early != nil {
+		return v.lateStatus(p)
+	}
 	status := &ferryv1.PairStatus{
 		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
 		Unsealed: p.outbox.len() + p.waitlisted(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs,
@@ -132,10 +146,12 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	}
 	terms := &p.routes.peer.Send
 	if p.source {
-		status.Callback = p.done
+		if status.Callback = p.done; v.longTally(p.routes.id).pending > 0 {
+			status.FirstPending = v.longTally(p.longID()).first
+		}
 	} else {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
-		status.AwaitsAck = p.awaitsAck()
+		status.AwaitsAck, status.HandedOver = p.awaitsAck(), p.handedOver()
 	}
 	status.Window = new(p.window()).window(p.source, terms.PairCalls, terms.PairBytes)
 	return status
@@ -201,17 +217,29 @@ func (v *View) Inbox(
 			fmt.Errorf("calls wait on their destination, and %s is this pair's source", v.broker.config.Ledger)
 	}
 	var calls []*ferryv1.WaitingCall
-	if service := v.settings.services[p.name.To]; service != nil && service.admits(p) {
+	if !v.barred(p) {
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
 			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
-				calls = append(calls,
-					&ferryv1.WaitingCall{Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body})
+				calls = append(calls, &ferryv1.WaitingCall{
+					Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
+				})
 				size += len(call.Body)
 			}
 		}
 	}
 	return v.pairStatus(p), calls, nil
+}
+
+// Barred reports whether Inbox shows none of a pair's calls because its service does not allow the caller.
+func (v *View) Barred(named *ferryv1.Pair) bool {
+	p, err := v.find(named)
+	return err == nil && v.barred(p)
+}
+
+func (v *View) barred(p *pair) bool {
+	service := v.settings.services[p.name.To]
+	return service == nil || !service.admits(p)
 }
 
 // Routes returns the routes with each peer, in the order of registration.
@@ -227,6 +255,11 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages + r.waitlist.calls,
 			Undecided: r.undecided, Answered: r.outbound.outcomes,
 			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
+		}
+		if r.told.reads.Has(route.ReadsLong) {
+			long := v.longTally(r.id)
+			statuses[i].LongCalls, statuses[i].Pending, statuses[i].Deferred = long.open, long.pending, long.deferred
+			statuses[i].Overdue = long.overdue
 		}
 		if r.acked != r.head {
 			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,31 +15,15 @@ import (
 // This build runs the rules from OldestRules to NewestRules. Whatever changes the writes, events or
 // statements of any block takes the next number, and applies only where settings.versions.Rules has reached it.
 // That holds for a new kind of transaction, operation or change too: until then it must fail as it does today.
-// See journal/versions.md.
+// A ledger under older rules is lifted. See journal/versions.md and journal/lifting.md.
 const (
-	OldestRules = registry.FirstRules
-	NewestRules = 4
+	OldestRules = registry.OldestRules
+	NewestRules = 5
 )
 
-// Each of these is the first version of the rules that does what it names.
-const (
-	slotRules      = 3 // keeps a pair's open calls in the pair's own record, or else in runs
-	sortingRules   = 3 // makes a handler's writes in the order of their keys
-	groupRules     = 3 // forgets the dated keys of one second together
-	sameKindRules  = 3 // refuses a rotation to another kind of trust root
-	placelessRules = 3 // words a contract's error without its place in the source
-	firstVoteRules = 4 // counts a vote with an oversized result as a vote of its own
-	twoTimesRules  = 4 // judges deadlines by the clock while block time is ahead of it
-	roomRules      = 4 // keeps room in each window for handlers' calls and for callees that answer, whatever is stuck
-	poolRules      = 4 // has slow services share a block's time, however many they are
-	boundRules     = 4 // holds handlers' writes, and the calls that Send handlers make, to a block's capacity
-	distanceRules  = 4 // takes a wait that no hold on its pairs shortens for the usual one
-	debtRules      = 4 // carries what a route seals beyond the intake rate over to its next blocks
-)
-
-// RetryRules is the first version under which the retries of Limited work leave most of its allowance to pairs that
-// can move.
-const RetryRules = 4
+// ErrMustLift is MayRun's answer for a ledger under older rules than OldestRules. Begin lifts it to those, which an
+// earlier release would not do in the same block. So an engine may go on only if no other program runs that block.
+var ErrMustLift = errors.New("this program reads the data of those rules, but makes no block under them")
 
 // BuildWith lists the versions that this program can run, given its contracts.
 func BuildWith(contracts map[string]contract.Contract) registry.Build {
@@ -58,19 +43,24 @@ func BuildWith(contracts map[string]contract.Contract) registry.Build {
 func (b *Broker) Build() registry.Build { return b.build }
 
 // MayRun returns an error that says what to install, unless this program has all the versions that the
-// block at this height needs. state is the state before that block. After an error the node must stop.
+// block at this height needs. state is the state before that block. After any error but ErrMustLift the node must stop.
 func (b *Broker) MayRun(state kv.Reader, height uint64) error {
 	if state.Get(registryHashKey) == nil {
 		return nil // Genesis makes the same check.
 	}
-	return b.mayRun(b.settings(state).Registry, height)
+	r := b.settings(state).Registry
+	if err := b.mayRun(r, height); err != nil {
+		return err
+	}
+	if rules := r.At(height).Rules; rules < OldestRules {
+		return fmt.Errorf("%s is under rules %d: %w", b.config.Ledger, rules, ErrMustLift)
+	}
+	return nil
 }
 
 func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
-	needed := r.InForce()
-	if r.Upgrade != nil && height >= r.Upgrade.Height {
-		needed = needed.With(r.Upgrade.Versions)
-	}
+	needed := r.At(height)
+	needed.Rules = max(needed.Rules, OldestRules)
 	if lacking := b.build.Lacks(needed); !lacking.Empty() {
 		return fmt.Errorf("block %d of %s needs %v, which this program lacks: install a build whose `ferry version` "+
 			"lists that, and start it on the same data",
@@ -121,10 +111,32 @@ func (b *Block) adoptVersions() {
 		panic(kv.Failure{Err: err})
 	}
 	next := *b.settings.Registry
-	next.Versions, next.Upgrade = next.Versions.With(upgrade.Versions), nil
+	var raised registry.Versions
+	if due {
+		raised, next.Upgrade = upgrade.Versions, nil
+	}
+	if b.settings.At(b.env.Height).Rules < OldestRules {
+		raised.Rules, next.Upgrade = OldestRules, afterLift(next.Upgrade)
+	}
+	next.Versions = next.Versions.With(raised)
 	b.setRegistry(&next, "versions")
+	for _, peer := range next.Peers {
+		b.noteMoved(peer.Name)
+	}
 	b.startGrouping()
-	b.notice(event.Upgraded, "", upgrade.String())
+	b.introduceToAll()
+	b.notice(event.Upgraded, "", raised.String())
+}
+
+// afterLift returns what is left of a planned upgrade once the ledger has been lifted, since versions only rise.
+func afterLift(planned *registry.Upgrade) *registry.Upgrade {
+	if planned == nil || planned.Rules > OldestRules {
+		return planned
+	}
+	if len(planned.Contracts) == 0 {
+		return nil
+	}
+	return &registry.Upgrade{Height: planned.Height, Versions: registry.Versions{Contracts: planned.Contracts}}
 }
 
 // handlers returns a contract as it is under these versions. It has none if this program lacks it, and then runs no

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -148,5 +149,5 @@ func TestR17AnUpgradeCanBeCalledOff(t *testing.T) {
 	f.admin(f.b, upgrade(3, "app", 2))
 	f.admin(f.b, registry.Change{Upgrade: &registry.Upgrade{}})
 	f.b.Step()
-	f.equal(f.b.View().Registry().InForce().String(), "rules 4, contract app 1")
+	f.equal(f.b.View().Registry().InForce().String(), fmt.Sprintf("rules %d, contract app 1", broker.NewestRules))
 }

@@ -24,7 +24,9 @@ func (b *Broker) View(reader kv.Reader) *View {
 func (v *View) Registry() *registry.Registry { return v.settings.Registry }
 
 // Due is the last block's Output.Due.
-func (v *View) Due() bool { return v.reader.Get(agendaKey) != nil }
+func (v *View) Due() bool {
+	return v.reader.Get(agendaKey) != nil || v.settings.versions.Rules < OldestRules
+}
 
 // NextSequence is the batch that a session may run next, or zero if the session is forgotten.
 func (v *View) NextSequence(session txn.Session) uint64 { return v.nextSequence(session) }
@@ -99,7 +101,7 @@ func (v *View) QueryContract(service string, input []byte) (output []byte, err e
 	}
 	reader := &appReader{view: v, service: service}
 	var cause any
-	failed := guard(&reader.inBroker, wording{}, func() (err error) {
+	failed := guard(&reader.inBroker, cleanText, func() (err error) {
 		output, err = found.handlers.Query(reader, input)
 		return err
 	}, func(panicked any) { cause = panicked })

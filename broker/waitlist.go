@@ -1,48 +1,60 @@
 package broker
 
 import (
+	"slices"
+
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// An Execute that sends may take more room than its receipt frees, or take it in other windows. Where such handlers
-// call one another, each ends up waiting for a window that only another can empty, however much room they began with.
-// So while its own caller may be waiting for room, such a handler's call is saved without a place, and sealed once it
-// has one. The peer never gets more than its terms allow (R8).
-// See journal/bug-calls-that-call-back-deadlock-after-outage.md.
+// Handlers that waited for room could each wait for a window that only another can empty, however much room they began
+// with. So a handler's call that does not fit is saved without a place, and sealed once it has one. The peer never gets
+// more than its terms allow (R8). Past a quota the handler waits, unless that cannot help.
+// See journal/handlers-quota.md.
+const (
+	// waitlistRules is the first version of the rules in which that holds for every handler.
+	waitlistRules = 5
+	// One service may list so many of its route's windows for one callee, or as many as the route's gain, and twice
+	// that for all.
+	listedWindows = 2
+	// A callee's list stands still once none of its calls has got a place for so many blocks and round trips.
+	standstillTrips = 3
+)
 
 // waitlist is a route's saved calls that have no place in their windows yet.
 type waitlist struct {
 	// pairs have such calls, and take turns.
 	pairs queue
 	listed
-	// gain is the greatest of the runs that have sent on this route. One callee may list that many of its windows.
+	// gain is the greatest of the runs that have sent on this route.
 	gain gain
 
 	// tried counts the turns of this block, and placedBytes what they sealed.
 	tried, placedBytes uint64
+	// woken says that the route is on this block's agenda, and unfinished that its turns ran out before its room did.
+	woken, unfinished bool
 }
 
 // listed counts waitlisted calls.
 type listed struct{ calls, bytes uint64 }
 
-// list counts a call on its route's waitlist, and against its callee. The pair's shares have been read.
-func (p *pair) list(size uint64) {
-	for _, l := range [2]*listed{&p.routes.waitlist.listed, &p.callee.listed} {
+// list counts a call on its route's waitlist, and against its two services. The pair's shares have been read.
+func (b *Block) list(p *pair, size uint64) {
+	counts := []*listed{&p.routes.waitlist.listed, &p.callee.listed, &p.caller.listed}
+	if b.handlersWait() {
+		counts = counts[:2]
+	}
+	for _, l := range counts {
 		l.calls, l.bytes = l.calls+1, l.bytes+size
 	}
 }
 
+// unlist allows for the calls of rules 4, which were not counted against their callers.
 func (p *pair) unlist(size uint64) {
-	for _, l := range [2]*listed{&p.routes.waitlist.listed, &p.callee.listed} {
-		l.calls, l.bytes = l.calls-1, l.bytes-size
+	for _, l := range [3]*listed{&p.routes.waitlist.listed, &p.callee.listed, &p.caller.listed} {
+		l.calls, l.bytes = l.calls-min(l.calls, 1), l.bytes-min(l.bytes, size)
 	}
 }
-
-// gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers.
-type gain struct{ calls, bytes uint64 }
-
-func (g gain) max(other gain) gain { return gain{max(g.calls, other.calls), max(g.bytes, other.bytes)} }
 
 func (w *waitlist) append(out []byte) []byte {
 	return codec.AppendUints(w.pairs.append(out), w.calls, w.bytes, w.gain.calls, w.gain.bytes)
@@ -61,38 +73,48 @@ func (p *pair) waitlisted() uint64 {
 	return p.outbound - p.received - p.usage.calls
 }
 
-// sentWith is what the run will have sent with one more call, and the gain that this shows.
-func (h *handlerContext) sentWith(size uint64) (sent usage, shown gain) {
-	if !h.queued || h.stepping.source || h.block.settings.versions.Rules < roomRules {
-		return sent, shown
-	}
-	sent = usage{calls: 1, bytes: size}
-	for i := range h.sends {
-		sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(h.sends[i].message.Body))
-	}
-	return sent, gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
-}
-
-// mayWaitlist reports whether the run may save a call for which there is no room. A callee may hold no more of the
-// list than is free, so one that is stuck leaves half to the others.
+// mayWaitlist reports whether the run may save a call for which there is no room. A callee may hold no more of its
+// caller's quota than is free, so one that is stuck leaves half to the others.
 func (h *handlerContext) mayWaitlist(p *pair, size uint64) bool {
-	sent, shown := h.sentWith(size)
-	r, own := p.routes, p.callee.listed
-	w, terms, most := &r.waitlist, &r.peer.Send, r.waitlist.gain.max(shown)
-	fits := w.calls+own.calls < 2*most.calls*terms.RouteCalls &&
-		w.bytes+own.bytes+2*size <= 2*most.bytes*terms.RouteBytes
-	// A silent peer is not waiting for this ledger.
-	return sent.calls > 0 && fits && h.stepping.mayHoldUpSource(sent) && !h.block.env.Proposal.DiskLow &&
-		!h.block.silent(r)
+	if h.block.handlersWait() {
+		return h.mayWaitlistByGain(p, size)
+	}
+	terms, caller, callee := &p.routes.peer.Send, p.caller.listed, p.callee.listed
+	_, shown := h.sentWith(size)
+	windows := p.routes.waitlist.gain.max(shown).max(gain{listedWindows, listedWindows})
+	return h.queued && !h.block.env.Proposal.DiskLow &&
+		caller.calls+callee.calls < 2*windows.calls*terms.RouteCalls &&
+		caller.bytes+callee.bytes+2*size <= 2*windows.bytes*terms.RouteBytes
 }
 
-// mayHoldUpSource reports whether a handler at an incoming pair's source could lack room to send so much.
-func (p *pair) mayHoldUpSource(more usage) bool {
-	known, all := p.routes.knownWindows(), &p.routes.inbound
-	// A service is barred from the reserve of its half of the route.
-	barredAt := func(limit uint64) uint64 { return limit/2 - limit/reserveParts }
-	return p.nearlyFull(more) || all.calls+more.calls >= barredAt(known.routeCalls) ||
-		all.bytes+more.bytes+p.routes.peer.Accept.PayloadBytes >= barredAt(known.routeBytes)
+// mustNotWait reports whether a run that found no room on a pair could be what its callee is waiting for. Only an
+// Execute holds a peer's places. A callee that gets on is not waiting, and nor is a silent peer or the ledger's disk.
+func (h *handlerContext) mustNotWait(p *pair) bool {
+	b, r := h.block, p.routes
+	patienceMs := standstillTrips * (int64(r.flight.tripMs) + max(b.env.Interval.Milliseconds(), graceMs))
+	return !b.handlersWait() && h.queued && !h.isAside() && !h.stepping.source && !b.env.Proposal.DiskLow &&
+		b.nowMs-p.callee.movedMs > min(patienceMs, silence.Milliseconds()/2) && !b.silent(r)
+}
+
+// noteMove follows a callee's first listed call, and each that gets its place.
+func (b *Block) noteMove(callee *share) {
+	if callee.movedMs = 0; callee.listed.calls > 0 && !b.handlersWait() {
+		callee.movedMs = b.nowMs
+	}
+}
+
+// wakeWaitlist follows whatever may have made room on a route. A list needs no blocks in between.
+func (b *Block) wakeWaitlist(r *peerRoutes) {
+	if w := &r.waitlist; w.calls > 0 && !w.woken && !b.handlersWait() {
+		if w.woken = true; !slices.Contains(b.agenda.sealing, r) {
+			b.agenda.sealing = append(b.agenda.sealing, r)
+		}
+	}
+}
+
+// waitlistIsDue reports whether the next block must try the route's list, whatever it takes in.
+func (b *Block) waitlistIsDue(r *peerRoutes) bool {
+	return r.waitlist.calls > 0 && (r.waitlist.unfinished || b.handlersWait())
 }
 
 // addToWaitlist keeps the message of a call that is being saved.
@@ -100,6 +122,9 @@ func (b *Block) addToWaitlist(s *send) {
 	p := s.pair
 	if s.message.Index == p.received+p.usage.calls+1 {
 		p.routes.waitlist.pairs.push(p.id)
+	}
+	if p.callee.movedMs == 0 {
+		b.noteMove(p.callee)
 	}
 	b.set(b.keys.numbered(tagWaitlisted, p.id, s.message.Index), s.message.AppendTo(b.value[:0]))
 	b.touch(p)
@@ -110,7 +135,8 @@ func (b *Block) placeWaitlisted() {
 	for _, r := range b.agenda.sealing {
 		w := &r.waitlist
 		maxTurns, maxBytes := b.intakeOf(r, b.env.Interval)
-		for refused := uint64(0); refused < w.pairs.len() && w.tried < maxTurns && w.placedBytes < maxBytes; w.tried++ {
+		var refused uint64
+		for ; refused < w.pairs.len() && w.tried < maxTurns && w.placedBytes < maxBytes; w.tried++ {
 			p := b.pairByID(b.pop(&w.pairs))
 			if refused++; b.placeNext(p) {
 				refused = 0
@@ -120,6 +146,7 @@ func (b *Block) placeWaitlisted() {
 			}
 			r.dirty = true
 		}
+		w.unfinished = refused < w.pairs.len()
 	}
 }
 
@@ -127,7 +154,7 @@ func (b *Block) placeWaitlisted() {
 func (b *Block) placeNext(p *pair) bool {
 	w, index := &p.routes.waitlist, p.received+p.usage.calls+1
 	call := decodeCall(b.storedCall(p, index))
-	if b.fullWindow(p, call.size, pressedHandler) != "" {
+	if b.fullWindow(p, call.size, aHandler) != "" {
 		return false
 	}
 	key := b.keys.numbered(tagWaitlisted, p.id, index)
@@ -137,6 +164,7 @@ func (b *Block) placeNext(p *pair) bool {
 	mustDecode("waitlist", stored.Done())
 	w.placedBytes += call.size
 	p.unlist(call.size)
+	b.noteMove(p.callee)
 	b.takePlace(p, call.size)
 	b.emit(&outgoing{pair: p, message: message})
 	if call.cancelSent {

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -94,19 +93,19 @@ func TestR8HandlersThatCallBackDoNotDeadlockAfterARaiseUnderOlderRules(t *testin
 	terms := brokertest.Terms()
 	terms.PairCalls, terms.RouteCalls = 160, 640
 	services := map[string]contract.Contract{"app": {Execute: brood{calls: []int{2}}.execute}}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, FirstRules: true},
-		brokertest.Spec{Name: "b", Services: services, FirstRules: true})
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
 	f := &fixture{T: t, a: ledgers[0], b: ledgers[1]}
 	for l, peer := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
-		raised := *l.View().Registry().Peer(peer)
-		raised.Accept.PairCalls, raised.Accept.RouteCalls = 4*terms.PairCalls, 4*terms.RouteCalls
-		f.admin(l, registry.Change{SetPeer: &raised})
-		f.admin(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}})
+		l.Age(func(r *registry.Registry) {
+			raised := &r.Peer(peer).Accept
+			raised.PairCalls, raised.RouteCalls = 4*terms.PairCalls, 4*terms.RouteCalls
+			r.Upgrade = &registry.Upgrade{Height: 1, Versions: registry.Versions{Rules: broker.NewestRules}}
+		})
 		l.Step()
 		f.equal(l.View().Registry().Versions.Rules, uint32(broker.NewestRules))
 	}
 	sent := f.fill(f.a, "b", 1) + f.fill(f.b, "a", 1)
 	f.equal(sent, 300)
-	openbug.Shows(t, "Handlers that call each other back can stall after a raise that came before rules 4",
-		notAllExecuted(3*sent, f.a, f.b))
+	f.allExecuted(3*sent, f.a, f.b)
 }

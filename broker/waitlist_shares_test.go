@@ -6,7 +6,6 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestR8AStuckCalleeLeavesRoomOnTheWaitlist(t *testing.T) {
@@ -16,8 +15,9 @@ func TestR8AStuckCalleeLeavesRoomOnTheWaitlist(t *testing.T) {
 }
 
 func TestR8SeveralStuckCalleesLeaveRoomOnTheWaitlist(t *testing.T) {
-	openbug.Shows(t, "Several stuck callees at both ends of a route can stall handlers that call back",
-		outageBeside(t, "s1", "s2", "s3", "s4", "s5", "s6"))
+	if err := outageBeside(t, "s1", "s2", "s3", "s4", "s5", "s6"); err != nil {
+		t.Error(err)
+	}
 }
 
 // outageBeside has desk on each ledger forward to each stuck callee on the other, until it may waitlist no more. Then

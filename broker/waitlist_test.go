@@ -9,7 +9,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -21,6 +20,7 @@ type brood struct {
 	// stuck holds up the last generation.
 	stuck *bool
 	keys  *[]string
+	rules uint32
 }
 
 func (b brood) execute(ctx contract.Context, call contract.Call) ([]byte, error) {
@@ -49,7 +49,10 @@ func (b brood) ledgers(t *testing.T) *fixture {
 	terms := brokertest.Terms()
 	terms.PairCalls, terms.RouteCalls = 160, 640
 	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = 1000, 16_000, 64_000
-	return twoLedgers(t, terms, contract.Contract{Execute: b.execute})
+	services := map[string]contract.Contract{"app": {Execute: b.execute}}
+	both := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, Rules: b.rules},
+		brokertest.Spec{Name: "b", Services: services, Rules: b.rules})
+	return &fixture{T: t, a: both[0], b: both[1]}
 }
 
 // fill has an app send until it is refused, and returns how many calls were saved.
@@ -67,11 +70,12 @@ func TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock(t *testing.T) {
 		brood
 		lanes int
 	}{
-		"two calls":           {brood{calls: []int{2}}, 1},
-		"from many lanes":     {brood{calls: []int{3}}, 8},
-		"the most calls":      {brood{calls: []int{broker.MaxSends}}, 1},
-		"several generations": {brood{calls: []int{2, 2, 1}}, 1},
-		"one larger call":     {brood{calls: []int{1}, bytes: 900}, 1},
+		"two calls":               {brood{calls: []int{2}}, 1},
+		"from many lanes":         {brood{calls: []int{3}}, 8},
+		"the most calls":          {brood{calls: []int{broker.MaxSends}}, 1},
+		"the most, under rules 4": {brood{calls: []int{broker.MaxSends}, rules: broker.OldestRules}, 1},
+		"several generations":     {brood{calls: []int{2, 2, 1}}, 1},
+		"one larger call":         {brood{calls: []int{1}, bytes: 900}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := c.ledgers(t)
@@ -99,25 +103,88 @@ func TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock(t *testing.T) {
 	}
 }
 
+// These are more than the quota holds. No ledger waits for a stall limit.
 func TestR8CallsThatMultiplyForGenerationsAllSettle(t *testing.T) {
 	f := brood{calls: []int{4, 4, 4}}.ledgers(t)
-	due := (f.fill(f.a, "b", 1) + f.fill(f.b, "a", 1)) * (1 + 4 + 16 + 64)
-	settled := func() int { return len(f.a.Outcomes()) + len(f.b.Outcomes()) }
-	var wrong error
-	for before := 0; wrong == nil && before < due; before = settled() {
-		for range 20 {
+	f.equal(f.fill(f.a, "b", 1)+f.fill(f.b, "a", 1), 300)
+	for before := uint64(0); ; {
+		for range 10 {
 			f.roundTrip()
 		}
-		if settled() == before {
-			wrong = fmt.Errorf("after %d of %d outcomes, each ledger's handlers wait for the other's", before, due)
+		ab, ba := f.a.View().Routes()[0], f.b.View().Routes()[0]
+		f.equal(ab.Settled+ba.Settled > before, true)
+		if before = ab.Settled + ba.Settled; before == ab.Saved+ba.Saved {
+			break
 		}
 	}
-	openbug.Shows(t, "Calls that multiply for several generations between two ledgers can outgrow any bounded queue",
-		wrong)
+	ends := map[string]bool{}
+	for _, outcome := range append(f.a.Outcomes(), f.b.Outcomes()...) {
+		ends[fmt.Sprintf("%v %s", outcome.Reason, outcome.Result)] = true
+	}
+	f.equal(ends, map[string]bool{"executed ": true, "refused busy": true})
 }
 
-func TestR8AWaitlistIsBoundedAndKeepsOnlyItsPairWaiting(t *testing.T) {
+func TestR8PastItsQuotaAnExecuteWaitsForASlowCallee(t *testing.T) {
+	f, sent := brood{calls: []int{2}}.ledgers(t), 0
+	for range 25 {
+		f.a.Env.Steps = 400
+		sent += f.fill(f.a, "b", 1)
+		f.a.Env.Steps = 310
+		f.roundTrip()
+	}
+	f.equal(f.pair(f.b, 0).HoldDetail, "not ready: window_full")
+	f.allExecuted(3*sent, f.a, f.b)
+}
+
+func TestR8PastItsQuotaAnExecuteIsToldOfAStuckCallee(t *testing.T) {
 	f := brood{calls: []int{2}, stuck: new(true)}.ledgers(t)
+	for range 5 {
+		f.fill(f.a, "b", 1)
+		f.roundTrip()
+	}
+	for range 5 {
+		f.roundTrip()
+	}
+	// The pair's window and twice the route's hold the calls of 720 runs.
+	outcomes := f.a.Outcomes()
+	f.equal([]any{len(outcomes), outcomes[719].Reason, string(outcomes[len(outcomes)-1].Result)},
+		[]any{750, contract.Executed, contract.ErrBusy.Error()})
+	f.equal([]any{f.b.View().Routes()[0].Unsealed, f.b.View().Due()}, []any{uint64(1280), false})
+	ops := append(f.calls(0, "\x01"), f.echoes(1)...)
+	ops[0].Peer.Ledger, ops[1].Peer.Ledger = "a", "a"
+	f.codes(f.b.Do(ops...), event.Full, event.Saved)
+}
+
+func TestR8PastItsQuotaAnExecuteWaitsForASilentPeer(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.PairCalls, terms.RouteCalls = 160, 400
+	forward := contract.Contract{Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) {
+		_, err := ctx.Send(contract.Request{To: contract.Address{Ledger: "c", Service: broker.Echo}})
+		return nil, err
+	}}
+	services := map[string]contract.Contract{"app": forward}
+	all := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services}, brokertest.Spec{Name: "c"})
+	f, sent := &fixture{T: t, a: all[0], b: all[1]}, 0
+	for range 50 {
+		sent += saved(f.a.Do(f.calls(0, many("x", 20)...)...))
+		f.roundTrip()
+	}
+	f.equal([]any{sent, f.pair(f.b, 0).Inbound}, []any{1000, uint64(160 + 2*400)})
+	f.allExecuted(2*sent, all...)
+}
+
+func TestR8CallsThatRules4ListedArePlacedAfterAnUpgrade(t *testing.T) {
+	f := brood{calls: []int{3}, rules: broker.OldestRules}.ledgers(t)
+	sent := f.fill(f.a, "b", 1)
+	f.b.Receive(f.a)
+	f.equal(f.b.View().Routes()[0].Unsealed > 0, true)
+	f.upgrade(f.b)
+	f.allExecuted(4*sent, f.a, f.b)
+}
+
+func TestR8UnderRules4AWaitlistIsBoundedAndKeepsOnlyItsPairWaiting(t *testing.T) {
+	f := brood{calls: []int{2}, stuck: new(true), rules: broker.OldestRules}.ledgers(t)
 	for range 25 {
 		f.fill(f.a, "b", 1)
 		f.roundTrip()
@@ -129,8 +196,8 @@ func TestR8AWaitlistIsBoundedAndKeepsOnlyItsPairWaiting(t *testing.T) {
 	f.codes(f.b.Do(ops...), event.Full, event.Saved)
 }
 
-func TestR8NoCallIsWaitlistedForACallerThatHasRoom(t *testing.T) {
-	f := brood{calls: []int{2}, stuck: new(true)}.ledgers(t)
+func TestR8UnderRules4NoCallIsWaitlistedForACallerThatHasRoom(t *testing.T) {
+	f := brood{calls: []int{2}, stuck: new(true), rules: broker.OldestRules}.ledgers(t)
 	for range 10 {
 		f.a.Do(f.calls(0, many("\x00", 10)...)...)
 		f.roundTrip()

@@ -16,13 +16,13 @@ type Run struct {
 	Handler string
 	Pair    contract.Pair
 	Index   uint64
-	// Key is set for a Send.
+	// Key is set for a Send or an Invoke.
 	Key string
 }
 
 // Call names the run in any block.
 func (r Run) Call() skip.Call {
-	if r.Handler == "Send" {
+	if r.forApp() {
 		return skip.Call{Handler: r.Handler, Pair: r.Pair, Key: r.Key}
 	}
 	return skip.Call{Handler: r.Handler, Pair: r.Pair, Index: r.Index}
@@ -32,7 +32,9 @@ func (r Run) Call() skip.Call {
 func (r Run) Order() skip.Order { return skip.Order{Height: r.Height, Call: r.Call()} }
 
 // Work names the limit that the run counts against.
-func (r Run) Work() Work { return Work{r.Service, r.Handler == "Send"} }
+func (r Run) Work() Work { return Work{r.Service, r.forApp()} }
+
+func (r Run) forApp() bool { return skip.Call{Handler: r.Handler}.ByKey() }
 
 func (r Run) String() string {
 	return fmt.Sprintf("%s of service %s, for index %d of %v -> %v lane %d, in block %d", r.Handler, r.Service, r.Index,
@@ -62,14 +64,17 @@ func (h *handlerContext) watched(handler func() error) *failure {
 	}
 	watcher := b.broker.watcher
 	if watcher == nil {
-		return guard(&h.inBroker, b.wording(), handler, func(any) {})
+		return guard(&h.inBroker, placeless, handler, func(any) {})
 	}
 	watcher.Started(h.named())
 	defer watcher.Ended()
-	return guard(&h.inBroker, b.wording(), handler, watcher.Panicked)
+	return guard(&h.inBroker, placeless, handler, watcher.Panicked)
 }
 
 func (h *handlerContext) named() Run {
+	if h.isAside() {
+		return h.aside
+	}
 	b := h.block
 	run := Run{Height: b.env.Height, Service: h.service}
 	if !h.queued {
@@ -77,7 +82,7 @@ func (h *handlerContext) named() Run {
 		run.Key = h.sends[0].key
 		return run
 	}
-	run.Handler, run.Pair, run.Index = "Execute", b.addresses(h.stepping), h.stepping.done+1
+	run.Handler, run.Pair, run.Index = "Execute", b.addresses(h.stepping), h.index
 	if h.stepping.source {
 		run.Handler = h.settling
 	}

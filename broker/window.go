@@ -24,8 +24,12 @@ func (u *usage) read(r *codec.Reader) {
 // share is one service's usage of a route, at one of its ends.
 type share struct {
 	usage
-	credit                credit
-	listed                listed
+	credit credit
+	listed listed
+	// unsealed is the load of a callee's calls that are in outboxes.
+	unsealed uint64
+	// movedMs is when a callee's waitlisted calls last got on, if it has any.
+	movedMs               int64
 	key                   []byte
 	wished, loaded, dirty bool
 }
@@ -33,11 +37,16 @@ type share struct {
 // append leaves out the last parts while they are zero, as they are under older rules.
 func (s *share) append(out []byte) []byte {
 	out = s.usage.append(out)
-	if s.credit != (credit{}) || s.listed != (listed{}) {
+	hasLast := s.unsealed > 0 || s.movedMs > 0
+	hasListed := s.listed != listed{} || hasLast
+	if s.credit != (credit{}) || hasListed {
 		out = codec.AppendUints(out, s.credit.calls, s.credit.bytes)
 	}
-	if s.listed != (listed{}) {
+	if hasListed {
 		out = codec.AppendUints(out, s.listed.calls, s.listed.bytes)
+	}
+	if hasLast {
+		out = codec.AppendUints(out, s.unsealed, uint64(s.movedMs))
 	}
 	return out
 }
@@ -49,6 +58,9 @@ func (s *share) read(r *codec.Reader) {
 	}
 	if r.Len() > 0 {
 		s.listed = listed{r.Uint(), r.Uint()}
+	}
+	if r.Len() > 0 {
+		s.unsealed, s.movedMs = r.Uint(), r.Int()
 	}
 }
 
@@ -90,8 +102,7 @@ func (s *state) windows(p *pair) [4]*usage {
 	return [4]*usage{&p.usage, &p.caller.usage, &p.callee.usage, &p.routes.outbound}
 }
 
-// handlerParts gives handlers one part in so many of each window. Otherwise apps on two ledgers could fill both
-// windows with calls whose handlers each need a place in the other.
+// handlerParts gives handlers one part in so many of each window, so that apps cannot keep their calls waitlisted.
 const handlerParts = 16
 
 // A claimant is who wants a place for a call. Each may fill more of a window than the one before.
@@ -99,17 +110,17 @@ type claimant int
 
 const (
 	anApp claimant = iota
+	// unpressedHandler is, under rules 4, that of a pair which is not nearly full itself.
+	unpressedHandler
 	aHandler
-	// pressedHandler is that of a pair which is nearly full itself.
-	pressedHandler
 )
 
 func (h *handlerContext) claimant() claimant {
 	switch {
 	case !h.queued:
 		return anApp
-	case h.stepping.nearlyFull(usage{}):
-		return pressedHandler
+	case h.block.handlersWait() && !h.stepping.nearlyFull(usage{}):
+		return unpressedHandler
 	}
 	return aHandler
 }
@@ -117,9 +128,8 @@ func (h *handlerContext) claimant() claimant {
 // demand is what a window would hold with a new call of some size, as that call must count it.
 func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, who claimant) usage {
 	needs := usage{calls: 1, bytes: size}
-	// Many pairs' handlers may send on one pair, and must not fill it for the handler that its own calls wait for.
-	mayFill := who == pressedHandler || who == aHandler && window != &p.usage
-	if b.settings.versions.Rules >= roomRules && !mayFill {
+	mayFill := who == aHandler || who == unpressedHandler && window != &p.usage
+	if !mayFill {
 		needs = usage{calls: limit.calls/handlerParts + 1, bytes: max(size, limit.bytes/handlerParts)}
 	}
 	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
@@ -127,17 +137,6 @@ func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, who cla
 		needs.calls, needs.bytes = needs.calls+window.outcomes, needs.bytes+window.resultBytes
 	}
 	return usage{calls: window.calls + needs.calls, bytes: window.bytes + needs.bytes}
-}
-
-// nearlyFull reports whether the pair is an incoming one, on which its source may be waiting for room to
-// send so much more than one call.
-func (p *pair) nearlyFull(more usage) bool {
-	if p.source {
-		return false
-	}
-	known, use := p.routes.knownWindows(), p.window()
-	return use.calls+more.calls >= known.pairCalls-2*known.pairCalls/handlerParts ||
-		use.bytes+more.bytes+p.routes.peer.Accept.PayloadBytes > known.pairBytes-known.pairBytes/handlerParts
 }
 
 // fullWindow names a window with no room for a call of this size, or returns "".
@@ -181,7 +180,7 @@ func (b *Block) takePlace(p *pair, size uint64) {
 }
 
 func (b *Block) saveShare(s *share) {
-	if s.usage == (usage{}) && s.credit == (credit{}) && s.listed == (listed{}) {
+	if s.usage == (usage{}) && s.credit == (credit{}) && s.listed == (listed{}) && s.unsealed == 0 {
 		b.store.Delete(s.key)
 		return
 	}

@@ -10,18 +10,10 @@ import (
 // sourcePlaces matches what libraries of errors add to a text: " [dir/file.go:10]", or the frames of a stack.
 var sourcePlaces = regexp.MustCompile(` \[[^\[\]\n]*\.go:\d+\]|\n[^\n]*\n\t[^\n]*\.(go|s):\d+( \+0x[0-9a-f]+)?`)
 
-// wording makes a handler's failure into text for receipts and state.
-type wording struct {
-	// placeless leaves out places in the source code, which differ between two builds of one contract.
-	placeless bool
-}
-
-func (b *Block) wording() wording {
-	return wording{placeless: b.settings.versions.Rules >= placelessRules || b.env.PlacelessErrors}
-}
-
-func (w wording) of(text string) string {
-	if w.placeless && strings.Contains(text, ".go:") {
+// placeless makes a handler's failure into text for receipts and state. It leaves out places in the source code, which
+// differ between two builds of one contract.
+func placeless(text string) string {
+	if strings.Contains(text, ".go:") {
 		text = sourcePlaces.ReplaceAllString(text, "")
 	}
 	return cleanText(text)

@@ -11,7 +11,7 @@ func (b *Block) makeReady(p *pair) {
 	if r.ready.len() == 0 {
 		b.agenda.ready = append(b.agenda.ready, r)
 	}
-	r.ready.push(p)
+	b.pushReady(p)
 	r.dirty = true
 }
 
@@ -32,19 +32,28 @@ func (b *Block) step(p *pair) bool {
 
 // workReady takes a step for each of a route's pairs in turn (R9). The pairs of a service that has spent its
 // allowance wait for the next block, and those that had no turn in this one go first.
-func (b *Block) workReady() {
+func (b *Block) workReady(turnBytes int) {
 	var putOff []*pair
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
-	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, func(r *peerRoutes) bool {
-		p := b.nextTurn(&r.ready)
+	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, turnBytes, func(r *peerRoutes) bool {
+		p, before := b.nextReady(&r.ready), b.markFill()
+		for r.ready.len() > 0 && b.agenda.pairsOver.sitsOut(p) {
+			b.pushReady(p)
+			p = b.nextReady(&r.ready)
+		}
 		if allowance := b.allowance(p.queuedWork()); allowance == Spent || allowance == Limited && b.retries.lead {
 			putOff = append(putOff, p)
 		} else if b.step(p) {
-			r.ready.push(p)
+			// A pair that is alone on its route took nothing from another.
+			if r.ready.len() > 0 {
+				b.agenda.pairsOver.add(p, b.overdrawn(before, turnBytes))
+			}
+			b.pushReady(p)
 		}
 		return r.ready.len() > 0
 	})
-	for _, p := range b.servedLast(putOff) {
+	b.backlogs.putOff = b.servedLast(putOff)
+	for _, p := range b.backlogs.putOff {
 		b.makeReady(p)
 	}
 }
@@ -55,7 +64,8 @@ func (b *Block) Work(steps, bytes int) {
 	b.placeWaitlisted()
 	whole, before := b.env, b.stats.Steps
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
-	b.workReady()
+	b.keepAppointments()
+	b.workReady(whole.turnBytes())
 	b.holdStuck()
 	b.env, b.worked = whole, b.worked+b.stats.Steps-before
 	b.prepareEnd()
@@ -63,18 +73,24 @@ func (b *Block) Work(steps, bytes int) {
 
 // inTurn goes round the routes for as long as they want turns and the block has them. It returns
 // those that want more, in the order in which the next block should go on.
-func (b *Block) inTurn(round []*peerRoutes, turns int, take func(*peerRoutes) (more bool)) []*peerRoutes {
+func (b *Block) inTurn(round []*peerRoutes, turns, turnBytes int, take func(*peerRoutes) (more bool)) []*peerRoutes {
 	for len(round) > 0 {
 		again := round[:0]
 		for i, r := range round {
-			turns--
-			if turns < 0 || b.full() {
+			if turns <= 0 || b.full() {
 				return slices.Concat(round[i:], again)
 			}
+			if b.agenda.routesOver.sitsOut(r) {
+				again = append(again, r)
+				continue
+			}
+			turns--
 			r.dirty = true
+			before := b.markFill()
 			if take(r) {
 				again = append(again, r)
 			}
+			b.agenda.routesOver.add(r, b.overdrawn(before, turnBytes))
 		}
 		round = again
 	}

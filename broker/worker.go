@@ -19,42 +19,6 @@ const (
 	leastMargin       = 500 * time.Millisecond
 )
 
-// workerRecord is what all the pairs of one worker's service share.
-type workerRecord struct {
-	name string
-	txn.Baton
-
-	// The rest lasts for one block. A dirty record is written with one of its pairs.
-	dirty, outdated bool
-}
-
-func (s *state) worker(name string) *workerRecord {
-	if found := s.decoded.workers[name]; found != nil {
-		return found
-	}
-	w := &workerRecord{name: name}
-	if stored := s.reader.Get(s.keys.named(tagWorker, name, "")); stored != nil {
-		r := codec.NewReader(stored)
-		w.Holder, w.Version = txn.Shift(r.Uint()), uint32(r.Uint())
-		mustDecode("worker", r.Done())
-	}
-	s.decoded.workers[name] = w
-	return w
-}
-
-// outdate bars every shift that has begun but does not hold the baton (W2).
-func (w *workerRecord) outdate() {
-	if !w.outdated {
-		w.dirty, w.outdated = true, true
-		w.Version++
-	}
-}
-
-func (b *Block) saveWorker(w *workerRecord) {
-	w.dirty = false
-	b.set(b.keys.named(tagWorker, w.name, ""), codec.AppendUints(b.value[:0], uint64(w.Holder), uint64(w.Version)))
-}
-
 // voting is the part of a pair's record that only a worker's pair uses.
 type voting struct {
 	// Calls with an earlier deadline are not offered. It changes only together with the round.
@@ -63,77 +27,117 @@ type voting struct {
 	marginMs int64
 	// late means that a void vote has come since the cutoff passed.
 	late bool
+	// The calls up to handed are known to have been handed over in this round, and the first of them at handedMs.
+	handed   uint64
+	handedMs int64
 }
 
 func (v *voting) append(out []byte) []byte {
 	if *v == (voting{}) {
 		return out
 	}
-	return codec.AppendBool(codec.AppendUints(out, uint64(v.cutoffMs), uint64(v.marginMs)), v.late)
+	out = codec.AppendBool(codec.AppendUints(out, uint64(v.cutoffMs), uint64(v.marginMs)), v.late)
+	if v.handed == 0 {
+		return out
+	}
+	return codec.AppendUints(out, v.handed, uint64(v.handedMs))
 }
 
 func (v *voting) read(r *codec.Reader) {
 	if r.Len() > 0 {
-		*v = voting{r.Int(), r.Int(), r.Bool()}
+		v.cutoffMs, v.marginMs, v.late = r.Int(), r.Int(), r.Bool()
+	}
+	if r.Len() > 0 {
+		v.handed, v.handedMs = r.Uint(), r.Int()
 	}
 }
 
 // round is what a vote on the pair must carry to count.
-func (s *state) round(p *pair) uint64 { return s.worker(p.name.To).Holder.Round(p.round) }
+func (s *state) round(p *pair) uint64 { return s.worker(p.name.To).holder(p).Round(p.round) }
 
-// vote keeps a worker's answer until its call's turn. The first vote of a round stands (W1, W2).
-func (b *Block) vote(op *txn.Op) event.Result {
+// work takes any operation that is made for a worker.
+func (b *Block) work(op *txn.Op) event.Result {
 	if !b.settings.services[op.Service].isWorker() {
 		return refuse(event.UnknownService, "%s has no worker's service %s", b.broker.config.Ledger, op.Service)
+	}
+	if op.Kind == txn.Swamped {
+		return b.takeSwamped(b.worker(op.Service))
+	}
+	if op.Kind == txn.Applied {
+		return b.takeApplied(b.worker(op.Service), op)
+	}
+	if op.Kind == txn.Join || op.Kind == txn.Leave {
+		return b.changeCrew(b.worker(op.Service), op)
 	}
 	r := b.routesWith(op.Peer.Ledger)
 	if r == nil {
 		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	}
 	p, w := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane}), b.worker(op.Service)
-	shift := txn.ShiftOf(op.Round, p.round)
 	switch {
-	case op.IsSign() && b.settings.versions.Rules >= txn.SignRules:
-		if shift == w.Holder && p.done < p.received {
-			sign := event.Offer{Place: p.place(0), Last: p.received, Round: op.Round}
-			b.events.Offers = sign.AppendTo(b.events.Offers)
+	case op.Kind == txn.Sign:
+		return b.takeSign(w, p, op)
+	case op.Kind == txn.Ballot:
+		return b.takeBallot(w, p, op)
+	case op.IsSign() && b.settings.versions.Rules < txn.WorkRules:
+		if txn.ShiftOf(op.Round, p.round) == w.Holder && p.done < p.received {
+			b.showSign(p, op.Round)
 		}
 		return event.Result{Code: event.Done}
-	case op.Index == 0 || op.Index > p.received:
-		return refuse(event.NotFound, "call %d has not arrived", op.Index)
-	case !w.Admits(shift):
+	}
+	return b.vote(w, p, op.Round, op.Cast())
+}
+
+// takeBallot answers as its last vote does.
+func (b *Block) takeBallot(w *workerRecord, p *pair, op *txn.Op) (result event.Result) {
+	for _, cast := range op.Votes {
+		if result = b.vote(w, p, op.Round, cast); result.Code == event.Done && cast.Answer != txn.Passes {
+			b.attend(w)
+			b.handOver(p, cast.Index, b.nowMs)
+		}
+	}
+	return result
+}
+
+// vote keeps a worker's answer until its call's turn. The first vote of a round stands (W1, W2).
+func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) event.Result {
+	shift := txn.ShiftOf(round, p.round)
+	switch holds := shift == w.holder(p); {
+	case cast.Index == 0 || cast.Index > p.received:
+		return refuse(event.NotFound, "call %d has not arrived", cast.Index)
+	case !holds && !w.Admits(shift):
 		if !p.late && p.done < p.received && b.clockMs > p.cutoffMs {
 			p.late = true
 			b.touch(p)
 		}
 		return event.Result{Code: event.TooLate, Detail: "the round is over"}
-	case op.Index <= p.done:
+	case cast.Index <= p.done:
 		return event.Result{Code: event.TooLate, Detail: "the call is decided"}
-	case shift != w.Holder:
-		w.Holder = shift
+	case !holds:
+		w.Holder, w.Crew = shift, nil
 		w.outdate()
 		b.touch(p)
 	}
 
-	m, result := b.remark(p, op.Index), op.Body
-	oversized := op.Oversized || uint64(len(result)) > r.peer.Send.PayloadBytes
-	if oversized && !op.Accept {
-		result, oversized = []byte(cleanText(string(result))), false
+	if uint64(len(cast.Result)) > p.routes.peer.Send.PayloadBytes {
+		if cast.Answer == txn.Refuses {
+			cast.Result = []byte(cleanText(string(cast.Result)))
+		} else {
+			cast.Answer = txn.AcceptsOversized
+		}
 	}
-	castOversized := oversized && b.settings.versions.Rules >= firstVoteRules
-	if castOversized {
-		result = nil
+	if cast.Answer > txn.Accepts {
+		cast.Result = nil
 	}
-	if m.voted && (m.accept != op.Accept || m.oversized != castOversized || !bytes.Equal(m.result, result)) {
-		return refuse(event.TooLate, "call %d already has another vote", op.Index)
+	m := b.remark(p, cast.Index)
+	if m.voted && (m.answer != cast.Answer || !bytes.Equal(m.result, cast.Result)) {
+		return refuse(event.TooLate, "call %d already has another vote", cast.Index)
 	}
-	if oversized {
+	if cast.Answer == txn.AcceptsOversized {
 		m.condemn(contract.Failed, p)
 	}
-	if !oversized || castOversized {
-		m.voted, m.accept, m.oversized, m.round, m.result = true, op.Accept, oversized, op.Round, result
-	}
-	b.setRemark(p, op.Index, m)
+	m.voted, m.answer, m.round, m.result = true, cast.Answer, round, cast.Result
+	b.setRemark(p, cast.Index, m)
 	return event.Result{Code: event.Done}
 }
 
@@ -151,7 +155,13 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{reason: contract.Stalled}
 	case !m.voted:
 		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
-	case m.accept:
+	case m.answer == txn.Passes:
+		return ruling{reason: contract.Stalled}
+	case m.answer == txn.Defers && b.mayDefer(p, call):
+		return ruling{reason: contract.Pending}
+	case m.answer == txn.Defers:
+		return ruling{reason: contract.Failed, result: []byte(contract.ErrNotLong.Error())}
+	case m.accepts():
 		return ruling{result: m.result}
 	}
 	return ruling{reason: contract.Refused, result: m.result}
@@ -168,14 +178,21 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 	if m.voted {
 		b.worker(p.name.To).outdate()
 	}
+	if reason == contract.Executed {
+		b.worker(p.name.To).books.noteExecuted(b.env.Height, b.nowMs)
+	}
+	if call.Index >= p.handed {
+		p.handed, p.handedMs = 0, 0
+	}
 	switch {
-	case reason == contract.Executed || reason == contract.Refused:
+	case reason == contract.Executed || reason == contract.Refused || reason == contract.Pending:
 		p.marginMs, p.late = 0, false
-	case m.voted && !m.accept:
+	case m.voted && !m.accepts():
 	case call.DeadlineMs < p.cutoffMs || m.doom != contract.Executed && m.hiddenFrom <= p.round:
 		// It was not offered in this round.
 	default:
 		p.round++
+		p.handed, p.handedMs = 0, 0
 		p.cutoffMs = max(p.cutoffMs, b.clockMs)
 		if reason == contract.Expired && (m.voted || p.late) && service != nil {
 			first := max(firstMarginBlocks*b.env.Interval, leastMargin)
@@ -184,9 +201,6 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 		}
 	}
 }
-
-// Baton says whose votes count for a worker's service.
-func (v *View) Baton(service string) txn.Baton { return v.worker(service).Baton }
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).
 func (v *View) offers(p *pair, call *route.Message) bool {

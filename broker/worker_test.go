@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -178,7 +179,7 @@ func TestBlocksShowOnlyTheHoldersSignsOfLifeW2(t *testing.T) {
 	before := f.b.View().Baton("worker")
 	for shift, want := range map[txn.Shift]int{holder: 1, f.newShift(2): 0} {
 		sign := f.yeses(shift, 0, 0)[0]
-		sign.MakeSign()
+		sign.Kind, sign.Index = txn.Sign, 0
 		signs := 0
 		for offer, err := range event.Offers(f.b.Step(f.b.Sign("gateway", sign)).Events.Offers) {
 			if f.equal(err, nil); offer.IsSign() && offer.Round == sign.Round {
@@ -188,4 +189,20 @@ func TestBlocksShowOnlyTheHoldersSignsOfLifeW2(t *testing.T) {
 		f.equal(signs, want)
 		f.equal(f.b.View().Baton("worker"), before)
 	}
+}
+
+func TestTheVerdictOnABarredCallersCallHasNoPayload(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.admin(f.b, registry.Change{
+		SetService: &registry.Service{Name: "worker", Contract: registry.Worker, Callers: []string{"c/app"}},
+	})
+	call := f.jobs(0, 1, 0)[0]
+	call.Body = []byte("not for this worker")
+	f.a.Do(call)
+	var payloads []string
+	for verdict, err := range event.Verdicts(f.b.Step(f.a.Pending(f.b)...).Events.Verdicts) {
+		f.equal(err, nil)
+		payloads = append(payloads, string(verdict.Payload))
+	}
+	f.equal(payloads, []string{""})
 }

@@ -38,14 +38,16 @@ type Draft struct {
 // Config describes the node that an Engine is to open.
 type Config struct {
 	Spec
-	// Nodes are all of the ledger's, in the order of the network file. The one to open is at Index, and has Key.
+	// Nodes are all that the ledger has now, in the network file's order. The one to open is at Index, and has Key.
 	Nodes []Node
 	Index int
 	Key   ed25519.PrivateKey
 	// KeysDir is the node's directory of secrets, and DataDir its directory for everything else.
 	KeysDir, DataDir string
-	Logger           *slog.Logger
-	Metrics          prometheus.Registerer
+	// StateDir is for the little that must outlive the node's data. Unlike KeysDir, it can always be written.
+	StateDir string
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // Node is a ledger's node in the network file.

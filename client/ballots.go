@@ -1,137 +1,180 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
-
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
-	// maxVotingBytes bounds the requests that wait for finality, of which each counts for at least leastVoteBytes.
-	// A busy worker sends a small one every voteLinger, and has room for 100 s of those.
-	maxVotingBytes, leastVoteBytes = 64 << 20, 32 << 10
-	// maxUnsentBallots is how far the handler may run ahead of those.
-	maxUnsentBallots = 64
-	// voteLinger is how long a vote waits for others to share its request, while the worker is busy.
-	voteLinger = 50 * time.Millisecond
+	// ballotBytes is where a ballot or a request is cut, so that runs take turns on a slow link.
+	ballotBytes = 128 << 10
+	// The requests on their way have between these sizes in all, as much as the link carries in about uploadTime. Each
+	// counts for at least leastVoteBytes, so that the votes of a busy worker gather.
+	leastVotingBytes, maxVotingBytes = 256 << 10, 64 << 20
+	leastVoteBytes                   = 32 << 10
+	uploadTime                       = time.Second
+	// signAfter is how long a run goes unanswered before that is worth a sign of life.
+	signAfter = 50 * time.Millisecond
 )
 
-// cast hands the votes on a run to sendVotes, as ballots of bounded size.
-func (w *work) cast(run *ferryv1.Run, votes []Vote) {
-	ballot, size := &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}, 0
-	for i, v := range votes {
-		// One byte over the limit says as much as the whole, and fits a request.
-		result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
-		ballot.Votes = append(ballot.Votes, &ferryv1.Vote{Index: run.Offers[i].Index, Refuse: v.Refuse, Result: result})
-		size += len(result) + callOverheadBytes
-		if size >= maxRequestBytes || i == len(votes)-1 {
-			w.hand(ballot)
-			ballot, size = &ferryv1.Ballot{Pair: run.Pair, Round: run.Round}, 0
+// A ballotBox carries one stream's votes to its gateway, at the pace of the link.
+type ballotBox struct {
+	gateway service
+	ballots chan sizedBallot
+	// window is how many bytes may be on their way, and flying how many are.
+	window, flying int
+}
+
+type sizedBallot struct {
+	*ferryv1.Ballot
+	size int
+}
+
+// delivery is the end of one request.
+type delivery struct {
+	size  int
+	took  time.Duration
+	final bool
+	err   error
+}
+
+func newBallotBox(gateway service) *ballotBox {
+	return &ballotBox{gateway: gateway, ballots: make(chan sizedBallot), window: leastVotingBytes}
+}
+
+// cast returns once all the votes are on their way, or ctx has ended.
+func (b *ballotBox) cast(ctx context.Context, pair *ferryv1.Pair, round uint64, votes []*ferryv1.Vote) {
+	for len(votes) > 0 && ctx.Err() == nil {
+		count, size := 0, 0
+		for ; count < len(votes) && size < ballotBytes; count++ {
+			size += len(votes[count].Result) + callOverheadBytes
 		}
+		b.put(ctx, &ferryv1.Ballot{Pair: pair, Round: round, Votes: votes[:count]}, size)
+		votes = votes[count:]
 	}
 }
 
-// hand passes a ballot to sendVotes, or nil to say that no more are about to come.
-func (w *work) hand(ballot *ferryv1.Ballot) {
+func (b *ballotBox) put(ctx context.Context, ballot *ferryv1.Ballot, size int) {
 	select {
-	case w.ballots <- ballot:
-	case <-w.ctx.Done():
+	case b.ballots <- sizedBallot{ballot, size}:
+	case <-ctx.Done():
 	}
 }
 
-// sendVotes submits each vote until a finalized block has it. Repeating one is harmless.
-func (w *work) sendVotes() error {
-	voting := semaphore.NewWeighted(maxVotingBytes)
-	for req, size := w.gather(); req != nil; req, size = w.gather() {
-		weight := int64(max(size, leastVoteBytes))
-		if voting.Acquire(w.ctx, weight) != nil {
-			return context.Cause(w.ctx)
-		}
-		w.group.Go(func() error {
-			defer voting.Release(weight)
-			return w.submit(req)
-		})
-	}
-	return nil // Whatever ended the work says why.
-}
-
-// submit turns first to the gateway that makes the offers, which paces them by the votes that it sees. The client
-// may have left that one only because its ledger is slow.
-func (w *work) submit(req *ferryv1.VoteRequest) error {
-	if a := w.offering.Load(); a != nil && a.GatewayServiceClient != w.client.linkAt(w.client.turn.Load()) {
-		ctx, cancel := context.WithTimeout(w.ctx, w.client.patience)
-		defer cancel()
-		if _, err := a.Vote(ctx, req); err == nil {
-			return nil
-		}
-	}
-	_, err := ask(w.ctx, w.client, req, service.Vote)
-	return err
-}
-
-// gather returns the next request and about its size, or nil once the work has ended.
-func (w *work) gather() (req *ferryv1.VoteRequest, size int) {
-	req = &ferryv1.VoteRequest{}
-	var due <-chan time.Time
-	for size < maxRequestBytes {
-		select {
-		case <-w.ctx.Done():
-			return nil, 0
-		case <-due:
-			return req, size
-		case ballot := <-w.ballots:
-			if ballot != nil {
-				req.Ballots = appendBallot(req.Ballots, ballot)
-				size += proto.Size(ballot) + len(ballot.Votes)*callOverheadBytes
-			} else if size > 0 && len(w.ballots) == 0 {
-				return req, size
-			}
-			if due == nil && size > 0 {
-				due = time.After(voteLinger)
-			}
-		}
-	}
-	return req, size
-}
-
-// appendBallot joins a ballot to the last one, if that is of the same pair and round.
-func appendBallot(ballots []*ferryv1.Ballot, next *ferryv1.Ballot) []*ferryv1.Ballot {
-	if len(ballots) > 0 {
-		if last := ballots[len(ballots)-1]; last.Round == next.Round && nameOf(last.Pair) == nameOf(next.Pair) {
-			last.Votes = append(last.Votes, next.Votes...)
-			return ballots
-		}
-	}
-	return append(ballots, next)
-}
-
-// giveSigns tells the gateway of a stream, until ctx ends, whenever the handler is busy with a slow run. Other copies
-// then leave the baton where it is (W2).
-func giveSigns(ctx context.Context, a *attempt, offers *waiting) {
+// send runs until ctx ends or a request fails.
+func (b *ballotBox) send(ctx context.Context) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	ticker := time.NewTicker(txn.SignEvery)
-	defer ticker.Stop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	delivered := make(chan delivery)
+	for {
+		ballots := b.ballots
+		if b.flying >= b.window {
+			ballots = nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case d := <-delivered:
+			if d.err != nil {
+				return d.err
+			}
+			b.learn(d)
+		case first := <-ballots:
+			req, size := b.gather(first)
+			b.flying += max(size, leastVoteBytes)
+			sending.Go(func() {
+				select {
+				case delivered <- b.deliver(ctx, req, size):
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+// gather makes a request of a ballot and those that wait behind it.
+func (b *ballotBox) gather(next sizedBallot) (req *ferryv1.VoteRequest, size int) {
+	for req = new(ferryv1.VoteRequest); ; {
+		if req.Ballots, size = append(req.Ballots, next.Ballot), size+next.size; size >= ballotBytes {
+			return req, size
+		}
+		select {
+		case next = <-b.ballots:
+		default:
+			return req, size
+		}
+	}
+}
+
+func (b *ballotBox) deliver(ctx context.Context, req *ferryv1.VoteRequest, size int) delivery {
+	for began := time.Now(); ; {
+		res, err := b.gateway.Vote(ctx, req)
+		failure := failureOf(err)
+		if failure.GetCause() != ferryv1.Cause_CAUSE_GATEWAY_FULL ||
+			!wake.Sleep(ctx, max(minPause, retryAfter(failure))) {
+			return delivery{size, time.Since(began), res.GetHeight() > 0, err}
+		}
+	}
+}
+
+func (b *ballotBox) learn(d delivery) {
+	switch {
+	case d.final:
+		// A gateway of the last release answers only with the votes' block, which says nothing of the link.
+		b.window = maxVotingBytes
+	case d.took > uploadTime:
+		b.window = max(b.window-d.size, leastVotingBytes)
+	case b.flying >= b.window && d.size >= leastVoteBytes:
+		b.window = min(b.window+d.size, maxVotingBytes)
+	}
+	b.flying -= max(d.size, leastVoteBytes)
+}
+
+// giveSigns tells a stream's gateway, until ctx ends, whenever a run has gone unanswered for a while. Other copies
+// then leave its pairs alone (W2, W5).
+func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
 	for {
 		select {
-		case <-ticker.C:
+		case <-busy:
 		case <-ctx.Done():
 			return
 		}
-		if sign := offers.busyWith(time.Now().Add(-voteLinger)); sign != nil {
+		for wake.Sleep(ctx, txn.SignEvery) {
+			sign, since := w.busyWith()
+			if sign == nil {
+				break
+			}
+			if time.Since(since) < signAfter {
+				continue
+			}
 			sending.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, defaultPatience)
 				defer cancel()
 				// One that fails is not worth repeating, since the next is due.
-				_, _ = a.Vote(ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{sign}})
+				_, _ = gateway.Vote(ctx, &ferryv1.VoteRequest{Ballots: []*ferryv1.Ballot{sign}})
 			})
 		}
 	}
+}
+
+// busyWith returns a ballot with no votes for the oldest job, or for runs that are coming, or nil.
+func (w *work) busyWith() (sign *ferryv1.Ballot, since time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, jobs := range w.jobs {
+		if j := jobs[0]; sign == nil || j.came.Before(since) {
+			sign, since = &ferryv1.Ballot{Pair: j.Pair, Round: j.Round}, j.came
+		}
+	}
+	return cmp.Or(sign, w.coming), since
 }

@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -57,8 +58,9 @@ func TestLongBlocksKeepThePatienceThatTheyNeed(t *testing.T) {
 	for interval, want := range map[time.Duration]int64{12 * time.Second: 2, 45 * time.Second: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			gateway := &blockwise{began: time.Now(), interval: interval}
-			link := &Link{GatewayServiceClient: ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateway))}
-			c := &Client{ctx: t.Context(), patience: defaultPatience, links: []*Link{link}}
+			api := ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateway))
+			link := failover.Link{GatewayServiceClient: api}
+			c := &Client{ctx: t.Context(), patience: defaultPatience, gateways: failover.NewSet(link)}
 			c.calls = newPipeline(c)
 			go c.calls.run()
 			var senders sync.WaitGroup

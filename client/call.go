@@ -29,6 +29,9 @@ type Call struct {
 	Payload []byte
 	// Timeout is 10 minutes if zero, and 7 days at most.
 	Timeout time.Duration
+	// Long lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out
+	// of index order.
+	Long bool
 }
 
 // Saved is a call's place on its pair.
@@ -43,8 +46,10 @@ type Saved struct {
 
 // Send returns once the call is saved. Its error is a *CallError. If ctx ends first, the client stops
 // resending, and the error matches ErrUnknown if an attempt is still unanswered.
-func (c *Client) Send(ctx context.Context, call Call) (Saved, error) {
-	p, err := c.calls.add(ctx, call, nil)
+func (c *Client) Send(ctx context.Context, call Call) (Saved, error) { return c.send(ctx, call, nil) }
+
+func (c *Client) send(ctx context.Context, call Call, settled chan<- *ferryv1.CallStatus) (Saved, error) {
+	p, err := c.calls.add(ctx, call, nil, settled)
 	if err != nil {
 		return Saved{}, err
 	}
@@ -59,11 +64,20 @@ func (c *Client) Send(ctx context.Context, call Call) (Saved, error) {
 // Call saves the call like Send, then waits until it is settled. A call that was rolled back is no
 // error: see the status's Verdict. If the wait fails, the error matches ErrUnknown and the call goes on.
 func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, error) {
-	saved, err := c.Send(ctx, call)
+	settled := make(chan *ferryv1.CallStatus, 1)
+	saved, err := c.send(ctx, call, settled)
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.Await(ctx, call.From, saved)
+	var status *ferryv1.CallStatus
+	select {
+	case status = <-settled:
+		if status == nil {
+			status, err = c.Await(ctx, call.From, saved)
+		}
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
 	if err != nil {
 		return nil, &CallError{
 			Key: saved.Key, Err: fmt.Errorf("saved as index %d, but not seen to settle: %w", saved.Index, err),
@@ -102,13 +116,15 @@ func (c *Client) NewSender() *Sender {
 // for the client's first word from a gateway, if the call has no key, or a long one and no From. A call that ctx
 // kept out of the queue is no refusal: the sender goes on as if it had not been made.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
-	return s.calls.add(ctx, call, s)
+	return s.calls.add(ctx, call, s, nil)
 }
 
 // Pending is a call that the client is saving. It goes on until it is answered or the client closes.
 type Pending struct {
 	call *ferryv1.Call
 	done chan struct{}
+	// settled, if set, gets one value once the call is saved: its record from the stream that saved it, or else nil.
+	settled chan<- *ferryv1.CallStatus
 	// share is what its bytes count against. A call that the client refused itself has none.
 	share *share
 	// saved and err are set before done is closed.
@@ -132,6 +148,8 @@ type Pending struct {
 	service string
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
+	// promised says that a stream has taken over settled.
+	promised bool
 }
 
 // Key returns the call's key.
@@ -155,7 +173,7 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
 	p := &Pending{done: make(chan struct{}), name: call.Key, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
-		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload),
+		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload), Long: call.Long,
 	}}
 	if own {
 		p.open = 1

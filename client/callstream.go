@@ -26,6 +26,7 @@ func (f flight) message() *ferryv1.Call {
 	}
 	return &ferryv1.Call{
 		From: c.From, To: c.To, Lane: c.Lane, Key: c.Key, After: f.after, TimeoutMs: c.TimeoutMs, Payload: c.Payload,
+		Long: c.Long,
 	}
 }
 
@@ -40,6 +41,8 @@ type callStream struct {
 	// flights holds the unanswered attempts by their position in the stream.
 	flights map[uint64]flight
 	sent    uint64
+	// waits has, likewise, the saved calls whose records the gateway is to send.
+	waits map[uint64]chan<- *ferryv1.CallStatus
 	// height is that of the latest answer.
 	height uint64
 	// silence fires when attempts are out and the ledger has answered none for too long.
@@ -63,6 +66,8 @@ func (l *pipeline) stream(ctx context.Context, a *attempt) (err error) {
 	a.answered()
 
 	c := &callStream{pipeline: l, wire: stream, attempt: a, flights: map[uint64]flight{}}
+	c.waits = map[uint64]chan<- *ferryv1.CallStatus{}
+	defer c.giveUpWaits()
 	c.silence = time.AfterFunc(a.patience, func() { cancel(errSilent) })
 	c.silence.Stop()
 	defer c.silence.Stop()
@@ -107,10 +112,14 @@ func (c *callStream) send(ctx context.Context) {
 		}
 		for i, f := range flights {
 			req.Calls[i], f.sent = f.message(), now
+			if f.call.settled != nil {
+				req.WaitFor = append(req.WaitFor, uint32(i))
+			}
 			c.flights[c.sent] = f
 			c.sent++
 		}
 		c.mu.Unlock()
+		c.attempt.Busy()
 		if c.wire.Send(req) != nil {
 			return // Receive reports why.
 		}
@@ -138,6 +147,26 @@ func (c *callStream) receive() error {
 		if err := c.settle(res.Answers); err != nil {
 			return err
 		}
+		c.endWaits(res.Settled)
+	}
+}
+
+func (c *callStream) endWaits(ends []*ferryv1.Settled) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, end := range ends {
+		if settled := c.waits[end.Position]; settled != nil {
+			c.attempt.Busy()
+			c.client.hear(end.Call.GetSettledHeight())
+			settled <- end.Call
+			delete(c.waits, end.Position)
+		}
+	}
+}
+
+func (c *callStream) giveUpWaits() {
+	for _, settled := range c.waits {
+		settled <- nil
 	}
 }
 
@@ -153,12 +182,16 @@ func (c *callStream) settle(answers []*ferryv1.Answer) (err error) {
 			return fmt.Errorf("the gateway answered position %d, which is not in flight", a.Position)
 		}
 		delete(c.flights, a.Position)
+		if p := f.call; a.Waits && p.settled != nil && !p.finished {
+			c.waits[a.Position], p.promised = p.settled, true
+		}
 		c.answer(f, a)
 		if a.Height > 0 {
 			progress = true
 			c.timeAnswer(a.Height, now.Sub(f.sent))
 		}
 		cause := a.Failure.GetCause()
+		c.client.gateways.NoteRefusal(cause)
 		lostTrack := a.Fate == ferryv1.Fate_FATE_UNKNOWN && cause != ferryv1.Cause_CAUSE_FORGOTTEN
 		if lostTrack || cause == ferryv1.Cause_CAUSE_UNAVAILABLE {
 			err = errors.New(a.Failure.GetMessage())

@@ -15,7 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -31,9 +31,9 @@ type Config struct {
 	// Gateways are those of one ledger. The first is used until it fails.
 	Gateways []Gateway
 	Token    string
-	// Patience is how long a gateway may leave a request unanswered before the request goes to the
+	// Patience is how long a gateway that is alive may leave a request unanswered before the request goes to the
 	// next. It doubles while nothing is answered, so a ledger with slow finality still works, and quick answers
-	// bring it back. It is 10 seconds if zero.
+	// bring it back. It is 10 seconds if zero. A gateway that hangs is left within half a second, whatever this says.
 	Patience time.Duration
 }
 
@@ -50,10 +50,8 @@ const (
 
 // Client is safe for concurrent use. Concurrent calls share one stream.
 type Client struct {
-	links    []*Link
+	gateways *failover.Set
 	patience time.Duration
-	// turn counts failovers. The gateway in use is links[turn%len(links)].
-	turn atomic.Uint64
 	// heard is the last block that the app has been told of.
 	heard atomic.Uint64
 
@@ -76,13 +74,15 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
+	var links []failover.Link
 	for _, gateway := range cfg.Gateways {
-		link, err := Dial(gateway, cfg.Token)
+		link, err := failover.Dial(gateway.Address, gateway.Key, cfg.Token)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("client: %w", err)
 		}
-		c.links = append(c.links, link)
+		links = append(links, link)
 	}
+	c.gateways = failover.NewSet(links...)
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.calls = newPipeline(c)
 	c.tasks.Go(c.calls.run)
@@ -97,12 +97,8 @@ func (c *Client) Close() {
 	c.tasks.Wait()
 	c.clock.asking <- struct{}{}
 	<-c.clock.asking
-	for _, link := range c.links {
-		link.Close()
-	}
+	c.gateways.Close()
 }
-
-func (c *Client) linkAt(turn uint64) *Link { return c.links[turn%uint64(len(c.links))] }
 
 // bind returns a context that also ends when the client is closed.
 func (c *Client) bind(ctx context.Context) (context.Context, context.CancelCauseFunc) {
@@ -113,7 +109,7 @@ func (c *Client) bind(ctx context.Context) (context.Context, context.CancelCause
 
 // attempt is one try at one gateway. The gateway must answer within the client's patience.
 type attempt struct {
-	ferryv1connect.GatewayServiceClient
+	*failover.Visit
 	// patience passes to the next attempt, and is never under leastPatience.
 	patience, leastPatience time.Duration
 	silence                 *time.Timer
@@ -139,18 +135,19 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 	patience, pause := c.patience, minPause
 	var last error
 	for ctx.Err() == nil {
-		turn, began := c.turn.Load(), time.Now()
-		tryCtx, cancel := context.WithCancelCause(ctx)
+		began := time.Now()
+		tryCtx, visit := c.gateways.Visit(ctx)
 		a := &attempt{
-			GatewayServiceClient: c.linkAt(turn),
-			patience:             patience,
-			leastPatience:        c.patience,
-			silence:              time.AfterFunc(patience, func() { cancel(errSilent) }),
+			Visit:         visit,
+			patience:      patience,
+			leastPatience: c.patience,
+			silence:       time.AfterFunc(patience, func() { visit.End(errSilent) }),
 		}
 		err := try(tryCtx, a)
 		a.silence.Stop()
 		silent := errors.Is(context.Cause(tryCtx), errSilent) || errors.Is(err, errSilent)
-		cancel(nil)
+		hung := errors.Is(context.Cause(tryCtx), failover.ErrHung)
+		visit.End(nil)
 		if err == nil {
 			return nil
 		}
@@ -162,12 +159,14 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 			return explain(err, failure)
 		}
 		last, patience = err, a.patience
-		c.turn.CompareAndSwap(turn, turn+1)
+		visit.MoveOn()
 		if a.heard && time.Since(began) > maxPause {
 			pause = minPause
 		}
 		if silent {
 			last, patience = errSilent, min(2*patience, maxPatience)
+		} else if hung {
+			last = failover.ErrHung
 		}
 		wake.Sleep(ctx, max(pause, retryAfter(failure)))
 		pause = min(2*pause, maxPause)

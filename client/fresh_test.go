@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/transport/failover"
 )
 
 // lagging is a gateway that answers from one block, and names that block in each answer.
@@ -41,11 +42,22 @@ func (g lagging) Prove(context.Context, *ferryv1.ProveRequest) (*ferryv1.ProveRe
 	return &ferryv1.ProveResponse{Proof: "proof"}, nil
 }
 
+// talkative is a connection that is never silent.
+type talkative struct{ failover.Conn }
+
+func (talkative) Heard() time.Time { return time.Now() }
+
+func laggingAt(heights ...uint64) *failover.Set {
+	var links []failover.Link
+	for _, height := range heights {
+		links = append(links, failover.Link{GatewayServiceClient: lagging{height: height}, Conn: talkative{}})
+	}
+	return failover.NewSet(links...)
+}
+
 func TestListingsInfoAndRefusalsAreNoOlderThanWhatWasHeard(t *testing.T) {
 	afterFailover := func() *Client {
-		c := &Client{ctx: t.Context(), patience: time.Minute, links: []*Link{
-			{GatewayServiceClient: lagging{height: 3}}, {GatewayServiceClient: lagging{height: 5}},
-		}}
+		c := &Client{ctx: t.Context(), patience: time.Minute, gateways: laggingAt(3, 5)}
 		c.hear(4)
 		return c
 	}
@@ -71,10 +83,7 @@ func TestARefusalThatMayHideASavedCallIsUnknown(t *testing.T) {
 }
 
 func TestNoReadIsOlderThanASavedCall(t *testing.T) {
-	c := &Client{ctx: t.Context(), patience: time.Minute}
-	for _, height := range []uint64{3, 5} {
-		c.links = append(c.links, &Link{GatewayServiceClient: lagging{height: height}})
-	}
+	c := &Client{ctx: t.Context(), patience: time.Minute, gateways: laggingAt(3, 5)}
 	c.calls = newPipeline(c)
 	if _, err := c.NewSender().Send(t.Context(), Call{To: "bank/echo", Key: "a"}); err != nil {
 		t.Fatal(err)

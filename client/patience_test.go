@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -20,7 +21,8 @@ func (slowlyFinal) Withdraw(ctx context.Context, _ *ferryv1.WithdrawRequest) (*f
 
 func TestPatienceGrowsToAnyLedgersFinality(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Client{ctx: t.Context(), patience: defaultPatience, links: []*Link{{GatewayServiceClient: slowlyFinal{}}}}
+		link := failover.Link{GatewayServiceClient: slowlyFinal{}}
+		c := &Client{ctx: t.Context(), patience: defaultPatience, gateways: failover.NewSet(link)}
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Hour)
 		defer cancel()
 		if _, err := c.Withdraw(ctx, "", "k"); err != nil {

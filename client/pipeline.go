@@ -49,7 +49,9 @@ func newPipeline(c *Client) *pipeline {
 	}
 }
 
-func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending, error) {
+func (l *pipeline) add(
+	ctx context.Context, call Call, sender *Sender, settled chan<- *ferryv1.CallStatus,
+) (*Pending, error) {
 	own := call.Key != ""
 	var err error
 	if !own {
@@ -59,7 +61,7 @@ func (l *pipeline) add(ctx context.Context, call Call, sender *Sender) (*Pending
 		}
 	}
 	p, invalid := newPending(call, own)
-	if err != nil {
+	if p.settled = settled; err != nil {
 		invalid = &CallError{Err: err}
 	}
 	if invalid != nil {
@@ -286,6 +288,9 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 	p.finished, p.saved, p.err = true, saved, err
 	l.client.hear(saved.Height)
 	close(p.done)
+	if p.settled != nil && !p.promised {
+		p.settled <- nil
+	}
 	if p.share != nil {
 		l.room.giveBack(p.share, p.size())
 	}

@@ -105,6 +105,7 @@ func (c *Client) Outcomes(
 			return follow(ctx, a, rest, service.Outcomes, func(res *ferryv1.OutcomesResponse) error {
 				cursor, live = res.Cursor, false
 				if len(res.Outcomes) > 0 {
+					a.Busy()
 					c.hear(res.Height)
 				}
 				broke = !yield(res, nil)

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func keyed(lane uint8, key, payload string) client.Call {
@@ -118,7 +117,7 @@ func underRules(rules uint32) func(*netfile.LedgerPlan) {
 
 func underEachRules(t *testing.T, test func(*testing.T, func(*netfile.LedgerPlan))) {
 	t.Parallel()
-	for _, rules := range []uint32{txn.StrictAfterRules - 1, broker.NewestRules} {
+	for _, rules := range []uint32{broker.OldestRules, broker.NewestRules} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
 			t.Parallel()
 			test(t, underRules(rules))

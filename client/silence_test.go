@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -60,8 +61,8 @@ func (*fitfulStream) Close() error { return nil }
 func waitsFor(t *testing.T, delay time.Duration, silences ...int64) (waits []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := &fitful{delay: delay}
-		link := &Link{GatewayServiceClient: ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateway))}
-		c := &Client{ctx: t.Context(), patience: defaultPatience, links: []*Link{link}}
+		link := failover.Link{GatewayServiceClient: ferryv1connect.NewGatewayServiceClient(connect.NewClient(gateway))}
+		c := &Client{ctx: t.Context(), patience: defaultPatience, gateways: failover.NewSet(link)}
 		c.calls = newPipeline(c)
 		go c.calls.run()
 		for _, count := range silences {

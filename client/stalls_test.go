@@ -10,7 +10,6 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // busyCopy has a first copy of bank's worker that holds the baton, and is in its handler with a call on slowLane.
@@ -73,7 +72,7 @@ func TestASecondCopyLosesNoCallThatTheFirstAnswersInTimeW2(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules   uint32
 		gateway int
-	}{"at another gateway": {broker.NewestRules, 1}, "under older rules": {txn.SignRules - 1, 0}} {
+	}{"at another gateway": {broker.NewestRules, 1}, "under older rules": {broker.OldestRules, 1}} {
 		t.Run(name, func(t *testing.T) {
 			b := startBusyCopy(t, test.rules)
 			var raced atomic.Bool

@@ -25,10 +25,10 @@ func TestNoHandlerRunsAfterOneHasFailedW2(t *testing.T) {
 		})
 		steps := map[string]func() error{
 			"Commit": func() error {
-				return w.commit(&ferryv1.VerdictsResponse{Decisions: []*ferryv1.Decision{{Index: 1}}})
+				return w.commit([]*ferryv1.Decision{{Index: 1}}, nil)
 			},
 			"Vote": func() error {
-				_, _, err := w.vote(&ferryv1.Run{Offers: []*ferryv1.Offer{{Index: 2}}})
+				_, err := w.vote(&job{Run: &ferryv1.Run{Offers: []*ferryv1.Offer{{Index: 2}}}, ctx: t.Context()})
 				return err
 			},
 		}
@@ -40,5 +40,16 @@ func TestNoHandlerRunsAfterOneHasFailedW2(t *testing.T) {
 		if len(ran) != 1 {
 			t.Errorf("%s failed, and the handlers that ran are %v", failing, ran)
 		}
+	}
+}
+
+func TestACopyGivesSignsWhileALargeResponseIsOnItsWayW5(t *testing.T) {
+	w, coming := new(Client).newWork(t.Context(), Worker{}), &ferryv1.Ballot{Round: 7}
+	w.accept(t.Context(), &ferryv1.OffersResponse{Coming: coming})
+	w.accept(t.Context(), &ferryv1.OffersResponse{})
+	during, _ := w.busyWith()
+	w.forget(w.accept(t.Context(), &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{Offers: []*ferryv1.Offer{{}}}}})[0])
+	if after, _ := w.busyWith(); during != coming || after != nil {
+		t.Errorf("the sign is %v, and once the run is answered %v", during, after)
 	}
 }

@@ -4,22 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// Worker serves the calls to a service whose contract is "worker". Vote, Commit and the votes' Release
-// functions never run at the same time. An error from Vote or Commit stops the worker and decides nothing.
+// Worker serves the calls to a service whose contract is "worker". Unless Concurrency is over 1, Vote, Commit and the
+// votes' Release functions never run at the same time. An error from Vote or Commit stops the worker and decides
+// nothing.
 //
 // State that is shared between callers stays right if Vote only reserves, Release gives back, and Commit
 // alone makes lasting changes. Reservations need not survive a crash: no vote of an earlier life, or of
-// another copy of the worker, can take effect beside this one's unless Commit had seen it first.
+// another copy of the worker, can take effect beside this one's unless Commit had seen it first. Shared changes that.
 type Worker struct {
 	// Service may be empty if the token has only one.
 	Service string
@@ -28,23 +27,46 @@ type Worker struct {
 	// Vote returns one vote for each offer of the run, in order. It must do nothing irreversible: a call
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
-	// Pairs take turns, and a run is short unless Vote has shown a cost for each run, such as a round trip.
+	//
+	// The service's stall limit runs for the first offer, from when Vote gets the run. So before a call that may take
+	// long, Vote can return the votes that it has, if that is one at least. It then gets the rest at once.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two
 	// copies could ever share the store, it applies only what Unapplied returns for the stored cursor.
+	// One Commit runs at a time, and gets all the decisions that came during the last.
 	Commit func(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
+
+	// MaxRun is the most offers in a run, up to 4,096. Set it if Vote pays a round trip for each run. If it is zero, a
+	// run has as many as its pair answers in about a second, up to 64.
+	MaxRun int
+	// Concurrency is how many runs Vote may have at once, up to 4,096, each of another pair. If it is set, Vote's
+	// context ends when its run has become void. The pair then goes on, and what Vote returns is only released.
+	//
+	// Over 1, Vote also runs beside Commit and Release, so shared state needs a lock. That is why the default is one
+	// run. Raise it if Vote waits for a database. See journal/paced-workers.md.
+	Concurrency int
+	// Shared deals the service's pairs among the copies that set it, from rules 5 on. That adds up their CPUs, and a
+	// failed copy's pairs move within two seconds. It is off by default because reservations in memory are then unsafe.
+	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
+	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.
+	Shared bool
 }
 
 // Vote is a worker's answer to one offer.
 type Vote struct {
 	// Refuse rolls the call back.
 	Refuse bool
+	// Defer leaves the call pending, if its offer says that it is long. Commit then gets it as PENDING, and
+	// must store what it has reserved. The call ends by Client.Complete, by a cancel or at its deadline, and Commit
+	// gets that verdict too, with WasPending set and no payload.
+	Defer bool
 	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
-	// call's decision, before the call is offered again, or when Work returns.
+	// call's decision, before the call is offered again, or when Work returns. With a Concurrency over 1 it runs just
+	// after that Commit, so that no Vote sees the stock as neither reserved nor taken.
 	Release func()
 }
 
@@ -63,29 +85,33 @@ func Unapplied(decisions []*ferryv1.Decision, next, stored *ferryv1.Cursor) ([]*
 	return decisions, next
 }
 
-// maxIdleBlocks is how far the stored cursor may fall behind while no call is decided. It bounds
-// what a restart reads again, without a commit for every empty block.
-const maxIdleBlocks = 256
-
-// Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Of several
-// copies, the votes of one count at a time. The others commit every decision too, and stand by.
+// Work runs the worker until ctx ends, a handler fails or the gateway refuses for good. Unless they are Shared, the
+// votes of one of several copies count at a time, and the others stand by. Every copy commits every decision.
 func (c *Client) Work(ctx context.Context, worker Worker) error {
 	if worker.Vote == nil || worker.Commit == nil {
 		return errors.New("client: a worker needs both Vote and Commit")
 	}
+	if min(worker.MaxRun, worker.Concurrency) < 0 || max(worker.MaxRun, worker.Concurrency) > maxWorkerSetting {
+		return fmt.Errorf("client: a worker's MaxRun and Concurrency are between 0 and %d", maxWorkerSetting)
+	}
 	w := c.newWork(ctx, worker)
 	w.group.Go(func() error { return c.retry(w.ctx, w.followVerdicts) })
+	w.group.Go(w.commitAll)
+	w.group.Go(w.reportApplied)
 	w.group.Go(func() error { return c.retry(w.ctx, w.followOffers) })
-	w.group.Go(w.sendVotes)
 	defer w.reserved.releaseAll()
 	return w.group.Wait()
 }
 
+const maxWorkerSetting = 4096
+
 func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 	group, ctx := errgroup.WithContext(ctx)
 	return &work{
-		Worker: worker, client: c, ctx: ctx, group: group, ballots: make(chan *ferryv1.Ballot, maxUnsentBallots),
-		cursor: worker.Cursor, moved: make(chan struct{}), decided: map[pairName]decision{}, reserved: reservations{},
+		Worker: worker, client: c, ctx: ctx, group: group, hands: make(chan struct{}, max(worker.Concurrency, 1)),
+		verdicts: make(chan *ferryv1.VerdictsResponse, maxUncommitted), unreported: wake.NewSignal(),
+		read: worker.Cursor, applied: worker.Cursor, moved: make(chan struct{}), reserved: reservations{},
+		jobs: map[pairName][]*job{}, decided: map[pairName]decision{}, over: map[pairName]uint64{},
 	}
 }
 
@@ -93,166 +119,48 @@ func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 type work struct {
 	Worker
 	client *Client
-	// ctx outlives each stream, so that a failover interrupts neither a handler nor a vote.
-	ctx     context.Context
-	group   *errgroup.Group
-	ballots chan *ferryv1.Ballot
-	// offering is the attempt that has the stream of offers, if there is one.
-	offering atomic.Pointer[attempt]
+	// ctx outlives each stream.
+	ctx   context.Context
+	group *errgroup.Group
+	// hands has a value for each run in progress.
+	hands      chan struct{}
+	verdicts   chan *ferryv1.VerdictsResponse
+	unreported wake.Signal
 
-	// mu is held while a handler runs.
-	mu     sync.Mutex
-	cursor *ferryv1.Cursor
-	// moved is closed and replaced when the cursor moves.
-	moved chan struct{}
-	// decided holds the latest committed decision of each pair that an offer might still trail.
-	decided  map[pairName]decision
+	// handling is held while a Release runs, and with a Concurrency of 1 while Vote or Commit does.
+	handling sync.Mutex
 	reserved reservations
 	// failure is the first error of a handler, after which neither runs. The decisions of a failed Commit are
 	// neither reserved nor applied, so a later vote would promise their stock again.
 	failure error
+
+	mu sync.Mutex
+	// read is the cursor of the verdicts that have arrived, and applied that of those that Commit is done with.
+	read, applied *ferryv1.Cursor
+	// moved is closed and replaced when applied moves.
+	moved chan struct{}
+	// jobs has each pair's runs that are not answered yet.
+	jobs map[pairName][]*job
+	// round is the last that a stream of offers sent.
+	round uint64
+	// coming is the sign to give while a large response is on its way.
+	coming *ferryv1.Ballot
+	// decided holds the latest decision of each pair that an offer might still trail. The last was read at offeredAt.
+	decided   map[pairName]decision
+	offeredAt uint64
+	// over has a pair's round that is known to have ended, until its next begins.
+	over map[pairName]uint64
 }
 
-type decision struct{ index, height uint64 }
+// handle runs Vote or Commit for one who holds the lock on handling.
+func (w *work) handle(handler func()) {
+	if w.Concurrency > 1 {
+		w.handling.Unlock()
+		defer w.handling.Lock()
+	}
+	handler()
+}
 
 func nameOf(pair *ferryv1.Pair) pairName {
 	return pairName{pair.GetFrom(), pair.GetTo(), pair.GetLane()}
-}
-
-func (w *work) followVerdicts(ctx context.Context, a *attempt) error {
-	return follow(ctx, a, &ferryv1.VerdictsRequest{Service: w.Service, Cursor: w.cursor}, service.Verdicts, w.commit)
-}
-
-func (w *work) commit(res *ferryv1.VerdictsResponse) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.failure != nil {
-		return w.failure
-	}
-	for _, d := range res.Decisions {
-		pair := nameOf(d.Pair)
-		w.decided[pair] = decision{d.Index, res.Height}
-		w.reserved.releaseThrough(pair, d.Index)
-	}
-	if len(res.Decisions) > 0 {
-		w.client.hear(res.Height)
-	}
-	if len(res.Decisions) > 0 || res.Cursor.GetHeight() >= w.Cursor.GetHeight()+maxIdleBlocks {
-		if err := w.Commit(w.ctx, res.Decisions, res.Cursor); err != nil {
-			w.failure = fmt.Errorf("committing block %d: %w", res.Height, err)
-			return w.failure
-		}
-		w.Cursor = res.Cursor
-	}
-	w.cursor = res.Cursor
-	close(w.moved)
-	w.moved = make(chan struct{})
-	return nil
-}
-
-func (w *work) followOffers(ctx context.Context, a *attempt) error {
-	w.mu.Lock()
-	// A cursor inside a block has seen some of that block's decisions.
-	seen := max(w.cursor.GetHeight(), 1) - 1
-	if w.cursor.GetPosition() > 0 {
-		seen++
-	}
-	w.mu.Unlock()
-	// No offer outlives its stream. The next stream's runs give back what its votes reserved.
-	offers := newWaiting()
-	w.offering.Store(a)
-	defer w.offering.Store(nil)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		req := &ferryv1.OffersRequest{Service: w.Service, MinHeight: seen}
-		return follow(ctx, a, req, service.Offers, func(res *ferryv1.OffersResponse) error {
-			offers.add(ctx, res.Runs)
-			return nil
-		})
-	})
-	group.Go(func() error { giveSigns(ctx, a, offers); return nil })
-	var failure error
-	group.Go(func() error {
-		failure = w.answer(ctx, offers)
-		return failure
-	})
-	if err := group.Wait(); failure == nil {
-		return err
-	}
-	return halt{failure}
-}
-
-// answer votes on a stream's offers until ctx ends or a handler fails.
-func (w *work) answer(ctx context.Context, offers *waiting) error {
-	for ctx.Err() == nil {
-		run, height := offers.next(time.Now())
-		if run != nil {
-			votes, spent, err := w.vote(run)
-			if err != nil {
-				return err
-			}
-			offers.took(run, spent)
-			w.cast(run, votes)
-			continue
-		}
-		w.hand(nil)
-		// Later runs are read at this height or above, so they cannot trail these decisions.
-		w.mu.Lock()
-		maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= height })
-		w.mu.Unlock()
-		select {
-		case <-offers.filled:
-		case <-ctx.Done():
-		}
-	}
-	return nil
-}
-
-// vote runs the handler on the offers that Commit has not seen decided, and leaves only those in run.
-func (w *work) vote(run *ferryv1.Run) (_ []Vote, spent time.Duration, _ error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for run.Restart && w.cursor.GetHeight() <= run.Height {
-		moved := w.moved
-		w.mu.Unlock()
-		select {
-		case <-moved:
-		case <-w.ctx.Done():
-		}
-		w.mu.Lock()
-		if err := w.ctx.Err(); err != nil {
-			return nil, 0, err
-		}
-	}
-	if w.failure != nil {
-		return nil, 0, w.failure
-	}
-	pair := nameOf(run.Pair)
-	if run.Restart {
-		w.reserved.release(pair)
-	}
-	decided := w.decided[pair].index
-	for len(run.Offers) > 0 && run.Offers[0].Index <= decided {
-		run.Offers = run.Offers[1:]
-	}
-	if len(run.Offers) == 0 && !run.Restart {
-		return nil, 0, nil
-	}
-	began := time.Now()
-	votes, err := w.Vote(w.ctx, run)
-	if err == nil && len(votes) != len(run.Offers) {
-		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(run.Offers))
-	}
-	if err != nil {
-		err = fmt.Errorf("voting on calls from %s: %w", run.Pair.GetFrom(), err)
-		w.failure = err
-	}
-	for i, v := range votes {
-		if v.Release != nil && err != nil {
-			v.Release()
-		} else if v.Release != nil {
-			w.reserved[pair] = append(w.reserved[pair], reservation{run.Offers[i].Index, v.Release})
-		}
-	}
-	return votes, time.Since(began), err
 }

@@ -27,6 +27,13 @@ type Contract struct {
 	Callback func(Context, Outcome) error
 	// Rollback is Callback for a call that was rolled back. It is the place to refund escrow.
 	Rollback func(Context, Outcome) error
+	// Abandon runs on the destination when a call that Execute deferred is cancelled, or reaches its deadline. It must
+	// undo what Execute wrote. After any error the call stays pending. Without it the call is rolled back.
+	Abandon func(Context, Outcome) error
+	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
+	Invoke func(Context, Invocation) error
+	// Timer runs once a timer is due. After ErrNotReady it is asked again. Any other error ends the timer too.
+	Timer func(Context, Timer) error
 	// Query answers a read of the service's finalized state, within a second.
 	Query func(state Reader, input []byte) (output []byte, err error)
 
@@ -55,6 +62,10 @@ func (c Contract) Versions() iter.Seq2[uint32, Contract] {
 // ErrNotReady asks for the handler to be run again later. So does any error that wraps it.
 var ErrNotReady = errors.New("not ready")
 
+// ErrBusy is what Context.Send tells an Execute whose service has too many calls waiting for a callee that is stuck. To
+// return it rolls the call back, and its caller may try again. If it waits, two ledgers may wait for each other.
+var ErrBusy = errors.New("busy")
+
 // Reader reads a service's own state.
 type Reader interface {
 	// Get returns a copy of the key's value, or nil if it has none.
@@ -68,9 +79,16 @@ type Context interface {
 	Set(key string, value []byte)
 	Delete(key string)
 	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
-	// not run for it. Backpressure gives an error that wraps ErrNotReady. A Callback or Rollback should
-	// record any error and return nil, or one closed peer holds up all of its pair's later outcomes.
+	// not run for it. Backpressure gives ErrBusy, or an error that wraps ErrNotReady. A Callback or Rollback
+	// should record any error and return nil, or one closed peer holds up all of its pair's later outcomes.
 	Send(Request) (Call, error)
+	// Defer leaves the long call of this Execute pending, if the handler succeeds. Its writes stay, its result is
+	// dropped, and the pair goes on. For any other call it returns ErrNotLong.
+	Defer() error
+	// Complete ends one of the service's pending calls, if the handler succeeds.
+	Complete(Completion) error
+	// After sets a timer, if the handler succeeds. The delay is 366 days at most, and the payload 1 KiB.
+	After(delay time.Duration, payload []byte) error
 	// Log adds a copy of data to the block's history, if the handler succeeds.
 	Log(data []byte)
 	// Now is the block's time.
@@ -96,6 +114,9 @@ type Request struct {
 	Payload []byte
 	// Timeout is 10 minutes if zero, and 7 days at most.
 	Timeout time.Duration
+	// Long lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out
+	// of index order.
+	Long bool
 }
 
 // Call is a request with its place on a pair.
@@ -109,6 +130,8 @@ type Call struct {
 	Deadline time.Time
 	// Waited is, in Execute, the block time since the call was first answered with ErrNotReady.
 	Waited time.Duration
+	// Long says that Execute may defer the call.
+	Long bool
 }
 
 // Outcome is the destination's verdict, proven to the source.
@@ -135,11 +158,13 @@ const (
 	UnknownService
 	NotAllowed
 	Failed
+	// Pending is the first verdict of a long call that was deferred. No Outcome has it.
+	Pending
 )
 
 func (r Reason) String() string {
 	names := [...]string{
-		"executed", "refused", "expired", "cancelled", "stalled", "unknown service", "not allowed", "failed",
+		"executed", "refused", "expired", "cancelled", "stalled", "unknown service", "not allowed", "failed", "pending",
 	}
 	if int(r) >= len(names) {
 		return "invalid"

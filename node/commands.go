@@ -11,10 +11,10 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // The groups under which help can list an added command.
@@ -41,10 +41,12 @@ type Ledger struct {
 	Nodes []chain.Node
 	// AdminKey loads the admin key of its genesis, if that is on this machine.
 	AdminKey func() (ed25519.PrivateKey, error)
+	// StateDir gives a node's chain.Config.StateDir, which exists if the node is on this machine.
+	StateDir func(node string) string
 }
 
 // Believed is the fewest of its adapters, or of their full nodes, among which one must be sound.
-func (l *Ledger) Believed() int { return quorum.Believed(len(l.Nodes), true) }
+func (l *Ledger) Believed() int { return light.EnoughNamed(len(l.Nodes)) }
 
 // LoadLedger finds a ledger of an engine, in the network that a command's global flags name.
 func LoadLedger(cmd *cobra.Command, engine, name string) (*Ledger, error) {
@@ -58,7 +60,7 @@ func LoadLedger(cmd *cobra.Command, engine, name string) (*Ledger, error) {
 		return nil, fmt.Errorf("%s has no %s ledger %q", layout.File, engine, name)
 	}
 	adminKey := func() (ed25519.PrivateKey, error) { return identity.LoadKeyFor(layout.AdminKey(name), l.Admin) }
-	return &Ledger{adapter.SpecOf(network, l, nil, nil), adapter.NodesOf(l), adminKey}, nil
+	return &Ledger{adapter.SpecOf(network, l, nil, nil), adapter.NodesOf(l), adminKey, layout.NodeState}, nil
 }
 
 // Service is an app on a NewLedger, with the fields that it has in the network file.

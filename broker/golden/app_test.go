@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"tidewater.example/ferry/contract"
 )
@@ -18,6 +19,7 @@ var app = contract.Contract{
 		if string(call.Payload) == "execute huge" {
 			return make([]byte, 256<<10+1), nil
 		}
+		_ = ctx.Defer() // Only a long call is deferred.
 		return call.Payload, obey(ctx, "execute", ofCall(call), call.Payload, call.From)
 	},
 	Callback: func(ctx contract.Context, o contract.Outcome) error {
@@ -25,6 +27,15 @@ var app = contract.Contract{
 	},
 	Rollback: func(ctx contract.Context, o contract.Outcome) error {
 		return obey(ctx, "rollback", ofOutcome(o), o.Result, o.To)
+	},
+	Abandon: func(ctx contract.Context, o contract.Outcome) error {
+		return obey(ctx, "abandon", ofOutcome(o), nil, o.From)
+	},
+	Invoke: func(ctx contract.Context, in contract.Invocation) error { return ctx.After(time.Second, in.Payload) },
+	Timer: func(ctx contract.Context, timer contract.Timer) error {
+		from, to := contract.Address{Ledger: "a", Service: "app"}, contract.Address{Ledger: "b", Service: "app"}
+		pair := contract.Pair{From: from, To: to}
+		return ctx.Complete(contract.Completion{Pair: pair, Index: 2, Result: timer.Payload})
 	},
 }
 

@@ -36,7 +36,7 @@ func largeCalls(w *world) {
 func pooledLimits(w *world) {
 	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait"), w.calls("app", 1, "execute wait"),
 		w.calls("app", 2, many("", 12)...), w.calls("echo", 0, many("", 12)...))...)
-	w.b.Env.Limits = broker.EncodeLimits(slices.Repeat([]uint64{broker.Pooled(2, broker.SlowQueued, 3)}, 2))
+	w.b.Env.Limits = slices.Repeat([]broker.Limit{broker.Pooled(2, broker.SlowQueued, 3)}, 2)
 	w.carry(12)
 }
 

@@ -31,8 +31,14 @@ func TestR17EachVersionOfTheRulesKeepsItsResults(t *testing.T) {
 			digest, name, _ := strings.Cut(strings.TrimSpace(line), " ")
 			pinned[name] = digest
 		}
-		for _, name := range slices.Sorted(maps.Keys(stories)) {
-			switch got, want := play(t, rules, stories[name]), pinned[name]; {
+		told := maps.Clone(stories)
+		for since, later := range storiesSince {
+			if rules >= since {
+				maps.Copy(told, later)
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(told)) {
+			switch got, want := play(t, rules, told[name]), pinned[name]; {
 			case want == "" && *record:
 				file = fmt.Appendln(file, got, name)
 				if err := os.WriteFile(path, file, 0o644); err != nil {
@@ -65,20 +71,26 @@ func play(t *testing.T, rules uint32, s story) string {
 	second := app
 	second.Version, second.Previous, second.Callback = 2, &app, nil
 	services := map[string]contract.Contract{"app": second, "mute": {}}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, FirstRules: true},
-		brokertest.Spec{Name: "b", Services: services, FirstRules: true})
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, Rules: broker.OldestRules},
+		brokertest.Spec{Name: "b", Services: services, Rules: broker.OldestRules})
 	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New()}
+	// Each story begins with a block in which a ledger under rules 2 plans its upgrade.
+	upgrade := registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}}
 	for _, l := range ledgers {
-		w.change(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}})
+		block := run(l, l.Sign("admin", txn.Op{Kind: txn.Admin, Body: upgrade.Encode()}))
+		l.Age(nil)
+		w.hashResult(l, block)
 	}
 	s.play(w)
 	return fmt.Sprintf("%x", w.digest.Sum(nil)[:16])
 }
 
-// step makes a block, and hashes all that validators compare.
-func (w *world) step(l *brokertest.Ledger, transactions ...[]byte) {
+func run(l *brokertest.Ledger, transactions ...[]byte) brokertest.Block {
 	l.Env.Proposal.Seed = sha256.Sum256(fmt.Append(nil, l.Name, l.Env.Height))
-	block := l.Step(transactions...)
+	return l.Step(transactions...)
+}
+
+func (w *world) hashResult(l *brokertest.Ledger, block brokertest.Block) {
 	for _, err := range block.Errors {
 		fmt.Fprintln(w.digest, err == nil)
 	}
@@ -86,10 +98,13 @@ func (w *world) step(l *brokertest.Ledger, transactions ...[]byte) {
 	for _, key := range slices.Sorted(maps.Keys(l.State)) {
 		fmt.Fprintf(w.digest, "%x %x\n", key, sha256.Sum256(l.State[key]))
 	}
-	// From rules 3 on, an engine's digest follows the order of the keys' first writes.
-	if l.View().Registry().InForce().Rules < 3 {
-		return
-	}
+}
+
+// step makes a block, and hashes all that validators compare.
+func (w *world) step(l *brokertest.Ledger, transactions ...[]byte) {
+	block := run(l, transactions...)
+	w.hashResult(l, block)
+	// An engine's digest follows the order of the keys' first writes.
 	seen := map[string]bool{}
 	for _, key := range block.Written {
 		if !seen[key] {

@@ -316,7 +316,7 @@ func proposals(w *world) {
 	w.a.Env.Proposal.DiskLow = false
 	w.do(w.a, slices.Concat(w.calls("app", 0, "execute wait"), w.calls("app", 1, many("", 4)...),
 		w.calls("echo", 0, many("", 4)...))...)
-	w.b.Env.Limits = broker.EncodeLimits([]uint64{2})
+	w.b.Env.Limits = []broker.Limit{{Runs: 2}}
 	w.carry(4)
 }
 
@@ -331,6 +331,6 @@ func slowPeer(w *world) {
 
 func slowSends(w *world) {
 	services := len(w.a.View().Registry().Services)
-	w.a.Env.Limits = broker.EncodeLimits(append(make([]uint64, services), slices.Repeat([]uint64{2}, services)...))
+	w.a.Env.Limits = append(make([]broker.Limit, services), slices.Repeat([]broker.Limit{{Runs: 2}}, services)...)
 	w.do(w.a, w.calls("app", 0, many("", 4)...)...)
 }

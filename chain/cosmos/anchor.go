@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	cmtmath "github.com/cometbft/cometbft/libs/math"
@@ -53,12 +52,9 @@ type Anchor struct {
 	InStore, InChain *ics23.ExistenceProof
 }
 
-// earlyVoteRules is the first version of the rules under which a ledger takes a precommit that is dated before 1970.
-const earlyVoteRules = 4
-
-// IsEarly reports whether a precommit is dated before 1970. CometBFT does not check a vote's time, so any validator
+// isEarly reports whether a precommit is dated before 1970. CometBFT does not check a vote's time, so any validator
 // can make one.
-func IsEarly(precommit types.CommitSig) bool {
+func isEarly(precommit types.CommitSig) bool {
 	return isFor(precommit) && precommit.Timestamp.Unix() < 0
 }
 
@@ -94,7 +90,7 @@ func (a *Anchor) Encode() ([]byte, error) {
 	out := appendValidators(codec.AppendBytes(nil, header), a.Validators)
 	parts := commit.BlockID.PartSetHeader
 	out = append(codec.AppendUints(out, uint64(commit.Round), uint64(parts.Total)), parts.Hash...)
-	positions := firstQuorum(commit, set, func(p types.CommitSig) bool { return isFor(p) && !IsEarly(p) })
+	positions := firstQuorum(commit, set, func(p types.CommitSig) bool { return isFor(p) && !isEarly(p) })
 	if positions == nil {
 		positions = firstQuorum(commit, set, isFor)
 	}
@@ -168,37 +164,28 @@ func readCommit(r *codec.Reader, set *types.ValidatorSet) *types.Commit {
 	return commit
 }
 
-// Check returns the head that an encoded Anchor proves, if the root attests its header under a version of the rules.
-func (r Root) Check(untrustedAnchor []byte, rules uint32) (Head, error) {
-	head, leastRules, err := Verifier{}.check(r, untrustedAnchor)
-	if err == nil && rules < leastRules {
-		return Head{}, fmt.Errorf("attestation: %w", codec.ErrMalformed)
-	}
-	return head, err
+// Check returns the head that an encoded Anchor proves, if the root attests its header.
+func (r Root) Check(untrustedAnchor []byte) (Head, error) {
+	return Verifier{}.check(r, untrustedAnchor)
 }
 
-// CheckAcrossRestarts is Check for a header of any chain ID, under any rules. A proof may have such an anchor.
+// CheckAcrossRestarts is Check for a header of any chain ID. A proof may have such an anchor.
 func (r Root) CheckAcrossRestarts(untrustedAnchor []byte) (Head, error) {
-	head, _, err := Verifier{acrossRestarts: true}.check(r, untrustedAnchor)
-	return head, err
+	return Verifier{acrossRestarts: true}.check(r, untrustedAnchor)
 }
 
-func (v Verifier) check(r Root, untrustedAnchor []byte) (_ Head, leastRules uint32, _ error) {
+func (v Verifier) check(r Root, untrustedAnchor []byte) (Head, error) {
 	anchor, set, err := decodeAnchor(untrustedAnchor)
 	if err != nil {
-		return Head{}, 0, fmt.Errorf("attestation: %w", err)
+		return Head{}, fmt.Errorf("attestation: %w", err)
 	}
 	if v.acrossRestarts {
 		r.ChainID = anchor.Signed.ChainID
 	}
 	if err := errors.Join(r.checkHeader(anchor.Signed, set), anchor.checkPath()); err != nil {
-		return Head{}, 0, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)
+		return Head{}, fmt.Errorf("header %d: %w", anchor.Signed.Height, err)
 	}
-	if slices.ContainsFunc(anchor.Signed.Commit.Signatures, IsEarly) {
-		leastRules = earlyVoteRules
-	}
-	head, err := DecodeHead(anchor.InStore.Value)
-	return head, leastRules, err
+	return DecodeHead(anchor.InStore.Value)
 }
 
 func (r Root) checkHeader(signed types.SignedHeader, own *types.ValidatorSet) error {
@@ -218,13 +205,27 @@ func (r Root) checkHeader(signed types.SignedHeader, own *types.ValidatorSet) er
 		signed.Commit, checked)
 }
 
+// CheckQuorum checks that over two thirds of the root's own power signed a header, under any chain ID.
+func (r Root) CheckQuorum(untrusted types.SignedHeader) error {
+	if err := untrusted.ValidateBasic(untrusted.ChainID); err != nil {
+		return err
+	}
+	return types.VerifyCommitLightTrusting(untrusted.ChainID, setOf(r.Validators), untrusted.Commit,
+		cmtmath.Fraction{Numerator: 2, Denominator: 3})
+}
+
 func (a *Anchor) checkPath() error {
 	storeRoot := a.InChain.Value
 	if err := a.InStore.Verify(ics23.IavlSpec, storeRoot, []byte(HeadKey), a.InStore.Value); err != nil {
 		return fmt.Errorf("the proof within the store: %w", err)
 	}
-	if err := a.InChain.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(a.Signed.AppHash), []byte(StoreName),
-		storeRoot); err != nil {
+	return CheckStore(a.Signed.Header, a.InChain)
+}
+
+// CheckStore checks that the value in a proof is the root of the module's store, as a header has it.
+func CheckStore(header *types.Header, untrusted *ics23.ExistenceProof) error {
+	if err := untrusted.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(header.AppHash), []byte(StoreName),
+		untrusted.Value); err != nil {
 		return fmt.Errorf("the proof of the store: %w", err)
 	}
 	return nil

@@ -1,7 +1,9 @@
 package cosmos
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -50,8 +52,7 @@ func (v Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attest
 		return route.Attested{},
 			fmt.Errorf("block %d is from before the trust root, which follows block %d", block.Height, root.After)
 	}
-	var head Head
-	head, block.Rules, err = v.check(root, anchor)
+	head, err := v.check(root, anchor)
 	if err != nil {
 		return route.Attested{}, err
 	}
@@ -60,4 +61,22 @@ func (v Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attest
 		return route.Attested{}, fmt.Errorf("block %d is not in the chain's log: %w", block.Height, err)
 	}
 	return block, nil
+}
+
+// Next returns the root that a block rotates to, if this root attests that block with these statements.
+func (r Root) Next(untrustedStatements [][]byte, untrustedAttestation []byte) (Root, error) {
+	block, err := Verifier{}.Verify(r.TrustRoot().Data, untrustedAttestation)
+	if err != nil {
+		return Root{}, err
+	}
+	at := slices.IndexFunc(untrustedStatements, route.RotationTopic.Matches)
+	if at < 0 || route.Commit(untrustedStatements).Root() != block.Commitment {
+		return Root{}, fmt.Errorf("block %d states no such rotation", block.Height)
+	}
+	claim, errClaim := route.DecodeClaim(route.RotationTopic, untrustedStatements[at])
+	next, errRoot := route.DecodeTrustRoot(claim.Value)
+	if err := errors.Join(errClaim, errRoot); err != nil {
+		return Root{}, fmt.Errorf("the rotation of block %d: %w", block.Height, err)
+	}
+	return DecodeRoot(next.Data)
 }

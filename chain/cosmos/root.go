@@ -102,18 +102,30 @@ func setOf(validators []Validator) *types.ValidatorSet {
 	return types.NewValidatorSet(list)
 }
 
-// ValidatorsOf converts CometBFT's validators.
+// HashOf is how a header names its validators. It takes what ValidatorsOf returned.
+func HashOf(validators []Validator) []byte { return setOf(validators).Hash() }
+
+// ValidatorsOf converts CometBFT's validators, and refuses a list that is no set of them.
 func ValidatorsOf(list []*types.Validator) ([]Validator, error) {
 	validators := make([]Validator, len(list))
 	for i, validator := range list {
+		if validator == nil {
+			return nil, errNoSet
+		}
 		key, isEd25519 := validator.PubKey.(cmted25519.PubKey)
 		if !isEd25519 || len(key) != ed25519.PublicKeySize {
 			return nil, fmt.Errorf("validator %s has no Ed25519 key", validator.Address)
 		}
 		validators[i] = Validator{[ed25519.PublicKeySize]byte(key), validator.VotingPower}
 	}
+	r := codec.NewReader(appendValidators(nil, validators))
+	if readValidators(&r); r.Done() != nil {
+		return nil, errNoSet
+	}
 	return validators, nil
 }
+
+var errNoSet = errors.New("the validators are not a set that a chain can have")
 
 // Usable leaves out the validators whose keys no root may have. Staking takes any 32 bytes, and either nobody or
 // everybody can sign for such a key, so its signature tells a peer nothing.

@@ -2,13 +2,15 @@
 //
 // The ledgers run Ferry's real broker, with real proofs between them. Nothing happens by itself: a
 // test makes calls, moves the clock and lets the network run, so every run is the same.
+//
+// Each run of a handler is repeated on the same state, to no effect. The test fails if a repeat does anything
+// else, as when the handler ranges over a map.
 package contracttest
 
 import (
 	"errors"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -27,10 +29,11 @@ type Network struct {
 	t       testing.TB
 	ledgers []*brokertest.Ledger
 	keys    int
+	cut     map[*brokertest.Ledger]bool
 }
 
 // New starts the ledgers that these services name, as in "bank/payments". Any service may call any
-// other, and each ledger also has the service "echo".
+// other, and each ledger also has the service "echo". Each contract runs in its newest version.
 func New(t testing.TB, services map[string]contract.Contract) *Network {
 	t.Helper()
 	var specs []brokertest.Spec
@@ -39,9 +42,11 @@ func New(t testing.TB, services map[string]contract.Contract) *Network {
 		if len(specs) == 0 || specs[len(specs)-1].Name != address.Ledger {
 			specs = append(specs, brokertest.Spec{Name: address.Ledger, Services: map[string]contract.Contract{}})
 		}
-		specs[len(specs)-1].Services[address.Service] = services[name]
+		newest := services[name]
+		newest.Version, newest.Previous = 0, nil
+		specs[len(specs)-1].Services[address.Service] = repeated(t, name, newest)
 	}
-	return &Network{t: t, ledgers: brokertest.New(t, brokertest.Terms(), specs...)}
+	return &Network{t: t, ledgers: brokertest.New(t, brokertest.Terms(), specs...), cut: map[*brokertest.Ledger]bool{}}
 }
 
 func parse(t testing.TB, name string) contract.Address {
@@ -72,19 +77,18 @@ type Call struct {
 	Lane    uint8
 	Payload []byte
 	Timeout time.Duration
+	// Long lets the destination defer the call.
+	Long bool
 }
 
 // Send saves a call and returns its key, or returns the reason for which the source refused it.
 // The call stays on its source until Run or Settle.
 func (n *Network) Send(call Call) (key string, err error) {
 	n.t.Helper()
-	if call.Key == "" {
-		n.keys++
-		call.Key = "contracttest-" + strconv.Itoa(n.keys)
-	}
+	call.Key = n.keyOr(call.Key)
 	return call.Key, n.do(call.From, txn.Op{
 		Kind: txn.Send, Key: call.Key, Peer: parse(n.t, call.To), Lane: call.Lane, Timeout: call.Timeout,
-		Body: call.Payload,
+		Body: call.Payload, Long: call.Long,
 	})
 }
 
@@ -101,7 +105,13 @@ func (n *Network) do(from string, op txn.Op) error {
 	if err := op.Validate(); err != nil {
 		return err
 	}
-	if result := ledger.Do(op)[0]; result.Code.Refusal() {
+	result := ledger.Do(op)[0]
+	if result.Code == event.Unsupported { // A first long call has its peer greeted, and an app would then try again.
+		n.Run()
+		n.Run()
+		result = ledger.Do(op)[0]
+	}
+	if result.Code.Refusal() {
 		return errors.New(result.Detail)
 	}
 	return nil
@@ -118,14 +128,15 @@ func (n *Network) Wait(d time.Duration) {
 func (n *Network) Run() (busy bool) {
 	n.t.Helper()
 	for _, ledger := range n.ledgers {
-		block := ledger.Receive(n.ledgers...)
-		busy = busy || block.Due || len(block.Segments) > 0
+		block := ledger.Receive(n.heardBy(ledger)...)
+		alarmMs := ledger.View().AlarmMs()
+		busy = busy || block.Due || len(block.Segments) > 0 || alarmMs != 0 && alarmMs <= block.TimeMs
 	}
 	return busy
 }
 
-// Settle runs until every call has its outcome. It fails the test if that takes over 1,000 blocks,
-// as it does when a callback or rollback handler keeps failing.
+// Settle runs until every call has its outcome, is pending or is cut off. Timers wait for the clock, which Wait moves.
+// It fails the test if that takes over 1,000 blocks, as it does when a callback or rollback handler keeps failing.
 func (n *Network) Settle() {
 	n.t.Helper()
 	for range maxSettleBlocks {
@@ -176,7 +187,11 @@ func (n *Network) Call(call Call) contract.Outcome {
 	}
 	n.Settle()
 	outcomes := n.Outcomes(call.From)
-	return outcomes[slices.IndexFunc(outcomes, func(o contract.Outcome) bool { return o.Key == key })]
+	at := slices.IndexFunc(outcomes, func(o contract.Outcome) bool { return o.Key == key })
+	if at < 0 {
+		n.t.Fatalf("the call to %s is pending or cut off: use Send, and later Outcomes", call.To)
+	}
+	return outcomes[at]
 }
 
 // Query runs a service's Query handler. An error fails the test.

@@ -1,11 +1,13 @@
 // Package adapter lets `ferry ledger` serve a Cosmos SDK chain that runs Ferry's module, from beside any
 // of the chain's full nodes.
 //
-// It keeps nothing on disk. Records and state come from the module's store, and every block can be proven
-// from a recent header, so the node may prune as it likes.
+// It is a light client of the chain. It checks each header against a trust root, and each record and value against a
+// header. So the node can withhold an answer, and cannot make one up. Every block can be proven from a recent header,
+// so the node may prune as it likes. See journal/cosmos-light-client.md.
 package adapter
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -16,11 +18,9 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
-	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 )
 
@@ -30,8 +30,6 @@ const (
 	// MaxTransactionBytes fits, in base64 and with the SDK's wrapping, the 1,000,000 bytes that a node's RPC takes by
 	// default.
 	MaxTransactionBytes = 720 << 10
-
-	recentAnchors = 64
 )
 
 // The keys of a node's `chain` table.
@@ -49,29 +47,28 @@ func Engine() chain.Engine {
 
 // Chain implements chain.Chain.
 type Chain struct {
-	node            *link.Node
-	network, ledger string
-	interval        time.Duration
-	key             ed25519.PrivateKey
-	gasPrice        sdk.DecCoins
-	logger          *slog.Logger
-	anchors         *lru.Cache[int64, link.Anchor]
+	*source
+	memory   memory
+	key      ed25519.PrivateKey
+	gasPrice sdk.DecCoins
+	logger   *slog.Logger
 
 	mu sync.Mutex
-	// status is the module's at the node's last block, and provable the last block that has a next header.
-	status   *modulev1.StatusResponse
-	provable int64
-	// lostAt is when the adapter started, or last failed to read the node. Until a later block, provable is zero.
+	// last is nil from lostAt, when the adapter started or last failed to read the node, until there is a later block.
+	last   *tip
 	lostAt time.Time
-	// chainHeights has, for recent blocks of the ledger, the last of the chain's heights that has their state.
-	chainHeights map[uint64]int64
-	account      *link.Account
-	lifetimes    *lifetimes
+	// state is the one that last proves.
+	state     *state
+	account   *link.Account
+	lifetimes *lifetimes
 
 	// accepted has the chain's height at which the node's mempool took each transaction. Only Submit uses it.
 	accepted map[*broker.Tx]int64
 
-	// moved has a value after status has changed.
+	// warnedAt is when a failure to save was last logged. Only Await uses it.
+	warnedAt time.Time
+
+	// moved has a value after the tip has changed.
 	moved   chan struct{}
 	stop    context.CancelFunc
 	keeping sync.WaitGroup
@@ -93,16 +90,14 @@ func Open(ctx context.Context, config chain.Config) (*Chain, error) {
 	if err := checkTerms(config.Spec); err != nil {
 		return nil, err
 	}
-	node, err := link.Dial(settings[SettingRPC], settings[SettingGRPC])
+	full, err := dial(config.Spec, settings)
 	if err != nil {
 		return nil, err
 	}
-	anchors, _ := lru.New[int64, link.Anchor](recentAnchors) // It fails only for a size below 1.
 	c := &Chain{
-		node: node, network: config.Network, ledger: config.Ledger, interval: config.Interval,
-		key: config.Key, gasPrice: gasPrice, logger: config.Logger, anchors: anchors, lostAt: time.Now(),
-		chainHeights: map[uint64]int64{}, accepted: map[*broker.Tx]int64{}, moved: make(chan struct{}, 1),
-		lifetimes: newLifetimes(config.Interval),
+		source: full, memory: memoryIn(cmp.Or(config.StateDir, config.KeysDir), config.Spec),
+		key: config.Key, gasPrice: gasPrice, logger: config.Logger, lostAt: time.Now(),
+		accepted: map[*broker.Tx]int64{}, moved: make(chan struct{}, 1), lifetimes: newLifetimes(config.Interval),
 	}
 	ctx, c.stop = context.WithCancel(ctx)
 	c.keeping.Go(func() { c.keepAnchors(ctx) })
@@ -126,11 +121,4 @@ func (c *Chain) Close() error {
 	c.stop()
 	c.keeping.Wait()
 	return c.node.Close()
-}
-
-// latest returns nil before the first Await.
-func (c *Chain) latest() (status *modulev1.StatusResponse, provable int64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.status, c.provable
 }

@@ -28,10 +28,7 @@ func Command() *cobra.Command {
 			Use: "join LEDGER AUTHORITY", Short: "Print the message with which the chain's authority joins the network",
 			Args: node.Arguments(2, 2),
 		}, printJoin),
-		OnLedger(&cobra.Command{
-			Use: "root LEDGER", Short: "Print the present trust root, for a peer's admin to trust by hand",
-			Args: node.Arguments(1, 1),
-		}, printRoot),
+		rootCommand(), trustCommand(),
 	)
 	return command
 }

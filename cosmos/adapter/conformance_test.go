@@ -20,7 +20,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -114,7 +114,7 @@ func TestANewAdapterWaitsForANewBlock(t *testing.T) {
 }
 
 // configure describes a chain whose first nodes are its validators.
-func configure(t *testing.T, spec chain.Spec, validators, count int) (configs []chain.Config) {
+func configure(t testing.TB, spec chain.Spec, validators, count int) (configs []chain.Config) {
 	// A network file is the way to ports that no other test has.
 	spare := netfile.LedgerPlan{Ledger: netfile.Ledger{Name: "spare"}, GatewayCount: 3 * count}
 	plan := netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{spare}}

@@ -13,7 +13,7 @@ import (
 // A full node passes a transaction on only once. If the validators drop it, as when their mempools are full, it stays
 // in that node's, where it makes every new offer a duplicate and all that follows a gap. Only its expiry ends that, so
 // it lives for few blocks. One that expires on a busy chain loses its place in the queue, so the lifetime then doubles.
-// See journal/bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md.
+// See journal/bugs/busy-chain-strands-calls-in-a-full-nodes-mempool.md.
 const (
 	leastLifeBlocks = 6
 	// leastLife is for a chain whose blocks are quicker than its gossip.

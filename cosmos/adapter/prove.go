@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
@@ -15,23 +16,51 @@ import (
 	"tidewater.example/ferry/cosmos/x/ferry"
 )
 
-// Block implements chain.Chain.
+// Block implements chain.Chain. The whole record is a value of the store, so a header proves its events too.
 func (c *Chain) Block(ctx context.Context, height uint64) (*chain.Block, error) {
-	// This comes first, so that the record shows every rotation up to it.
-	_, provable := c.latest()
-	kept, err := c.node.Module.Record(ctx, &modulev1.RecordRequest{Height: height})
+	last, err := c.recent()
 	if err != nil {
 		return nil, err
 	}
-	block := new(chain.Block)
-	if err := proto.Unmarshal(kept.GetBlock().GetRecord(), block); err != nil {
+	kept, err := c.record(ctx, last, height)
+	if err != nil {
 		return nil, err
 	}
-	anchor, err := c.anchorFor(ctx, height, kept, provable)
+	anchor, err := c.anchorFor(ctx, last, height)
 	if err != nil {
 		return nil, fmt.Errorf("prove block %d: %w", height, err)
 	}
-	response, err := c.node.Module.Path(ctx, &modulev1.PathRequest{Height: height, Blocks: anchor.Blocks})
+	return c.attest(ctx, kept, anchor)
+}
+
+func (s *source) record(ctx context.Context, last *tip, height uint64) (kept *modulev1.Block, err error) {
+	err = s.read(ctx, last.Header, func(stored ferry.Stored) error {
+		if kept = stored.Block(height); kept == nil {
+			return fmt.Errorf("the ledger has no block %d", height)
+		}
+		return nil
+	})
+	return kept, err
+}
+
+func (s *source) handover(ctx context.Context, last *tip, height uint64) (kept *modulev1.Handover, err error) {
+	err = s.read(ctx, last.Header, func(stored ferry.Stored) error {
+		if kept = stored.Handover(height); kept == nil {
+			return fmt.Errorf("block %d made no rotation", height)
+		}
+		return nil
+	})
+	return kept, err
+}
+
+// attest gives a record its attestation, if it is in an anchor's log.
+func (s *source) attest(ctx context.Context, kept *modulev1.Block, anchor link.Anchor) (*chain.Block, error) {
+	block := new(chain.Block)
+	if err := proto.Unmarshal(kept.GetRecord(), block); err != nil {
+		return nil, err
+	}
+	attested, head := ferry.Attested(block), anchor.Head
+	response, err := s.node.Module.Path(ctx, &modulev1.PathRequest{Height: attested.Height, Blocks: head.Blocks})
 	if err != nil {
 		return nil, err
 	}
@@ -39,34 +68,32 @@ func (c *Chain) Block(ctx context.Context, height uint64) (*chain.Block, error) 
 	for i := range path {
 		copy(path[i][:], response.Path[i])
 	}
-	block.Attestation = attestation.Attest(ferry.Attested(block), path, anchor.Encoded)
+	leaf := tlog.RecordHash(attestation.Entry(attested))
+	if err := tlog.CheckRecord(path, int64(head.Blocks), head.Tree, int64(attested.Height), leaf); err != nil {
+		return nil, fmt.Errorf("the node does not show that block %d is in the chain's log: %w", attested.Height, err)
+	}
+	block.Attestation = attestation.Attest(attested, path, anchor.Encoded)
 	return block, nil
 }
 
 // anchorFor returns an anchor whose log has the block, and which the block's own trust root attests.
 //
 // The latest header serves for every block since the last rotation. An earlier block needs the header that
-// ended its root: from the module if someone has brought it there, and otherwise from the node.
-func (c *Chain) anchorFor(
-	ctx context.Context, height uint64, kept *modulev1.RecordResponse, provable int64,
-) (link.Anchor, error) {
-	handover := kept.Handover
-	if handover == nil || handover.Anchor == nil && handover.ChainHeight >= provable {
-		return c.anchor(ctx, provable)
+// ended its root.
+func (c *Chain) anchorFor(ctx context.Context, last *tip, height uint64) (link.Anchor, error) {
+	next, _ := slices.BinarySearch(last.rotations, height)
+	if next == len(last.rotations) {
+		return last.Anchor, nil
 	}
-	root, err := attestation.DecodeRoot(kept.Root)
+	handover, err := c.handover(ctx, last, last.rotations[next])
 	if err != nil {
 		return link.Anchor{}, err
 	}
-	if handover.Anchor != nil {
-		head, err := root.CheckAcrossRestarts(handover.Anchor)
-		return link.Anchor{Encoded: handover.Anchor, Blocks: head.Blocks}, err
-	}
-	anchor, err := c.handoverAnchor(ctx, handover, provable)
+	anchor, err := c.handoverAnchor(ctx, last, handover)
 	if errors.Is(err, errLost) {
 		// Gateways need the record all the same. A peer refuses this proof, and its admin must trust the ledger again.
 		c.logger.Warn("the former validators' last header is lost", "block", height, "rotation", handover.Height)
-		return c.anchor(ctx, provable)
+		return last.Anchor, nil
 	}
 	return anchor, err
 }
@@ -75,69 +102,33 @@ var errLost = errors.New("the node has no header that the former trust root atte
 
 // handoverAnchor tries the header that followed a rotation, and then the latest, which serves unless
 // most of the power has changed hands.
-func (c *Chain) handoverAnchor(ctx context.Context, handover *modulev1.Handover, provable int64) (link.Anchor, error) {
-	root, err := attestation.DecodeRoot(handover.FormerRoot)
+func (s *source) handoverAnchor(ctx context.Context, last *tip, handover *modulev1.Handover) (link.Anchor, error) {
+	former, err := attestation.DecodeRoot(handover.FormerRoot)
 	if err != nil {
 		return link.Anchor{}, err
 	}
-	for _, chainHeight := range []int64{handover.ChainHeight, provable} {
-		var anchor link.Anchor
-		if anchor, err = c.anchor(ctx, chainHeight); err != nil {
-			continue
-		}
-		if _, refused := root.CheckAcrossRestarts(anchor.Encoded); refused == nil && anchor.Blocks > handover.Height {
-			return anchor, nil
-		}
-		err = errLost
-	}
-	return link.Anchor{}, err
-}
-
-func (c *Chain) anchor(ctx context.Context, chainHeight int64) (link.Anchor, error) {
-	if anchor, found := c.anchors.Get(chainHeight); found {
+	if anchor, err := s.anchorOf(ctx, handover, former); err == nil {
 		return anchor, nil
 	}
-	if chainHeight < firstProvable {
-		return link.Anchor{}, errors.New("no header proves that state yet")
+	if _, refused := former.CheckAcrossRestarts(last.Encoded); refused != nil {
+		return link.Anchor{}, errLost
 	}
-	anchor, err := c.node.Anchor(ctx, chainHeight)
-	if err == nil {
-		c.anchors.Add(chainHeight, anchor)
+	return last.Anchor, nil
+}
+
+// anchorOf returns the anchor that ended a root: from the module if someone has brought it there, and otherwise from
+// the node. It may lack its Header.
+func (s *source) anchorOf(
+	ctx context.Context, handover *modulev1.Handover, former attestation.Root,
+) (anchor link.Anchor, err error) {
+	if anchor.Encoded = handover.Anchor; anchor.Encoded == nil {
+		if anchor, err = s.node.Anchor(ctx, handover.ChainHeight); err != nil {
+			return anchor, err
+		}
+	}
+	anchor.Head, err = former.CheckAcrossRestarts(anchor.Encoded)
+	if err == nil && anchor.Head.Blocks <= handover.Height {
+		err = errLost
 	}
 	return anchor, err
-}
-
-// keepAnchors brings the module the proof of each rotation, before the nodes prune what it is made of.
-func (c *Chain) keepAnchors(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-c.moved:
-		}
-		status, provable := c.latest()
-		for _, handover := range status.Unkept {
-			if handover.ChainHeight > provable {
-				continue
-			}
-			if err := c.keepAnchor(ctx, handover, provable); err != nil && !errors.Is(err, ferry.ErrDuplicate) {
-				c.logger.Debug("cannot keep the proof of a rotation yet", "rotation", handover.Height, "error", err)
-			}
-		}
-	}
-}
-
-func (c *Chain) keepAnchor(ctx context.Context, handover *modulev1.Handover, provable int64) error {
-	ctx, cancel := context.WithTimeout(ctx, pollLimit)
-	defer cancel()
-	anchor, err := c.handoverAnchor(ctx, handover, provable)
-	if err != nil {
-		return err
-	}
-	account, err := c.payer(ctx)
-	if err != nil {
-		return err
-	}
-	msg := &modulev1.MsgKeepAnchor{Sender: account.Address, Height: handover.Height, Anchor: anchor.Encoded}
-	return c.send(ctx, account, fmt.Sprint("anchor ", handover.Height), ferry.BytesGas(len(msg.Anchor)), msg)
 }

@@ -7,8 +7,21 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/chain"
+	attestation "tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/node"
 )
+
+// agreedRoot has full nodes whose roots nothing proves, and tells those apart by their chain IDs.
+func agreedRoot(t *testing.T, l *node.Ledger, ask func(adapter int) (string, error)) (string, error) {
+	agreed, err := agreedTip(t.Context(), l, l.Believed(), func(_ context.Context, adapter int) (*tip, error) {
+		chainID, err := ask(adapter)
+		return &tip{root: attestation.Root{ChainID: chainID}}, err
+	})
+	if err != nil {
+		return "", err
+	}
+	return agreed.root.ChainID, nil
+}
 
 func TestOneFullNodeOfSeveralSuppliesNoRoot(t *testing.T) {
 	for _, c := range []struct {
@@ -22,13 +35,13 @@ func TestOneFullNodeOfSeveralSuppliesNoRoot(t *testing.T) {
 		{[]string{"false", "off", "off", "true"}, ""},
 	} {
 		l := &node.Ledger{Nodes: make([]chain.Node, len(c.roots))}
-		got, err := agreedRoot(t.Context(), l, func(_ context.Context, adapter int) ([]byte, error) {
+		got, err := agreedRoot(t, l, func(adapter int) (string, error) {
 			if c.roots[adapter] == "off" {
-				return nil, errors.New("it is off")
+				return "", errors.New("it is off")
 			}
-			return []byte(c.roots[adapter]), nil
+			return c.roots[adapter], nil
 		})
-		if string(got) != c.want || (err != nil) != (c.want == "") {
+		if got != c.want || (err != nil) != (c.want == "") {
 			t.Errorf("%v give %q, %v", c.roots, got, err)
 		}
 	}
@@ -44,11 +57,11 @@ func TestAFullNodeThatAdaptersShareCountsOnce(t *testing.T) {
 		for address := range strings.FieldsSeq(addresses) {
 			l.Nodes = append(l.Nodes, chain.Node{Settings: map[string]string{SettingGRPC: address}})
 		}
-		got, err := agreedRoot(t.Context(), l, func(_ context.Context, adapter int) ([]byte, error) {
+		got, err := agreedRoot(t, l, func(adapter int) (string, error) {
 			root, _, _ := strings.Cut(l.Nodes[adapter].Settings[SettingGRPC], ":")
-			return []byte(root), nil
+			return root, nil
 		})
-		if string(got) != want || (err != nil) != (want == "") {
+		if got != want || (err != nil) != (want == "") {
 			t.Errorf("%s give %q, %v", addresses, got, err)
 		}
 	}

@@ -25,17 +25,20 @@ func (c *Chain) Submit(ctx context.Context, txs []*broker.Tx) (failed error) {
 	if err != nil {
 		return err
 	}
-	status, _ := c.latest()
-	maps.DeleteFunc(c.accepted, func(_ *broker.Tx, at int64) bool { return status.ChainHeight >= at+mempoolBlocks })
+	now, err := c.latest()
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(c.accepted, func(_ *broker.Tx, at int64) bool { return now.Header.Height >= at+mempoolBlocks })
 	for _, tx := range txs {
 		if _, waiting := c.accepted[tx]; waiting {
 			continue
 		}
-		err := c.send(ctx, account, placeOf(tx), ferry.Gas(status.Params, tx),
+		err := c.send(ctx, account, placeOf(tx), ferry.Gas(now.params, tx),
 			&modulev1.MsgSubmit{Sender: account.Address, Transaction: tx.Raw})
 		switch {
 		case err == nil || errors.Is(err, ferry.ErrDuplicate):
-			c.accepted[tx] = status.ChainHeight
+			c.accepted[tx] = now.Header.Height
 		case errors.Is(err, ferry.ErrFull) || ctx.Err() != nil:
 			return err
 		case failed == nil:
@@ -63,11 +66,15 @@ func (c *Chain) Propose(ctx context.Context, proposal broker.Proposal, replaces 
 
 // send gives the node a transaction that expires soon. Its place is the same each time that it is offered.
 func (c *Chain) send(ctx context.Context, account *link.Account, place string, gas uint64, msg sdk.Msg) error {
+	now, err := c.latest()
+	if err != nil {
+		return err
+	}
 	c.mu.Lock()
-	lifetimes, height := c.lifetimes, c.status.GetChainHeight()
+	lifetimes := c.lifetimes
 	c.mu.Unlock()
-	life := lifetimes.begin(place, height)
-	_, err := account.SendUntil(ctx, life.last, gas, msg)
+	life := lifetimes.begin(place, now.Header.Height)
+	_, err = account.SendUntil(ctx, life.last, gas, msg)
 	// It comes too late if the adapter is far behind its node.
 	if err == nil || errors.Is(err, sdkerrors.ErrTxTimeoutHeight) {
 		lifetimes.note(place, life)
@@ -81,8 +88,11 @@ func (c *Chain) Funds(ctx context.Context) (transactions float64, held string, e
 	if err != nil {
 		return 0, "", err
 	}
-	status, _ := c.latest()
-	gas := ferry.BytesGas(MaxTransactionBytes) + status.Params.TransactionStepGas
+	now, err := c.latest()
+	if err != nil {
+		return 0, "", err
+	}
+	gas := ferry.BytesGas(MaxTransactionBytes) + now.params.TransactionStepGas
 	return account.Affords(ctx, gas, MaxTransactionBytes)
 }
 

@@ -1,61 +1,84 @@
 package link
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/cometbft/cometbft/types"
-	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
-	ics23 "github.com/cosmos/ics23/go"
 
 	attestation "tidewater.example/ferry/chain/cosmos"
 )
 
-// Anchor is an encoded attestation.Anchor, with the size of the log that it proves.
+// Anchor is an encoded attestation.Anchor. Its other fields are the node's word until a trust root has checked that.
 type Anchor struct {
 	Encoded []byte
-	Blocks  uint64
+	Header  *types.Header
+	Commit  *types.Commit
+	Head    attestation.Head
 }
 
 // Anchor proves the module's log as it was after one of the chain's blocks. The node must have that
 // block's state, and the commit of the next.
 func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
-	// The RPC's own query would wait for any block that is running. This one does not.
-	proven, err := cmtservice.NewServiceClient(n.GRPC).ABCIQuery(ctx, &cmtservice.ABCIQueryRequest{
-		Path: "/store/" + attestation.StoreName + "/key", Data: []byte(attestation.HeadKey),
-		Height: chainHeight, Prove: true,
-	})
+	inStore, inChain, err := n.proofs(ctx, chainHeight, []byte(attestation.HeadKey))
 	if err != nil {
 		return Anchor{}, err
 	}
-	steps := proven.GetProofOps().GetOps()
-	if proven.Code != 0 || len(steps) != 2 {
-		return Anchor{}, fmt.Errorf("the node cannot prove its state at height %d: %s", chainHeight, proven.Log)
-	}
-	var inStore, inChain ics23.CommitmentProof
-	head, err := attestation.DecodeHead(proven.Value)
-	err = errors.Join(err, inStore.Unmarshal(steps[0].Data), inChain.Unmarshal(steps[1].Data))
-	if err != nil || inStore.GetExist() == nil || inChain.GetExist() == nil {
+	if inStore.GetExist() == nil {
 		return Anchor{}, fmt.Errorf("the chain has no Ferry ledger at height %d", chainHeight)
+	}
+	head, err := attestation.DecodeHead(inStore.GetExist().Value)
+	if err != nil {
+		return Anchor{}, fmt.Errorf("the head of the chain's log: %w", err)
 	}
 	signed, err := n.SignedHeader(ctx, chainHeight+1)
 	if err != nil {
 		return Anchor{}, err
 	}
-	validators, err := n.Validators(ctx, chainHeight+1)
+	validators, err := n.Validators(ctx, signed.Height, signed.ValidatorsHash)
 	if err != nil {
 		return Anchor{}, err
 	}
-	anchor := attestation.Anchor{
-		Signed: signed, Validators: validators, InStore: inStore.GetExist(), InChain: inChain.GetExist(),
-	}
+	anchor := attestation.Anchor{Signed: signed, Validators: validators, InStore: inStore.GetExist(), InChain: inChain}
 	encoded, err := anchor.Encode()
-	return Anchor{encoded, head.Blocks}, err
+	return Anchor{encoded, signed.Header, signed.Commit, head}, err
 }
 
-// Validators returns those who sign one of the chain's blocks.
-func (n *Node) Validators(ctx context.Context, chainHeight int64) ([]attestation.Validator, error) {
+// SignedHeader returns one of the chain's headers with its commit, and checks no signature.
+func (n *Node) SignedHeader(ctx context.Context, chainHeight int64) (types.SignedHeader, error) {
+	result, err := n.RPC.Commit(ctx, &chainHeight)
+	if err != nil {
+		return types.SignedHeader{}, err
+	}
+	if result.Header == nil || result.Commit == nil || result.Height != chainHeight {
+		return types.SignedHeader{}, fmt.Errorf("the node has no commit at height %d", chainHeight)
+	}
+	return result.SignedHeader, nil
+}
+
+type validatorSet struct {
+	hash       []byte
+	validators []attestation.Validator
+}
+
+// Validators returns those who sign one of the chain's blocks, whom a header names by a hash. They must not be changed.
+func (n *Node) Validators(ctx context.Context, chainHeight int64, hash []byte) ([]attestation.Validator, error) {
+	if last := n.lastSet.Load(); last != nil && bytes.Equal(last.hash, hash) {
+		return last.validators, nil
+	}
+	validators, err := n.listValidators(ctx, chainHeight)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(attestation.HashOf(validators), hash) {
+		return nil, fmt.Errorf("the node lists other validators for height %d than its header names", chainHeight)
+	}
+	n.lastSet.Store(&validatorSet{hash, validators})
+	return validators, nil
+}
+
+func (n *Node) listValidators(ctx context.Context, chainHeight int64) ([]attestation.Validator, error) {
 	const largestPage = 100
 	var all []*types.Validator
 	for page := 1; ; page++ {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -29,6 +30,7 @@ type Node struct {
 	Module modulev1.QueryClient
 
 	transport *http.Transport
+	lastSet   atomic.Pointer[validatorSet]
 }
 
 // Dial takes two addresses of the form host:port. The node need not be up yet.
@@ -63,6 +65,18 @@ func (n *Node) Close() error {
 
 // Redial drops the RPC's idle connections, which a node that has stopped may leave open.
 func (n *Node) Redial() { n.transport.CloseIdleConnections() }
+
+// Height is that of the node's last block, on its own word. It fails if the node knows that it is behind.
+func (n *Node) Height(ctx context.Context) (int64, error) {
+	status, err := n.RPC.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if status.SyncInfo.CatchingUp {
+		return 0, fmt.Errorf("the node is catching up, at height %d", status.SyncInfo.LatestBlockHeight)
+	}
+	return status.SyncInfo.LatestBlockHeight, nil
+}
 
 // At makes gRPC queries read the state after one of the chain's blocks.
 func At(ctx context.Context, chainHeight int64) context.Context {

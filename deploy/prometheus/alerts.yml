@@ -10,13 +10,17 @@ groups:
         annotations:
           summary: "{{ $labels.process }} does not answer. Its log ends with the reason."
 
-      # With empty_blocks = false an idle ledger stands still too: drop this rule for such a ledger.
+      # An idle CometBFT ledger rests for ten minutes. A simulated one with empty_blocks = false rests for ever, so
+      # drop the last line of the expression for that.
       - alert: FerryLedgerHalted
-        expr: changes(ferry_ledger_height[1m]) == 0
+        expr: >-
+          changes(ferry_ledger_height[1m]) == 0 and
+          (ferry_ledger_mempool_transactions > 0 or ferry_ledger_tolerated_failures < 0)
+          or changes(ferry_ledger_height[12m]) == 0 and ferry_ledger_height offset 12m
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.process }} has finalized no block for two minutes."
+          summary: "{{ $labels.process }} has finalized no block for two minutes or more, though one is due."
 
       - alert: FerryNodeNotServing
         expr: ferry_ledger_serving == 0
@@ -73,6 +77,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.process }} reports {{ $labels.kind }}, which will soon stop calls."
+
+      - alert: FerryHistoryAtRisk
+        expr: ferry_ledger_troubles{kind=~"few_copies|lost_block|unversioned_archive|waiting_archive"} > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.process }} reports {{ $labels.kind }}. Run `ferry doctor` before you replace any disk."
 
       - alert: FerryPeerFrozen
         expr: ferry_ledger_peer_frozen == 1

@@ -24,6 +24,10 @@ tests:
       - { series: 'ferry_ledger_height{process="halted"}', values: 7+0x80 }
       - { series: 'ferry_ledger_steps_total{process="halted"}', values: 9+0x80 }
       - { series: 'ferry_ledger_block_steps_limit{process="halted"}', values: 100+0x80 }
+      - { series: 'ferry_ledger_mempool_transactions{process="halted"}', values: 1+0x80 }
+      - { series: 'ferry_ledger_height{process="idle"}', values: 7+0x39 8+0x40 }
+      - { series: 'ferry_ledger_mempool_transactions{process="idle"}', values: 0+0x80 }
+      - { series: 'ferry_ledger_height{process="asleep"}', values: 7+0x80 }
       - { series: 'ferry_ledger_height{process="busy"}', values: 0+15x80 }
       - { series: 'ferry_ledger_steps_total{process="busy"}', values: 0+1400x80 }
       - { series: 'ferry_ledger_block_steps_limit{process="busy"}', values: 100+0x80 }
@@ -33,7 +37,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, process: halted }
             exp_annotations:
-              summary: halted has finalized no block for two minutes.
+              summary: halted has finalized no block for two minutes or more, though one is due.
+      - eval_time: 19m
+        alertname: FerryLedgerHalted
+        exp_alerts:
+          - exp_labels: { severity: page, process: halted }
+            exp_annotations:
+              summary: halted has finalized no block for two minutes or more, though one is due.
+          - exp_labels: { severity: page, process: asleep }
+            exp_annotations:
+              summary: asleep has finalized no block for two minutes or more, though one is due.
       - eval_time: 19m
         alertname: FerryBlocksFull
         exp_alerts:

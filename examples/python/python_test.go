@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"testing"
 
-	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
@@ -145,27 +143,4 @@ func TestTheCallerOutlivesOutcomesThatPostgreSQLCannotHold(t *testing.T) {
 	if got := psql("-c", "SELECT string_agg(answer #>> '{}', ' ' ORDER BY shipment) FROM declarations"); got != want {
 		t.Errorf("the answers are %s, want %s", got, want)
 	}
-}
-
-// The ledger makes no block, so no request of votes is answered, and the gateway offers more only as votes reach it.
-func TestTheWorkerVotesOnWhileEarlierVotesWaitForTheirBlock(t *testing.T) {
-	const backlog = 200
-	n, _, start := harbour(t)
-	sender, customs := n.Client("port").NewSender(), n.Client("customs")
-	for range backlog {
-		_, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "customs/clearance"})
-		n.Must(err)
-	}
-	pair := func() *ferryv1.PairStatus {
-		pairs, err := customs.Pairs(n.Ctx, &ferryv1.Pair{From: "port/echo", To: "customs/clearance"})
-		n.Must(err)
-		return pairs[0]
-	}
-	n.Until("the calls have arrived", func() bool { return pair().Received == backlog })
-	_, err := n.Control("customs").Halt(n.Ctx, &simv1.HaltRequest{Halted: true})
-	n.Must(err)
-	start("worker.py", "customs")
-	n.Until("the gateway holds a vote on each call", func() bool {
-		return n.Metric("customs.gateway0", "ferry_gateway_held_calls") >= backlog
-	})
 }

@@ -1,10 +1,15 @@
 """Serves customs/clearance: clears shipments of up to 40 tonnes, and enters each in the table `cleared`."""
 
-from ferry import Database, Gateway, Message, apply_once, run
-from voting import vote_in_turns
+import queue
+import threading
+import time
+
+from ferry import Database, Gateway, Message, apply_once, run, start
 
 REQUEST = {"service": "clearance", "encoding": "ENCODING_JSON"}
 MAX_TONNES = 40
+THREADS = 8
+entered = threading.Event()
 
 
 def judge(declaration: object) -> Message:
@@ -18,7 +23,19 @@ def judge(declaration: object) -> Message:
 
 
 def vote(gateway: Gateway, _: Database) -> None:
-    vote_in_turns(gateway, REQUEST, lambda offer: judge(offer.get("json")))
+    """Answers runs in the order in which they come. Copies may share the pairs, since none reserves anything."""
+    runs: queue.SimpleQueue[Message] = queue.SimpleQueue()
+
+    def answer() -> None:
+        while calls := runs.get():
+            votes = [{"index": offer["index"], **judge(offer.get("json"))} for offer in calls["offers"]]
+            gateway.ask("Vote", {"ballots": [{"pair": calls["pair"], "round": calls["round"], "votes": votes}]})
+
+    for _thread in range(THREADS):
+        start(answer)
+    for response in gateway.follow("Offers", lambda: {**REQUEST, "concurrency": THREADS, "maxRun": 256, "shared": True}):
+        for calls in response.get("runs", []):
+            runs.put(calls)
 
 
 def commit(gateway: Gateway, db: Database) -> None:
@@ -28,9 +45,19 @@ def commit(gateway: Gateway, db: Database) -> None:
         if decision["verdict"] == "VERDICT_EXECUTED":
             declaration = decision["json"]
             db.execute("INSERT INTO cleared VALUES (%s, %s, %s)", [decision["pair"]["from"], declaration["shipment"], declaration["tonnes"]])
+            entered.set()
 
     apply_once(gateway, db, "Verdicts", REQUEST, "decisions", enter)
 
 
+def report(gateway: Gateway, db: Database) -> None:
+    """Says how far the verdicts are applied, so that `ferry doctor` notices if that stops."""
+    while entered.wait():
+        entered.clear()
+        [(cursor,)] = db.execute("SELECT cursor FROM cursors WHERE stream ^@ 'Verdicts' FOR UPDATE")
+        gateway.ask("Applied", {"service": REQUEST["service"], "cursor": cursor})
+        time.sleep(5)
+
+
 if __name__ == "__main__":
-    run(__doc__, vote, commit)
+    run(__doc__, vote, commit, report)

@@ -24,8 +24,10 @@ var (
 // Contracts returns the app's contracts by name.
 func Contracts() map[string]contract.Contract {
 	return map[string]contract.Contract{
-		"port":    {Send: declare, Callback: cleared, Rollback: notCleared, Query: queryStatus},
-		"customs": {Execute: inspect, Query: queryStatus},
+		"port": {
+			Send: declare, Callback: cleared, Rollback: rolledBack, Query: queryStatus, Version: 2, Previous: &portV1,
+		},
+		"customs": {Execute: inspect, Query: queryStatus, Version: 2, Previous: &customsV1},
 		"bank":    {Send: lockEscrow, Callback: payOut, Rollback: refund, Query: queryAccount},
 		"carrier": {Execute: handleCargo, Query: queryStatus},
 	}

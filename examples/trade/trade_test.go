@@ -2,6 +2,7 @@ package trade_test
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -96,13 +97,47 @@ func TestSourceRefuses(t *testing.T) {
 	expectAccounts(t, network, trade.Account{Balance: 1000}, trade.Account{Balance: 1000})
 }
 
-func TestACarrierThatTakesNoCallsHoldsUpNoOutcomeFromCustoms(t *testing.T) {
+func expectStatus(t *testing.T, network *contracttest.Network, at contract.Address, want string) {
+	t.Helper()
+	if status := network.Query(at.String(), []byte("S1")); string(status) != want {
+		t.Errorf("%s has the shipment as %q, want %q", at, status, want)
+	}
+}
+
+func TestAShipmentIsClearedOnceThoughNoNoticeCanBeSent(t *testing.T) {
 	network := contracttest.New(t, map[string]contract.Contract{
 		trade.Port.String():    trade.Contracts()[trade.Port.Ledger],
 		trade.Customs.String(): trade.Contracts()[trade.Customs.Ledger],
 	})
-	network.Call(declare("coffee"))
-	if status := network.Query(trade.Port.String(), []byte("S1")); !strings.Contains(string(status), "held") {
-		t.Errorf("the shipment is %s", status)
+	for _, goods := range []string{"coffee", "coffee", "tea"} {
+		outcome := network.Call(declare(goods))
+		if executed := outcome.Reason == contract.Executed; executed != (goods == "coffee") {
+			t.Errorf("%s was %v: %s", goods, outcome.Reason, outcome.Result)
+		}
+		expectStatus(t, network, trade.Customs, "permit 1")
+		expectStatus(t, network, trade.Port, "cleared, carrier not told")
 	}
+}
+
+func TestDeclaringAgainRepeatsANoticeThatWasRolledBack(t *testing.T) {
+	contracts, closed := trade.Contracts(), true
+	carrier := contracts[trade.Carrier.Ledger]
+	carrier.Execute = func(ctx contract.Context, call contract.Call) ([]byte, error) {
+		if closed {
+			return nil, errors.New("closed")
+		}
+		return contracts[trade.Carrier.Ledger].Execute(ctx, call)
+	}
+	network := contracttest.New(t, map[string]contract.Contract{
+		trade.Port.String():    contracts[trade.Port.Ledger],
+		trade.Customs.String(): contracts[trade.Customs.Ledger],
+		trade.Carrier.String(): carrier,
+	})
+	network.Call(declare("coffee"))
+	expectStatus(t, network, trade.Port, "cleared, carrier not told")
+	closed = false
+	network.Call(declare("coffee"))
+	expectStatus(t, network, trade.Customs, "permit 1")
+	expectStatus(t, network, trade.Port, "cleared")
+	expectStatus(t, network, trade.Carrier, "cleared")
 }

@@ -41,7 +41,9 @@ func main() {
 			return err
 		}
 		defer w.db.Close()
-		return ferry.Work(ctx, client.Worker{Service: *service, Cursor: cursor, Vote: w.vote, Commit: w.commit})
+		return ferry.Work(ctx, client.Worker{
+			Service: *service, Cursor: cursor, Vote: w.vote, Commit: w.commit, MaxRun: 256, Shared: true,
+		})
 	}()
 	if !errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		log.Fatal(err)

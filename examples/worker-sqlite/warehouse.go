@@ -19,13 +19,9 @@ type order struct {
 	Pallets  int64  `json:"pallets"`
 }
 
-// warehouse promises pallets when it votes, and ships them when the verdict is final.
-type warehouse struct {
-	db *sql.DB
-	// free is the stock that is neither shipped nor reserved. Reservations need not survive a crash,
-	// because the votes that made them do not.
-	free int64
-}
+// warehouse reserves pallets when it votes, and ships them when the verdict is final. It keeps nothing in memory, so
+// its copies can share the callers.
+type warehouse struct{ db *sql.DB }
 
 const schema = `
 CREATE TABLE IF NOT EXISTS state (
@@ -34,9 +30,12 @@ CREATE TABLE IF NOT EXISTS history (id INTEGER PRIMARY KEY, mark TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS shipped (
 	caller TEXT NOT NULL, lane INTEGER NOT NULL, call INTEGER NOT NULL,
 	shipment TEXT NOT NULL, pallets INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS reserved (
+	caller TEXT, lane INTEGER, call INTEGER, pallets INTEGER NOT NULL, PRIMARY KEY (caller, lane, call));
+CREATE TABLE IF NOT EXISTS decided (caller TEXT, lane INTEGER, call INTEGER NOT NULL, PRIMARY KEY (caller, lane));
 INSERT OR IGNORE INTO history VALUES (1, '');`
 
-const readState = `SELECT stock, height, position, mark FROM state, history`
+const readCursor = `SELECT height, position, mark FROM state, history`
 
 func openDatabase(path string) (*sql.DB, error) {
 	return sql.Open("sqlite",
@@ -53,7 +52,7 @@ func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *
 		_, err = db.ExecContext(ctx, `INSERT OR IGNORE INTO state VALUES (1, ?, 0, 0)`, stock)
 	}
 	if err == nil {
-		err = db.QueryRowContext(ctx, readState).Scan(&w.free, &cursor.Height, &cursor.Position, &cursor.Mark)
+		err = db.QueryRowContext(ctx, readCursor).Scan(&cursor.Height, &cursor.Position, &cursor.Mark)
 	}
 	if err != nil {
 		db.Close()
@@ -62,70 +61,76 @@ func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *
 	return w, cursor, nil
 }
 
-func (w *warehouse) vote(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-	votes := make([]client.Vote, len(run.Offers))
+const readFree = `SELECT stock - (SELECT coalesce(sum(pallets), 0) FROM reserved),
+	(SELECT coalesce(max(call), 0) FROM decided WHERE (caller, lane) = (?, ?)) FROM state`
+const readReserved = `SELECT coalesce(sum(pallets), 0) FROM reserved WHERE (caller, lane, call) = (?, ?, ?)`
+const reserve = `REPLACE INTO reserved VALUES (?, ?, ?, ?)`
+
+// vote lets a call that is offered again keep its reservation, which only its verdict deletes.
+func (w *warehouse) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+	tx, err := w.db.BeginTx(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = tx.Rollback() }() // It does nothing after Commit.
+
+	var free, had int64
+	var decided uint64
+	from, lane, votes := run.Pair.From, run.Pair.Lane, make([]client.Vote, len(run.Offers))
+	if err := tx.QueryRowContext(ctx, readFree, from, lane).Scan(&free, &decided); err != nil {
+		return nil, err
+	}
 	for i, offer := range run.Offers {
 		var o order
-		switch {
+		switch err = tx.QueryRowContext(ctx, readReserved, from, lane, offer.Index).Scan(&had); {
+		case err != nil:
 		case json.Unmarshal(offer.Payload, &o) != nil || o.Pallets <= 0:
 			votes[i] = client.Vote{Refuse: true, Result: []byte(`an order is {"shipment": NAME, "pallets": COUNT}`)}
-		case o.Pallets > w.free:
+		case o.Pallets > free+had || offer.Index <= decided: // Another copy may have applied the verdict.
 			votes[i] = client.Vote{Refuse: true, Result: []byte("not enough stock")}
 		default:
-			w.free -= o.Pallets
-			votes[i] = client.Vote{
-				Result:  fmt.Appendf(nil, `{"released": %d}`, o.Pallets),
-				Release: func() { w.free += o.Pallets },
-			}
+			free, votes[i].Result = free+had-o.Pallets, fmt.Appendf(nil, `{"released": %d}`, o.Pallets)
+			_, err = tx.ExecContext(ctx, reserve, from, lane, offer.Index, o.Pallets)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	return votes, nil
+	return votes, tx.Commit()
 }
 
-// shipped is the order that a decision lets out. It is empty for a call that was rolled back.
-func shipped(d *ferryv1.Decision) (o order) {
-	if d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
-		_ = json.Unmarshal(d.Payload, &o) // vote accepts no order that fails here.
-	}
-	return o
-}
+const apply = `
+DELETE FROM reserved WHERE (caller, lane, call) = (?1, ?2, ?3);
+INSERT OR REPLACE INTO decided VALUES (?1, ?2, ?3);
+INSERT INTO shipped SELECT ?1, ?2, ?3, ?4, ?5 WHERE ?5 > 0;
+UPDATE state SET stock = stock - ?5`
 
 // commit stores the effects and the cursor in one transaction, so a crash keeps both or neither.
 func (w *warehouse) commit(ctx context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
-	for _, d := range decisions {
-		w.free -= shipped(d).Pallets
-	}
 	tx, err := w.db.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = tx.Rollback() }() // It does nothing after Commit.
+	defer func() { _ = tx.Rollback() }()
 
-	// A second copy of the worker may have stored some of these, and more.
-	stock, stored := int64(0), &ferryv1.Cursor{}
-	if err := tx.QueryRowContext(ctx, readState).Scan(&stock, &stored.Height, &stored.Position,
-		&stored.Mark); err != nil {
+	// Another copy of the worker may have stored some of these, and more.
+	stored := &ferryv1.Cursor{}
+	if err := tx.QueryRowContext(ctx, readCursor).Scan(&stored.Height, &stored.Position, &stored.Mark); err != nil {
 		return err
 	}
 	decisions, next = client.Unapplied(decisions, next, stored)
 
-	insert, err := tx.PrepareContext(ctx, `INSERT INTO shipped VALUES (?, ?, ?, ?, ?)`)
-	if err != nil {
-		return err
-	}
 	for _, d := range decisions {
-		if o := shipped(d); o.Pallets > 0 {
-			if _, err := insert.ExecContext(ctx, d.Pair.From, d.Pair.Lane, d.Index, o.Shipment, o.Pallets); err != nil {
-				return err
-			}
-			stock -= o.Pallets
+		var o order
+		if d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+			_ = json.Unmarshal(d.Payload, &o) // vote accepts no order that fails here.
+		}
+		if _, err := tx.ExecContext(ctx, apply, d.Pair.From, d.Pair.Lane, d.Index, o.Shipment, o.Pallets); err != nil {
+			return err
 		}
 	}
-	if _, err := tx.ExecContext(ctx, `UPDATE state SET stock = ?, height = ?, position = ?`, stock, next.Height,
-		next.Position); err != nil {
-		return err
-	}
-	if _, err := tx.ExecContext(ctx, `UPDATE history SET mark = ?`, next.Mark); err != nil {
+	const move = `UPDATE state SET height = ?1, position = ?2; UPDATE history SET mark = ?3`
+	if _, err := tx.ExecContext(ctx, move, next.Height, next.Position, next.Mark); err != nil {
 		return err
 	}
 	return tx.Commit()

@@ -24,7 +24,9 @@ var (
 
 // Contract returns the app's handlers.
 func Contract() contract.Contract {
-	return contract.Contract{Send: send, Execute: execute, Callback: settle, Rollback: rollback, Query: query}
+	return contract.Contract{
+		Send: send, Execute: execute, Callback: settle, Rollback: rollback, Timer: complete, Query: query,
+	}
 }
 
 func send(ctx contract.Context, call contract.Call) error {
@@ -49,25 +51,35 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 		return nil, err
 	}
 	Spend(time.Duration(spec.ExecuteUs) * time.Microsecond)
-	payloadSum := Sum(call.Payload)
-	result := AppendResult(nil, id, payloadSum, spec.ResultBytes)
-	note(ctx, Entry{
-		Kind: Executed, Tag: TagOf(call.Pair), Index: call.Index, ID: id, Sum: payloadSum, Detail: Sum(result),
-	})
-	if spec.Behaviour&FollowOn != 0 {
-		if err := followOn(ctx, id.FollowOn(), call.Pair); err != nil {
-			return nil, err
-		}
+	j, defers := job{call.Pair, call.Index, id, spec, Sum(call.Payload)}, spec.Behaviour&Defer != 0
+	var result []byte
+	if defers {
+		err = j.postpone(ctx)
+	} else {
+		result, err = j.work(ctx)
 	}
 	switch {
+	case err != nil:
+		return nil, err
 	case call.Waited < time.Duration(spec.StallMs)*time.Millisecond:
 		return nil, contract.ErrNotReady
 	case spec.Behaviour&Panic != 0:
 		panic("panicked as asked")
-	case spec.Behaviour&Refuse != 0:
+	case spec.Behaviour&Refuse != 0 && !defers:
 		return nil, errRefused
 	}
 	return result, nil
+}
+
+func (j job) work(ctx contract.Context) (result []byte, err error) {
+	result = AppendResult(nil, j.ID, j.PayloadSum, j.Spec.ResultBytes)
+	note(ctx, Entry{
+		Kind: Executed, Tag: TagOf(j.Pair), Index: j.Index, ID: j.ID, Sum: j.PayloadSum, Detail: Sum(result),
+	})
+	if j.Spec.Behaviour&FollowOn != 0 {
+		err = followOn(ctx, j.ID.FollowOn(), j.Pair)
+	}
+	return result, err
 }
 
 // Spend keeps a core busy, as a handler that computes would. Nothing that the app writes depends on it.
@@ -86,6 +98,10 @@ const followOnPrefix = "f"
 func followOn(ctx contract.Context, id ID, parent contract.Pair) error {
 	payload := AppendPayload(nil, id, FollowOnSpec)
 	call, err := ctx.Send(contract.Request{To: parent.From, Lane: parent.Lane, Payload: payload})
+	// The checker allows a refusal only where a call asks for one, so this app waits.
+	if errors.Is(err, contract.ErrBusy) {
+		return contract.ErrNotReady
+	}
 	if err != nil {
 		return err
 	}

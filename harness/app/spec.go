@@ -53,6 +53,8 @@ const (
 	CallbackFails
 	// Panic is Refuse by way of a panic.
 	Panic
+	// Defer is for a long call, which Execute leaves pending. A timer then does the rest, or refuses it.
+	Defer
 )
 
 // StallForever is the Spec.StallMs of a call that is never ready.

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/audit/drive"
 	"tidewater.example/ferry/harness/audit/judge"
 	"tidewater.example/ferry/harness/audit/network"
@@ -156,8 +157,14 @@ type machine struct {
 
 func newMachine(t *testing.T) *machine {
 	local := []string{"127.0.0.1"}
+	buckettest.UseCredentials()
+	bucket, err := buckettest.Start(t.TempDir(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(bucket.Close)
 	n, err := network.Create(t.Context(), t.TempDir(), network.Plan{Sims: 2, Comets: 1, Relays: 3,
-		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Archive: "archive", Rotations: 1,
+		NodeHosts: local, GatewayHosts: local, RelayHosts: local, OwnHost: local[0], Archive: bucket.URL, Rotations: 1,
 		Port: freePorts(t)})
 	if err != nil {
 		t.Fatal(err)

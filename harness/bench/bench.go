@@ -47,7 +47,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (result *re
 	if err := options.makeKeep(); err != nil {
 		return nil, err
 	}
-	dir, remove, err := scratch()
+	dir, remove, err := scratch("")
 	if err != nil {
 		return nil, err
 	}

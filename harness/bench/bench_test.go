@@ -268,7 +268,12 @@ func TestSeveralHostsMakeOneReport(t *testing.T) {
 	if err == nil || !bytes.Contains(out, []byte("prepared with seed 5")) {
 		t.Errorf("a join with another seed ended with %v: %s", err, out)
 	}
-	// The second run meets the first one's history and keys.
+	copied := t.TempDir()
+	if out, err := exec.Command("cp", "-pR", first+"/.", copied).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	run(copied, hosts[0], hosts[1])
+	// A run on another copy has left no trace. The second run here meets the first one's history and keys.
 	for range 2 {
 		run(first, hosts[0], hosts[1])
 	}

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,11 +17,7 @@ import (
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
-	"tidewater.example/ferry/internal/transport/ledger"
 )
-
-// collectPatience bounds the reading of the ledgers, so that one that hangs fails the run.
-const collectPatience = 10 * time.Minute
 
 // defaultStallLimitS repeats the protocol's on purpose: the checker takes nothing from the broker.
 const defaultStallLimitS = 30
@@ -33,12 +28,13 @@ type findings struct {
 	Machine report.Machine
 	Events  []fault.Event
 	Load    load.Stats
+	Ledgers []*record.Ledger
 	Stores  []record.Store
 	ShownUs map[int]map[uint32]int64
 }
 
 // conclude gathers the parts' findings and the ledgers' histories, and judges them.
-func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, error) {
+func (p *part) conclude(own *findings) (*report.Report, error) {
 	others, err := p.team.gather(p.record)
 	if err != nil {
 		return nil, err
@@ -51,6 +47,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 		run.Machines = append(run.Machines, other.Machine)
 		run.Load.Add(&other.Load)
 		own.Stores = append(own.Stores, other.Stores...)
+		own.Ledgers = append(own.Ledgers, other.Ledgers...)
 		maps.Copy(run.ShownUs, other.ShownUs)
 		for i, event := range other.Events {
 			// An episode is over when the last machine has done its share.
@@ -66,10 +63,7 @@ func (p *part) conclude(ctx context.Context, own *findings) (*report.Report, err
 		}
 	}
 	slices.SortFunc(run.Machines[1:], func(a, b report.Machine) int { return cmp.Compare(a.Name, b.Name) })
-	p.logf("reading the ledgers")
-	if err := p.collect(ctx); err != nil {
-		return nil, fmt.Errorf("the calls cannot be checked without every ledger's history: %w", err)
-	}
+	p.record.SetLedgers(own.Ledgers)
 	for _, store := range own.Stores {
 		p.record.AddStore(store)
 	}
@@ -91,27 +85,6 @@ func (p *part) checkLies(result *report.Report) error {
 		return errors.New("the scenario has a lie fault, and no lie was told")
 	}
 	return nil
-}
-
-func (p *part) collect(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, collectPatience)
-	defer cancel()
-	sources := map[string]record.Source{}
-	for number := range p.bed.Admins {
-		admin, err := p.injector.Sound(number)
-		if err != nil {
-			return err
-		}
-		sources[admin.Name()] = admin
-	}
-	// A ledger that was dead until now may still be finding its feet.
-	for deadline := time.Now().Add(startPatience / 6); ; {
-		err := p.record.Collect(ctx, sources)
-		if err == nil || ledger.Refusal(err) || time.Now().After(deadline) ||
-			sleepUntil(ctx, time.Now().Add(time.Second)) != nil {
-			return err
-		}
-	}
 }
 
 // noteSettings gives the checker what it needs to judge stalls. That comes from the scenario, not from the ledgers.

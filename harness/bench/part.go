@@ -64,6 +64,13 @@ func (p *part) run(ctx context.Context) (result *report.Report, err error) {
 	if err := p.checkProfiles(); err != nil {
 		return nil, err
 	}
+	// Nodes that found the traces of an earlier run would take a fresh copy of the network for a backup.
+	memory, forget, err := scratch(memoryRoot())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, forget()) }()
+	p.bed.UseMemory(memory)
 	if p.injector, err = fault.New(p.bed, p.team.leads(), p.logf); err != nil {
 		return nil, err
 	}
@@ -109,11 +116,15 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if own.Stores, err = p.readStores(ctx); err != nil {
 		return nil, err
 	}
+	p.logf("reading the ledgers")
+	if own.Ledgers, err = p.collect(ctx); err != nil {
+		return nil, fmt.Errorf("the calls cannot be checked without every ledger's history: %w", err)
+	}
 	if !p.team.leads() {
 		p.logf("sending the record to the leader")
 		return nil, p.team.handIn(own, p.drivers)
 	}
-	return p.conclude(ctx, own)
+	return p.conclude(own)
 }
 
 // drawLoad makes a driver for each ledger whose first gateway is on this machine.
@@ -121,7 +132,9 @@ func (p *part) drawLoad() error {
 	p.logf("drawing about %.0f calls on %d pairs", p.plan.ExpectedCalls(), len(p.plan.Pairs))
 	p.record = load.NewRecord(p.plan)
 	for _, w := range p.bed.Workers {
-		p.record.Served = append(p.record.Served, contract.Address{Ledger: w.Ledger.Name, Service: w.Service})
+		if w.Copy == 0 {
+			p.record.Served = append(p.record.Served, contract.Address{Ledger: w.Ledger.Name, Service: w.Service})
+		}
 	}
 	var drawing errgroup.Group
 	drivers := make([]*load.Driver, len(p.plan.Ledgers))
@@ -155,7 +168,7 @@ func (p *part) drawLoad() error {
 	return err
 }
 
-// startNetwork returns when every ledger, on any machine, answers.
+// startNetwork returns when the ledgers that take this machine's load answer.
 func (p *part) startNetwork(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("not within %v", startPatience))
 	defer cancel()
@@ -167,18 +180,21 @@ func (p *part) startNetwork(ctx context.Context) error {
 	} else if err := p.adopt(ctx); err != nil {
 		return err
 	}
-	for _, admin := range p.bed.Admins {
-		for {
-			_, err := admin.Info(ctx, &ledgerv1.InfoRequest{})
-			if err == nil {
-				break
+	var asking errgroup.Group
+	for _, driver := range p.drivers {
+		asking.Go(func() error {
+			for admin := p.bed.Admins[driver.Ledger]; ; {
+				_, err := admin.Info(ctx, &ledgerv1.InfoRequest{})
+				if err == nil {
+					return nil
+				}
+				if late := sleepUntil(ctx, time.Now().Add(pollEvery)); late != nil {
+					return fmt.Errorf("reach ledger %s: %w: %w", admin.Name(), late, err)
+				}
 			}
-			if late := sleepUntil(ctx, time.Now().Add(pollEvery)); late != nil {
-				return fmt.Errorf("reach ledger %s: %w: %w", admin.Name(), late, err)
-			}
-		}
+		})
 	}
-	return nil
+	return asking.Wait()
 }
 
 func (p *part) adopt(ctx context.Context) error {
@@ -292,11 +308,15 @@ func (p *part) drain(ctx context.Context, start time.Time) error {
 	}
 	return p.team.stop(func() {
 		// No client waits for the calls that handlers made, so the ledgers are asked.
+		var asking sync.WaitGroup
+		defer asking.Wait()
 		for number := range p.bed.Admins {
-			admin, err := p.injector.Sound(number)
-			for err == nil && !settled(draining, admin) && sleepUntil(draining, time.Now().Add(pollEvery)) == nil {
-				continue
-			}
+			asking.Go(func() {
+				admin, err := p.injector.Sound(number)
+				for err == nil && !settled(draining, admin) {
+					err = sleepUntil(draining, time.Now().Add(pollEvery))
+				}
+			})
 		}
 	})
 }

@@ -179,7 +179,7 @@ func (t *team) stop(last func()) error {
 	return err
 }
 
-// handIn sends a follower's record, and waits until the leader has read the ledgers.
+// handIn sends a follower's record, and waits until the leader has every record.
 func (t *team) handIn(own *findings, drivers []*load.Driver) error {
 	if err := t.leader.send(own); err != nil {
 		return err

@@ -28,7 +28,8 @@ const (
 
 // workerCommand is what the testbed runs for each worker.
 func workerCommand() *cobra.Command {
-	return &cobra.Command{
+	var config worker.Config
+	command := &cobra.Command{
 		Use:    "worker LEDGER SERVICE STORE",
 		Short:  "Serve one of a scenario's services",
 		Hidden: true,
@@ -44,9 +45,16 @@ func workerCommand() *cobra.Command {
 				return err
 			}
 			defer ferry.Close()
-			return worker.Serve(command.Context(), ferry, args[1], args[2], func() { launch.ReportReady("") })
+			config.Service, config.Dir = args[1], args[2]
+			return worker.Serve(command.Context(), ferry, config, func() { launch.ReportReady("") })
 		},
 	}
+	flags := command.Flags()
+	flags.Uint32Var(&config.Copy, "copy", 0, "the number of this copy")
+	flags.Uint32Var(&config.Copies, "copies", 1, "how many copies share the service's pairs")
+	flags.DurationVar(&config.LeastWait, "least-wait", 0, "the shortest wait in a Vote or a Commit")
+	flags.DurationVar(&config.MostWait, "most-wait", 0, "the longest wait in a Vote or a Commit")
+	return command
 }
 
 // readStores returns the stores of this machine's workers. It gives each the time to commit what its ledger
@@ -64,7 +72,7 @@ func (p *part) readStores(ctx context.Context) (stores []record.Store, err error
 		for err != nil && time.Now().Before(deadline) && sleepUntil(ctx, time.Now().Add(pollEvery)) == nil {
 			decided, height, err = p.decided(ctx, w) // Its ledger may have been dead until now.
 		}
-		store := record.Store{Ledger: w.Ledger.Name, Service: w.Service, Due: height}
+		store := record.Store{Ledger: w.Ledger.Name, Service: w.Service, Copy: w.Copy, Due: height}
 		for err == nil {
 			store.Entries, err = worker.Read(p.layout.NodeData(w.Name))
 			if len(store.Entries) >= decided || time.Now().After(deadline) ||

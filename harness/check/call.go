@@ -29,8 +29,8 @@ func (j *pairJudge) judgeSlot(index uint32, s *slot) {
 		known = j.judgeSend(index, s)
 	}
 	j.judgeDecision(index, s, known, witnessed)
-	if s.verdict != nil {
-		j.noteVerdict(s.verdict)
+	if s.turn() != nil {
+		j.noteVerdict(s.turn())
 	}
 	j.judgeSettlement(index, s, known)
 	if known.call != nil {
@@ -118,7 +118,9 @@ func (j *pairJudge) judgeDecision(index uint32, s *slot, known origin, witnessed
 	}
 	deadlineMs := j.source.Blocks[s.send.Height-1].TimeMs + int64(s.send.Detail)
 	lateMs := j.destination.Blocks[s.verdict.Height-1].TimeMs - deadlineMs
-	if expired := s.verdict.Reason == contract.Expired; expired != (lateMs > 0) {
+	if s.deferral != nil {
+		j.judgeDeferral(index, s, known.spec, deadlineMs)
+	} else if expired := s.verdict.Reason == contract.Expired; expired != (lateMs > 0) {
 		j.violate(WrongExpiry, index, "%s with the destination's block time at the deadline %+d ms",
 			s.verdict.Reason, lateMs)
 	}

@@ -12,6 +12,8 @@ type slot struct {
 	send, execution, handler *record.Run
 	verdict, outcome         *record.Verdict
 	commit                   *record.Commit
+	// deferral is the verdict Pending, which verdict never is.
+	deferral *record.Verdict
 }
 
 // id is the call in the slot, if any handler saw it.
@@ -70,10 +72,12 @@ func (j *pairJudge) judge(pair uint32) {
 	deal(j, limit, column[record.Run]{
 		"saved", j.source.Runs, history.sends, runIndex, func(s *slot) **record.Run { return &s.send }, true,
 	})
+	inOrder, second := j.splitVerdicts(history.verdicts)
 	deal(j, limit, column[record.Verdict]{
-		"decided", j.destination.Verdicts, history.verdicts, verdictIndex,
+		"decided", j.destination.Verdicts, inOrder, verdictIndex,
 		func(s *slot) **record.Verdict { return &s.verdict }, true,
 	})
+	j.dealSecondVerdicts(second)
 	deal(j, limit, column[record.Run]{
 		"executed", j.destination.Runs, history.executions, runIndex,
 		func(s *slot) **record.Run { return &s.execution }, false,
@@ -87,15 +91,15 @@ func (j *pairJudge) judge(pair uint32) {
 	})
 	commitIndex := func(commit *record.Commit) uint32 { return commit.Index }
 	deal(j, limit, column[record.Commit]{
-		"committed", j.destination.Commits, history.commits, commitIndex,
+		"committed", j.destination.Commits, j.judgePendingCommits(j.judgeCopies(history.commits)), commitIndex,
 		func(s *slot) **record.Commit { return &s.commit }, true,
 	})
 	for i := range j.slots {
 		j.judgeSlot(uint32(i+1), &j.slots[i])
 	}
 	j.judgeOffers(history.offers)
-	j.judgeSource(history.source)
-	j.judgeDestination(history.destination)
+	j.judgeSource(history.source, history.outcomes)
+	j.judgeDestination(history.destination, history.verdicts)
 }
 
 // column is one kind of event on a pair, in the order in which it happened.
@@ -128,13 +132,17 @@ func deal[T any](j *pairJudge, limit uint32, events column[T]) {
 			j.violate(Repeated, index, "%s twice", events.verb)
 			continue
 		}
+		if j.slots[index-1].deferral != nil {
+			*field = event
+			continue
+		}
 		if index < highest {
 			j.violate(Swapped, index, "%s after index %d", events.verb, highest)
 		}
 		*field, highest = event, max(highest, index)
 	}
 	for index := uint32(1); events.dense && index < highest; index++ {
-		if *events.field(&j.slots[index-1]) == nil {
+		if s := &j.slots[index-1]; *events.field(s) == nil && s.deferral == nil {
 			j.violate(Gap, index, "never %s, though index %d was", events.verb, highest)
 		}
 	}

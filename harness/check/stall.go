@@ -29,6 +29,9 @@ type stalls struct {
 	// expiredAt is the last block in which a call expired. A block ends one round that way at most, and not before a
 	// call that a vote decides.
 	expiredAt uint32
+	// lagMs is the time that the last call to be decided by a vote took from its arrival. A pass's margin follows that.
+	// earlierMs is the most that earlier margins reach, since a gateway sees an expiry before the verdicts ahead of it.
+	lagMs, earlierMs int64
 }
 
 func (j *pairJudge) blockTimeMs(height uint32) int64 { return j.destination.Blocks[height-1].TimeMs }
@@ -62,12 +65,37 @@ func (j *pairJudge) arrivalOf(index uint32) (height uint32, seen bool) {
 func (j *pairJudge) noteVerdict(verdict *record.Verdict) {
 	s := &j.stalls
 	s.previousMs = j.blockTimeMs(verdict.Height)
+	if j.served {
+		j.notePasses(verdict)
+	}
 	switch {
-	case verdict.Reason == contract.Executed || verdict.Reason == contract.Refused:
+	case voted(verdict):
 		s.marginMs, s.expiredAt = 0, 0
 	case verdict.Reason == contract.Expired && verdict.Height != s.expiredAt && j.couldBeVoting(verdict.Height):
 		s.marginMs = min(max(2*s.marginMs, marginBlocks*j.destination.IntervalMs, leastMarginMs), s.limitMs)
 		s.cutoffMs, s.expiredAt = max(s.cutoffMs, s.previousMs+s.marginMs), verdict.Height
+	}
+}
+
+func voted(verdict *record.Verdict) bool {
+	return verdict.Reason <= contract.Refused || verdict.Reason == contract.Pending
+}
+
+// notePasses allows for the calls that a gateway may pass after an expiry.
+func (j *pairJudge) notePasses(verdict *record.Verdict) {
+	s, intervalMs := &j.stalls, j.destination.IntervalMs
+	reachMs := func() int64 {
+		return s.previousMs + min(max(max(s.lagMs, intervalMs)+(marginBlocks-1)*intervalMs, leastMarginMs), s.limitMs)
+	}
+	if arrived, seen := j.arrivalOf(verdict.Index); seen && voted(verdict) {
+		s.earlierMs = max(s.earlierMs, reachMs())
+		s.lagMs = s.previousMs - j.blockTimeMs(arrived)
+	}
+	// It passes none unless it has another call to offer.
+	arrived, seen := j.arrivalOf(s.firstOffered)
+	beforeMs := max(s.earlierMs, reachMs())
+	if verdict.Reason == contract.Expired && s.firstOffered > 0 && (!seen || j.blockTimeMs(arrived) < beforeMs) {
+		s.cutoffMs = max(s.cutoffMs, beforeMs)
 	}
 }
 

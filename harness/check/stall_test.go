@@ -72,13 +72,24 @@ func TestR5AndW4AreTheOnlyGroundsForAStall(t *testing.T) {
 		{"two expiries in one block", true, []turn{late, late, {1, 2, 9, 6, stalled, none}}, 1},
 		{"a doubled margin", true, []turn{late, {1, 2, 9, 10, expired, none}, {1, 2, 15, 10, stalled, none}}, 0},
 		{"a vote ends the doubling", true, []turn{
-			late, {1, 2, 90, 7, executed, none}, {1, 2, 9, 10, expired, none}, {1, 2, 15, 10, stalled, none},
+			late, {1, 6, 90, 7, executed, none}, {1, 6, 9, 10, expired, none}, {1, 6, 13, 10, stalled, none},
 		}, 1},
 		{"the doubling begins again in the block of that vote", true, []turn{
-			late, {1, 2, 90, 6, executed, none}, late, {1, 2, 9, 10, expired, none}, {1, 2, 15, 10, stalled, none},
+			late, {1, 5, 90, 6, executed, none}, {1, 5, 5, 6, expired, none}, {1, 5, 9, 10, expired, none},
+			{1, 5, 15, 10, stalled, none},
 		}, 0},
 		{"and from the first margin", true, []turn{
 			late, {1, 2, 90, 6, executed, none}, late, {1, 2, 9, 10, expired, none}, {1, 2, 16, 10, stalled, none},
+		}, 1},
+		{"within two blocks of the time that a vote took", true, []turn{
+			{1, 2, 90, 7, executed, none}, {1, 2, 9, 10, expired, none}, {1, 2, 16, 10, stalled, none},
+		}, 0},
+		{"past those", true, []turn{
+			{1, 2, 90, 7, executed, none}, {1, 2, 9, 10, expired, none}, {1, 2, 17, 10, stalled, none},
+		}, 1},
+		{"once votes are quick again", true, []turn{
+			{1, 2, 90, 9, executed, none}, {9, 10, 90, 11, executed, none}, {28, 29, 29, 30, expired, none},
+			{28, 29, 33, 30, stalled, none},
 		}, 1},
 		{"a margin over the limit", true, []turn{
 			late, {1, 2, 9, 10, expired, none}, {1, 2, 16, 17, expired, none}, {1, 2, 27, 17, stalled, none},

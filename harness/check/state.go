@@ -1,6 +1,8 @@
 package check
 
 import (
+	"iter"
+
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
@@ -9,7 +11,7 @@ import (
 // The final state is derived from the brokers' announcements and not from the app's logs, so that
 // escrow is held to the verdicts: what the source paid out is what the destination credited.
 
-func (j *pairJudge) judgeSource(end *record.End) {
+func (j *pairJudge) judgeSource(end *record.End, outcomes []uint32) {
 	if end == nil {
 		if len(j.slots) > 0 && j.slots[0].send != nil && j.slots[0].send.Height <= j.source.Horizon {
 			j.violate(IncompleteRecord, 0, "the source's state was not collected")
@@ -25,12 +27,15 @@ func (j *pairJudge) judgeSource(end *record.End) {
 		if s.send != nil && s.send.Height <= end.AccountHeight {
 			want.Account.Locked += s.id().Amount()
 		}
-		if s.outcome == nil {
-			continue
-		}
-		executed := s.outcome.Reason == contract.Executed
-		if s.outcome.Height <= end.CountersHeight {
+		// No event says when the source passed over a pending call.
+		if s.deferral != nil && index <= end.Callback {
 			want.Callback = index
+		}
+	}
+	for index, s := range j.inOrderOf(j.source.Outcomes, outcomes, func(s *slot) *record.Verdict { return s.outcome }) {
+		executed := s.outcome.Reason == contract.Executed
+		if s.outcome.Height <= end.CountersHeight && s.deferral == nil {
+			want.Callback = max(want.Callback, index)
 			if !executed {
 				want.Rollback = index
 			}
@@ -54,7 +59,7 @@ func (j *pairJudge) judgeSource(end *record.End) {
 	}
 }
 
-func (j *pairJudge) judgeDestination(end *record.End) {
+func (j *pairJudge) judgeDestination(end *record.End, verdicts []uint32) {
 	if end == nil {
 		if len(j.slots) > 0 && j.slots[0].verdict != nil && j.slots[0].verdict.Height <= j.destination.Horizon {
 			j.violate(IncompleteRecord, 0, "the destination's state was not collected")
@@ -64,17 +69,16 @@ func (j *pairJudge) judgeDestination(end *record.End) {
 	want := record.End{}
 	for i := range j.slots {
 		s, index := &j.slots[i], uint64(i+1)
-		if s.verdict == nil {
-			continue
-		}
-		executed := s.verdict.Reason == contract.Executed
-		if s.verdict.Height <= end.CountersHeight {
+		if turn := s.turn(); turn != nil && turn.Height <= end.CountersHeight {
 			want.Inbound = index
-			if !executed {
+			if turn.Reason != contract.Executed && s.deferral == nil {
 				want.Rollback = index
 			}
 		}
-		if s.verdict.Height <= end.AccountHeight && executed && !j.served {
+	}
+	last := func(s *slot) *record.Verdict { return s.verdict }
+	for index, s := range j.inOrderOf(j.destination.Verdicts, verdicts, last) {
+		if s.verdict.Height <= end.AccountHeight && s.verdict.Reason == contract.Executed && !j.served {
 			want.Account.Digest = app.Fold(want.Account.Digest, index, s.id())
 			want.Account.Paid += s.id().Amount()
 		}
@@ -85,5 +89,20 @@ func (j *pairJudge) judgeDestination(end *record.End) {
 	}
 	if end.Account != want.Account {
 		j.violate(WrongAccount, 0, "the destination has %+v; its verdicts give %+v", end.Account, want.Account)
+	}
+}
+
+// inOrderOf yields the slots in the order of their verdicts or outcomes. Calls that were deferred leave index order.
+func (j *pairJudge) inOrderOf(
+	table []record.Verdict, positions []uint32, dealt func(*slot) *record.Verdict,
+) iter.Seq2[uint64, *slot] {
+	return func(yield func(uint64, *slot) bool) {
+		for _, position := range positions {
+			event := &table[position]
+			if at := int(event.Index) - 1; at >= 0 && at < len(j.slots) && dealt(&j.slots[at]) == event &&
+				!yield(uint64(event.Index), &j.slots[at]) {
+				return
+			}
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
@@ -9,7 +11,8 @@ import (
 // sortCommits deals the workers' stores to the pairs' histories, and holds each worker to its tickets.
 func (c *checker) sortCommits(report *Report, ledger *record.Ledger) {
 	type ticket struct{ service, number uint32 }
-	given := map[ticket]bool{}
+	type call struct{ pair, index uint32 }
+	given := map[ticket]call{}
 	for i, commit := range ledger.Commits {
 		if commit.Pair == record.NoPair || c.homes[c.Pairs[commit.Pair].To] != ledger {
 			report.violate(Altered, name(ledger.Name),
@@ -18,13 +21,41 @@ func (c *checker) sortCommits(report *Report, ledger *record.Ledger) {
 		}
 		history := &c.histories[commit.Pair]
 		history.commits = append(history.commits, uint32(i))
+		if commit.WasPending {
+			continue // It drew no ticket.
+		}
 		if t := (ticket{c.Pairs[commit.Pair].To, commit.Ticket}); commit.Reason == contract.Executed {
-			if given[t] {
+			if holder, taken := given[t]; taken && holder != (call{commit.Pair, commit.Index}) {
 				report.violate(Oversold, c.place(commit.Pair, commit.Index), "another call has ticket %d too", t.number)
 			}
-			given[t] = true
+			given[t] = call{commit.Pair, commit.Index}
 		}
 	}
+}
+
+// judgeCopies holds the stores of a worker's copies to the one with the most commits on the pair, and returns those.
+func (j *pairJudge) judgeCopies(positions []uint32) []uint32 {
+	copies, commits := j.destination.Copies[j.Pair(j.pair).To.Service], j.destination.Commits
+	if copies < 2 {
+		return positions
+	}
+	stores := make([][]uint32, copies)
+	for number := range stores {
+		stores[number] = slices.DeleteFunc(slices.Clone(positions),
+			func(position uint32) bool { return int(j.destination.Committers[position]) != number })
+	}
+	fullest := slices.MaxFunc(stores, func(a, b []uint32) int { return len(a) - len(b) })
+	for number, store := range stores {
+		for i, position := range fullest {
+			switch want := commits[position]; {
+			case i < len(store) && commits[store[i]].Entry != want.Entry:
+				j.violate(Split, want.Index, "the worker's copy %d committed something else than another", number)
+			case i >= len(store) && want.Height <= j.due:
+				j.violate(Split, want.Index, "the store of the worker's copy %d does not have it", number)
+			}
+		}
+	}
+	return fullest
 }
 
 // sortOffers deals what the workers were offered to the pairs' histories.

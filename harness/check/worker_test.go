@@ -48,6 +48,10 @@ func TestAWorkersStoreIsHeldToTheVerdicts(t *testing.T) {
 			l.Commits = append(l.Commits, l.Commits[5])
 		}},
 		{"committed out of order", check.Swapped, sound, func(l *record.Ledger) { swap(&l.Commits[0], &l.Commits[2]) }},
+		{"two copies agree", "", sound, addCopy},
+		{"a copy lost a commit", check.Split, sound, func(l *record.Ledger) { addCopy(l); l.Commits = l.Commits[:11] }},
+		{"a copy has no commit", check.Split, sound, func(l *record.Ledger) { addCopy(l); l.Commits = l.Commits[:6] }},
+		{"copies differ", check.Split, sound, func(l *record.Ledger) { addCopy(l); l.Commits[6].ResultSum++ }},
 		{"another verdict", check.Split, sound, func(l *record.Ledger) { l.Commits[0].Reason = contract.Expired }},
 		{"never decided", check.Split, sound, func(l *record.Ledger) { l.Verdicts = l.Verdicts[:5] }},
 		{"another payload", check.Altered, sound, func(l *record.Ledger) { l.Commits[0].PayloadSum++ }},
@@ -67,4 +71,11 @@ func TestAWorkersStoreIsHeldToTheVerdicts(t *testing.T) {
 			t.Errorf("%s: got %v, want %q", test.name, got.Examples, test.want)
 		}
 	}
+}
+
+// addCopy gives the worker a second copy, which has committed the same.
+func addCopy(l *record.Ledger) {
+	l.Copies = map[string]int{"pay": 2}
+	l.Committers = append(make([]uint8, len(l.Commits)), slices.Repeat([]uint8{1}, len(l.Commits))...)
+	l.Commits = slices.Repeat(l.Commits, 2)
 }

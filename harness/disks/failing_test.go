@@ -68,7 +68,7 @@ func TestAValidatorExitsWhicheverWriteFails(t *testing.T) {
 	n := start(t)
 	mustExecute(t, n, "first", 1)
 	failing := []string{"port.node0", "port.node1"}
-	for i, file := range []string{"consensus/log", "consensus/recent", "ledger/log", "last-signed", "watermark"} {
+	for i, file := range []string{"ledger/journal", "ledger/log", "last-signed", "watermark"} {
 		var markers []string
 		// One at a time, since with both gone the second might never write that file again.
 		for _, name := range failing {

@@ -37,6 +37,6 @@ func TestMain(m *testing.M) {
 func start(t *testing.T) *testnet.Net {
 	t.Parallel()
 	port := testnet.Ledger("port")
-	port.Engine, port.BlockMS = netfile.Comet, 100
+	port.Engine, port.BlockMS, port.EmptyBlocks = netfile.Comet, 100, new(true)
 	return testnet.Start(t, port, testnet.Ledger("bank"))
 }

@@ -81,7 +81,7 @@ func dialNode(t *testing.T, n *testnet.Net, node int) *ledger.Client {
 	n.Must(err)
 	c, err := ledger.Dial(ledger.Config{
 		Network: n.Network.Name, Name: "port", Key: key, Logger: slog.New(slog.DiscardHandler),
-		Nodes: ledger.NodesOf(n.Network.Ledger("port"))[node : node+1],
+		Nodes: ledger.AtTheirWord(ledger.NodesOf(n.Network.Ledger("port"))[node]),
 	})
 	n.Must(err)
 	t.Cleanup(c.Close)

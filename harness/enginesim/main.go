@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/harness/enginesim/seeded"
 )
 
@@ -25,5 +26,9 @@ func main() {
 	}
 	w := newWorld()
 	defer w.finish()
+	// A node keeps other files under the oldest rules.
+	if w.rules = broker.NewestRules; seed%5 == 0 {
+		w.rules = broker.OldestRules
+	}
 	seeded.Run(seed, w.network.dial, w.run)
 }

@@ -32,14 +32,14 @@ var mutants = []mutant{
 	{
 		name: "a restart forgets the lock", symptom: "broke its lock", needs: blackout,
 		file:   engine + "bft/log.go",
-		anchor: "func (l Log) read(height int64) (entries []logged, err error) {",
+		anchor: "func readLog(l Log, height int64) (entries []logged, err error) {",
 		code:   "return nil, nil",
 	},
 	{
 		name: "the lock is not synced before a precommit", symptom: "broke its lock", needs: blackout,
 		file:   engine + "bft/signer.go",
 		anchor: "func (v voter) SignVote(_ string, vote *cmtproto.Vote) error {",
-		code:   "if vote.Type == cmtproto.PrecommitType { v.log = &logWriter{file: unsynced{v.log.file}} }",
+		code:   "if vote.Type == cmtproto.PrecommitType { v.log = &logWriter{log: v.log.log} }",
 	},
 
 	// Signing.
@@ -57,9 +57,9 @@ var mutants = []mutant{
 	},
 	{
 		name: "a block is signed before it is synced", symptom: "no progress|exited", needs: blackout,
-		file:   engine + "recent.go",
-		anchor: "file := &r.files[height%recentFiles]",
-		code:   "file.File = unsynced{file.File}",
+		file:   "internal/storage/store/journal.go",
+		anchor: "j.salt.putHeader(frame[0], height, 0, parts...)",
+		code:   "j.file = unsynced{j.file}",
 	},
 	{
 		name: "the store is not synced", symptom: "exited", needs: blackout,

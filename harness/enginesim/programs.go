@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/enginesim/judge"
 	"tidewater.example/ferry/internal/engine/comet"
@@ -22,6 +21,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/relay"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
@@ -30,7 +30,7 @@ func (w *world) found() {
 	plan := func(name string, validators int, emptyBlocks bool) netfile.LedgerPlan {
 		return netfile.LedgerPlan{ValidatorCount: validators, GatewayCount: 2, Ledger: netfile.Ledger{
 			Name: name, Engine: netfile.Comet, BlockMS: int(w.shape.interval.Milliseconds()), BlockMiB: 2,
-			BlockSteps: w.shape.blockSteps, EmptyBlocks: &emptyBlocks, Rules: broker.NewestRules,
+			BlockSteps: w.shape.blockSteps, EmptyBlocks: &emptyBlocks, Rules: w.rules,
 			Services: []netfile.Service{{Name: "count", Contract: "count", Callers: []string{"*"}}},
 		}}
 	}
@@ -70,17 +70,18 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 	}
 	config := comet.Config{
 		Network: w.file.Name, Ledger: l.Name, Genesis: w.file.Genesis(l), GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Contracts: map[string]contract.Contract{"count": w.counter()}, MostValidators: len(l.Nodes),
-		Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(), EmptyBlocks: l.MakesEmptyBlocks(),
-		Key: key, ValidatorKeys: w.layout.SigningKeys(l, index), Watermark: keysDir + "/watermark", DataDir: dataDir,
-		Disk: m.disk, Logger: m.logger(), Sources: hindsight.Fixed(hindsight.Source{Name: peer.Name, Ask: askPeer}),
+		Contracts: map[string]contract.Contract{"count": w.counter()},
+		Interval:  l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
+		EmptyBlocks: l.MakesEmptyBlocks(),
+		Key:         key, ValidatorKeys: w.layout.SigningKeys(l, index), Watermark: keysDir + "/watermark",
+		DataDir: dataDir, Disk: m.disk, Logger: m.logger(), Sources: hindsight.Fixed(hindsight.Source{Name: peer.Name, Ask: askPeer}),
 		Sightings: sighting.Config{
 			File: self.Name + ".json", Ledger: l.Name,
 			LedgersOf: func(identity.PublicKey) []string { return []string{peer.Name} },
 		},
 		Keyring: keyring.Config{
 			Dir: w.layout.DecryptionKeys(self.Name), Key: key,
-			Siblings: slices.Delete(ledger.NodesOf(l), index, index+1),
+			Siblings: live.Of(slices.Delete(ledger.NodesOf(l), index, index+1)),
 		},
 	}
 	for _, n := range l.Nodes {
@@ -116,7 +117,7 @@ func (w *world) newGateway(l *netfile.Ledger, index int) *machine {
 	m, key := w.newMachine(self.Name, self.Address), w.key(self.Name)
 	m.program = func(ctx context.Context) error {
 		return gateway.Run(ctx, gateway.Config{
-			Network: w.file.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l), Key: key,
+			Network: w.file.Name, Ledger: l.Name, Nodes: live.Of(ledger.NodesOf(l)), Key: key,
 			Listener: w.network.listen(m, self.Address), Logger: m.logger(), Metrics: prometheus.NewRegistry(),
 			Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
 		})

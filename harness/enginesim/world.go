@@ -18,6 +18,7 @@ const patience = time.Minute
 
 // world is one run.
 type world struct {
+	rules   uint32
 	began   time.Time
 	shape   shape
 	trace   trace

@@ -17,7 +17,7 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 		out, cutOff := inA, false
 		switch {
 		case e.Kind == scenario.BadInput, e.Kind == scenario.RotateValidators, e.Kind == scenario.Lie,
-			e.Kind == scenario.Reorg && l.Engine == netfile.Comet:
+			e.Kind == scenario.Starve, e.Kind == scenario.Reorg && l.Engine == netfile.Comet:
 			out = nil
 		case e.Kind == scenario.Partition:
 			// The larger side of a cut between nodes goes on without the smaller.

@@ -1,13 +1,11 @@
 package fault
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"tidewater.example/ferry/harness/proxy"
@@ -65,7 +63,7 @@ func (in *Injector) wire() error {
 	}
 	in.sites = testbed.ImitatedSites(in.bed.Plan.Scenario, in.bed.Network)
 	views, err := in.views()
-	if err = cmp.Or(err, checkDescriptors(views)); err != nil {
+	if err != nil {
 		return err
 	}
 	live := slices.ContainsFunc(in.episodes, func(e *episode) bool { return e.onLinks() && (e.a.live() || e.b.live()) })
@@ -83,20 +81,6 @@ func (in *Injector) wire() error {
 		}
 	}
 	return in.rewire()
-}
-
-// checkDescriptors refuses a run in which the proxies would leave some links silently unconnected.
-func checkDescriptors(views map[string]view) error {
-	needed := 0
-	for _, v := range views {
-		needed += 2 * len(v.detours)
-	}
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || float64(needed) < float64(limit.Cur) {
-		return err
-	}
-	return fmt.Errorf("the proxies need over %d open files, and the limit is %d: raise it, or use more hosts",
-		needed, limit.Cur)
 }
 
 // rewire writes the files whose view has changed.
@@ -170,7 +154,7 @@ func (in *Injector) views() (map[string]view, error) {
 			}
 			key := fmt.Sprint(address, " ", distance, effects)
 			if in.links[key] == nil {
-				started, err := proxy.Start(address)
+				started, err := proxy.Start(address, in.bed.Spoil)
 				if err != nil {
 					return nil, fmt.Errorf("start a proxy for %s: %w", server, err)
 				}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ func (in *Injector) inForce(p netfile.Process, kind scenario.Kind) []*episode {
 
 // enforce brings a process into line with the episodes of one kind.
 func (in *Injector) enforce(ctx context.Context, p netfile.Process, kind scenario.Kind) error {
+	if kind == scenario.Starve {
+		return in.alone(p, func() error { return in.bed.Confine(p.Name, fewestCores(in.inForce(p, kind))) })
+	}
 	if kind != scenario.Pause && p.Role != netfile.RoleLedger {
 		return nil
 	}
@@ -43,6 +47,14 @@ func (in *Injector) enforce(ctx context.Context, p netfile.Process, kind scenari
 		in.pauseOrResume(p)
 		return nil
 	})
+}
+
+// fewestCores is zero for no episodes.
+func fewestCores(starving []*episode) (cores int) {
+	for _, e := range starving {
+		cores = min(cmp.Or(cores, e.Count), e.Count)
+	}
+	return cores
 }
 
 // pauseOrResume needs the process to itself. CometBFT halts when a third of its validators pause,
@@ -88,7 +100,7 @@ func (in *Injector) restart(ctx context.Context, e *episode, end time.Time) erro
 		}
 		// A new process knows nothing of the faults that are in force.
 		for _, kind := range []scenario.Kind{
-			scenario.Pause, scenario.Halt, scenario.ClockSkew, scenario.StaleReads, scenario.DropTxs,
+			scenario.Pause, scenario.Halt, scenario.ClockSkew, scenario.StaleReads, scenario.DropTxs, scenario.Starve,
 		} {
 			if len(in.inForce(p, kind)) > 0 {
 				if err := in.enforce(ctx, p, kind); err != nil {

@@ -60,8 +60,8 @@ func FuzzAttestedSegments(f *testing.F) {
 				t.Fatalf("a delivery that was turned down changed the state: %v", block.Errors[0])
 			}
 		case frozen:
-			// A freeze writes the route's record and the evidence.
-			if changed != 2 || len(victim.State) != len(before)+1 || receiver.Cursor.Segment != 0 ||
+			// A freeze writes the route's record, the evidence, and the list of the routes that moved.
+			if changed != 3 || len(victim.State) != len(before)+1 || receiver.Cursor.Segment != 0 ||
 				len(block.Segments) > 0 {
 				t.Fatalf("a freeze changed %d records, and left the cursor at %d", changed, receiver.Cursor.Segment)
 			}

@@ -132,6 +132,13 @@ func signedBatch() []byte {
 			{Kind: txn.Withdraw, Service: "pay", Key: "c"},
 			{Kind: txn.Cancel, Service: "pay", Key: "b"},
 			{Kind: txn.Vote, Service: "pay", Peer: peer, Index: 1, Round: 1, Accept: true, Body: []byte("result")},
+			{Kind: txn.Ballot, Service: "pay", Peer: peer, Round: 1, Votes: []txn.Cast{
+				{Index: 1, Answer: txn.Passes}, {Index: 2, Answer: txn.Accepts, Result: []byte("result")},
+			}},
+			{Kind: txn.Sign, Service: "pay", Peer: peer, Round: 1, Accept: true, Index: 3, Timeout: time.Second},
+			{Kind: txn.Join, Service: "pay", Round: 1 << 32},
+			{Kind: txn.Leave, Service: "pay", Round: 1 << 32},
+			{Kind: txn.Applied, Service: "pay", Index: 7, Accept: true},
 			{Kind: txn.Admin, Body: registry.Change{Thaw: &registry.Thaw{Peer: "port"}}.Encode()},
 		}}
 	return batch.Sign(bankTarget, gatewayKey)

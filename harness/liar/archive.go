@@ -6,81 +6,66 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // spoilEvery is how often the liar looks for spans that are not its own.
 const spoilEvery = 250 * time.Millisecond
 
-// Spoil writes false spans to the archive of a ledger with so many nodes whenever the liar lies, until ctx ends. It
-// replaces every true manifest by that of a forgery, and takes the places of every other span before its time. Like
-// a node, it deletes nothing.
-func (l *Liar) Spoil(ctx context.Context, a *archive.Archive, nodes int) {
-	s := spoiler{Liar: l, archive: a, nodes: nodes, own: map[string]bool{}, archived: map[uint64]bool{}}
+// Spoil writes false spans to a ledger's archive whenever the liar lies, until ctx ends. It overwrites every true span
+// by a forgery under the true key, and plants every other span before its time. Like a node, it deletes nothing.
+func (l *Liar) Spoil(ctx context.Context, a *archive.Archive) {
 	for wake.Sleep(ctx, spoilEvery) {
-		for span := uint64(0); l.lying() && (span == 0 || s.archived[span-1]); span++ {
-			_ = s.spoil(ctx, span) // It tries again in the next round.
+		for span := uint64(0); l.lying() && l.spoil(ctx, a, span); {
+			span++
 		}
 	}
 }
 
-type spoiler struct {
-	*Liar
-	archive *archive.Archive
-	nodes   int
-	// own has the manifests that it wrote, and archived the spans of which it has seen another's.
-	own      map[string]bool
-	archived map[uint64]bool
-}
+// The liar knows its own manifests by what they have in place of a page.
+const forgedPage, plantedPage = "forged", "planted"
 
-func (s *spoiler) spoil(ctx context.Context, span uint64) error {
-	first, vacant := 1+span*history.SpanBlocks, true
-	for found, err := range s.archive.Manifests(ctx, first, first+history.SpanBlocks-1) {
-		vacant = false
-		if err != nil || s.own[string(found.Encode())] {
+// spoil reports whether a node has archived the span. Whatever fails is tried again in the next round.
+func (l *Liar) spoil(ctx context.Context, a *archive.Archive, span uint64) (archived bool) {
+	vacant := true
+	for found, err := range a.Copies(ctx, span) {
+		if vacant = false; err != nil {
 			continue
 		}
-		s.archived[span] = true
-		return s.write(ctx, first, found.Note, func(height uint64) (*ledgerv1.Block, error) {
-			block, err := s.archive.Block(ctx, found, height)
-			if err == nil {
-				forgeBlock(block)
+		planted, _ := found.HasManifest(ctx, []byte(plantedPage))
+		forged, _ := found.HasManifest(ctx, []byte(forgedPage))
+		if archived = archived || !planted; planted || forged {
+			continue
+		}
+		l.write(ctx, found.Span, span, forgedPage, func(height uint64) *ledgerv1.Block {
+			for block, err := range found.Blocks(ctx, height) {
+				if err == nil {
+					forgeBlock(block)
+					return block
+				}
 			}
-			return block, err
+			return nil
 		})
 	}
-	if !vacant || span%2 == 1 {
-		return nil
+	if vacant && span%2 == 0 {
+		l.write(ctx, a.Span(span, [32]byte{}), span, plantedPage, func(height uint64) *ledgerv1.Block {
+			return &ledgerv1.Block{Height: height, TimeUnixMs: time.Now().UnixMilli()}
+		})
 	}
-	return s.write(ctx, first, nil, func(height uint64) (*ledgerv1.Block, error) {
-		return &ledgerv1.Block{Height: height, TimeUnixMs: time.Now().UnixMilli()}, nil
-	})
+	return archived
 }
 
-// write puts a span in the place that all nodes share, and in each node's own.
-func (s *spoiler) write(
-	ctx context.Context, first uint64, note []byte, blockAt func(uint64) (*ledgerv1.Block, error),
-) error {
-	writer := s.archive.Begin(first)
-	for height := first; height < first+history.SpanBlocks; height++ {
-		block, err := blockAt(height)
-		if err == nil {
-			err = writer.Add(ctx, block)
-		}
-		if err != nil {
-			return err
+func (l *Liar) write(
+	ctx context.Context, place archive.Span, span uint64, page string, blockAt func(uint64) *ledgerv1.Block,
+) {
+	writer := place.Writer()
+	for height := catalog.FirstOf(span); height <= catalog.LastOf(span); height++ {
+		if block := blockAt(height); block == nil || writer.Add(ctx, block) != nil {
+			return
 		}
 	}
-	if err := writer.Finish(ctx, note); err != nil {
-		return err
+	if writer.Flush(ctx) == nil && place.PutManifest(ctx, []byte(page)) == nil {
+		l.count(falseSpans)
 	}
-	s.own[string(writer.Manifest().Encode())] = true
-	s.count(falseSpans)
-	for slot := range s.nodes + 1 {
-		if err := s.archive.Put(ctx, writer.Manifest(), slot); err != nil {
-			return err
-		}
-	}
-	return nil
 }

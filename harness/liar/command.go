@@ -46,7 +46,7 @@ func Command() *cobra.Command {
 				if err != nil {
 					return fmt.Errorf("open the archive of %s: %w", node.Name, err)
 				}
-				spoiling.Go(func() { l.Spoil(ctx, shared, len(node.Ledger.Nodes)) })
+				spoiling.Go(func() { l.Spoil(ctx, shared) })
 			}
 			command.Root().SetArgs(args[1:])
 			return command.Root().ExecuteContext(l.Wrap(ctx))
@@ -60,6 +60,7 @@ func openArchive(layout netfile.Layout, network string, node netfile.Process) (*
 		return nil, err
 	}
 	config := archive.Config{Dir: layout.ArchiveDir(node.Ledger), Network: network, Ledger: node.Ledger.Name, Key: key}
+	config.Bucket, _ = node.Ledger.ArchiveURL() // The file was checked when it was loaded.
 	for _, other := range node.Ledger.Nodes {
 		config.Nodes = append(config.Nodes, other.Key)
 	}

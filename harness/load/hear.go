@@ -6,17 +6,17 @@ import (
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
+	"tidewater.example/ferry/internal/transport/failover"
 )
 
 // hearer returns a function that serves one outcome stream until it breaks. Each stream resumes where the last ended.
-func (d *Driver) hearer() func(context.Context, *client.Link, func()) error {
+func (d *Driver) hearer() func(context.Context, *failover.Visit, func()) error {
 	request := &ferryv1.OutcomesRequest{Live: true}
-	return func(ctx context.Context, link *client.Link, opened func()) error {
-		stream, err := link.Outcomes(ctx, request)
+	return func(ctx context.Context, visit *failover.Visit, opened func()) error {
+		stream, err := visit.Outcomes(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -25,6 +25,9 @@ func (d *Driver) hearer() func(context.Context, *client.Link, func()) error {
 			response, err := stream.Receive()
 			if err != nil {
 				return err
+			}
+			if len(response.Outcomes) > 0 {
+				visit.Busy()
 			}
 			if err := d.hear(response.Outcomes, response.Height, time.Now().UnixMicro()); err != nil {
 				return err

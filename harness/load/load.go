@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/record"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
@@ -32,7 +33,7 @@ type Config struct {
 	Ledger int
 	// Calls is the empty record of this ledger's clients, in a record from NewRecord.
 	Calls *record.Client
-	// Gateways are tried in order: a stream moves to the next when it breaks.
+	// Gateways are tried in order: the streams move on when one breaks or its gateway hangs, as in the Go client.
 	Gateways []client.Gateway
 	Token    string
 	// Admin waives the handlers that are scripted to fail.
@@ -59,7 +60,7 @@ func NewRecord(plan *scenario.Plan) *record.Record {
 // Driver is one ledger's clients.
 type Driver struct {
 	Config
-	links []*client.Link
+	gateways *failover.Set
 	// addresses holds each ledger's services as ledger/service.
 	addresses [][]string
 	// twice marks the calls that are sent twice, and failing lists by pair those whose handlers fail.
@@ -80,13 +81,15 @@ type Driver struct {
 func New(config Config) (*Driver, error) {
 	d := &Driver{Config: config, started: make(chan struct{}), failing: map[uint32][]uint32{}}
 	d.keys.byNumber = map[uint32]string{}
+	var links []failover.Link
 	for _, gateway := range config.Gateways {
-		link, err := client.Dial(gateway, config.Token)
+		link, err := failover.Dial(gateway.Address, gateway.Key, config.Token)
 		if err != nil {
 			return nil, err
 		}
-		d.links = append(d.links, link)
+		links = append(links, link)
 	}
+	d.gateways = failover.NewSet(links...)
 	var err error
 	if d.keys.maker, err = client.New(client.Config{Gateways: config.Gateways, Token: config.Token}); err != nil {
 		return nil, err
@@ -126,6 +129,9 @@ func spec(call scenario.Call) app.Spec {
 	if call.Behaviour&scenario.CallbackFails != 0 {
 		spec.Behaviour |= app.CallbackFails
 	}
+	if call.Behaviour&scenario.Defer != 0 {
+		spec.Behaviour |= app.Defer
+	}
 	return spec
 }
 
@@ -136,11 +142,13 @@ func (d *Driver) Run(ctx context.Context, ready func()) error {
 	defer stop(nil)
 	var opened, workers sync.WaitGroup
 	opened.Add(2)
-	for _, serve := range []func(context.Context, *client.Link, func()) error{d.send, d.hearer()} {
+	for _, serve := range []func(context.Context, *failover.Visit, func()) error{d.send, d.hearer()} {
 		workers.Go(func() {
 			open := sync.OnceFunc(opened.Done)
 			defer open()
-			stop(d.keepOpen(ctx, func(link *client.Link) error { return serve(ctx, link, open) }))
+			stop(d.keepOpen(ctx, func(ctx context.Context, visit *failover.Visit) error {
+				return serve(ctx, visit, open)
+			}))
 		})
 	}
 	workers.Go(func() { d.withdraw(ctx) })
@@ -150,9 +158,7 @@ func (d *Driver) Run(ctx context.Context, ready func()) error {
 		ready()
 	}
 	<-ctx.Done()
-	for _, link := range d.links {
-		link.Close()
-	}
+	d.gateways.Close()
 	workers.Wait()
 	d.keys.maker.Close()
 	if err := context.Cause(ctx); errors.Is(err, errProtocol) {
@@ -173,9 +179,12 @@ func (d *Driver) Start(start time.Time) {
 var errProtocol = errors.New("the gateway broke its protocol")
 
 // keepOpen serves a stream on one gateway after another.
-func (d *Driver) keepOpen(ctx context.Context, serve func(*client.Link) error) error {
-	for turn := 0; ; turn++ {
-		err := serve(d.links[turn%len(d.links)])
+func (d *Driver) keepOpen(ctx context.Context, serve func(context.Context, *failover.Visit) error) error {
+	for {
+		visiting, visit := d.gateways.Visit(ctx)
+		err := serve(visiting, visit)
+		visit.End(nil)
+		visit.MoveOn()
 		if errors.Is(err, errProtocol) {
 			return err
 		}

@@ -25,6 +25,7 @@ type ended struct {
 
 // lookUp asks each gateway in turn about the call that ended last. The answer must be the outcome that was heard.
 func (d *Driver) lookUp(ctx context.Context) {
+	links := d.gateways.Links()
 	for turn := 0; d.LookUps && sleep(ctx, lookUpEvery); turn++ {
 		last := d.lastEnded.Load()
 		if last == nil {
@@ -32,7 +33,7 @@ func (d *Driver) lookUp(ctx context.Context) {
 		}
 		call, _ := d.Calls.Get(last.id)
 		asking, cancel := context.WithTimeout(ctx, lookUpPatience)
-		response, err := d.links[turn%len(d.links)].Lookup(asking, &ferryv1.LookupRequest{
+		response, err := links[turn%len(links)].Lookup(asking, &ferryv1.LookupRequest{
 			Service: d.Plan.Services[d.Plan.Pairs[call.Pair].FromService].Name, Key: last.key, MinHeight: last.height,
 		})
 		cancel()

@@ -8,9 +8,9 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
-	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/transport/failover"
 	"tidewater.example/ferry/internal/transport/pace"
 )
 
@@ -54,10 +54,10 @@ type flight struct {
 }
 
 // send serves one call stream until it breaks. Attempts that it leaves unanswered are made again on the next.
-func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) error {
+func (d *Driver) send(ctx context.Context, visit *failover.Visit, opened func()) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	stream, err := link.CallStream(ctx)
+	stream, err := visit.CallStream(ctx)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) err
 	var inFlight flight
 	var answers sync.WaitGroup
 	answers.Go(func() { stop(d.readAnswers(stream, &inFlight)) })
-	stop(d.pace(ctx, stream, &inFlight))
+	stop(d.pace(ctx, visit, stream, &inFlight))
 	answers.Wait()
 	for _, attempt := range inFlight.attempts {
 		if !attempt.answered {
@@ -84,7 +84,8 @@ func (d *Driver) send(ctx context.Context, link *client.Link, opened func()) err
 
 // pace sends what is due, batch after batch.
 func (d *Driver) pace(
-	ctx context.Context, stream ferryv1connect.GatewayServiceCallStreamClientStream, inFlight *flight,
+	ctx context.Context, visit *failover.Visit, stream ferryv1connect.GatewayServiceCallStreamClientStream,
+	inFlight *flight,
 ) error {
 	openedUs := time.Now().UnixMicro()
 	select {
@@ -101,6 +102,7 @@ func (d *Driver) pace(
 		if len(s.request.Calls) > 0 {
 			began := time.Now()
 			s.request.WantPlan = hold && inFlight.pace.Ask(began)
+			visit.Busy()
 			if err := stream.Send(&s.request); err != nil {
 				return err
 			}
@@ -220,6 +222,7 @@ func (d *Driver) add(inFlight *flight, number uint32, key string, nowUs int64) {
 	out.From, out.To, out.Lane = d.Plan.Services[pair.FromService].Name, d.addresses[pair.To][pair.ToService],
 		uint32(pair.Lane)
 	out.Key, out.TimeoutMs, out.Payload = key, call.TimeoutMs, s.payloads[start:]
+	out.Long = call.Spec.Behaviour&app.Defer != 0
 	inFlight.attempts = append(inFlight.attempts, attempt{sentUs: nowUs, number: number})
 }
 
@@ -267,6 +270,7 @@ func (d *Driver) answered(number uint32, answer *ferryv1.Answer) {
 	case answer.Fate == ferryv1.Fate_FATE_REFUSED:
 		cause := answer.Failure.GetCause()
 		d.Calls.Refused(id, cause == ferryv1.Cause_CAUSE_BACKPRESSURE || cause == ferryv1.Cause_CAUSE_GATEWAY_FULL)
+		d.gateways.NoteRefusal(cause)
 		d.counts.refused(answer.Failure)
 		if call, _ := d.Calls.Get(id); call.Index == 0 && !call.Resolved() {
 			d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())

@@ -22,8 +22,8 @@ const (
 func (d *Driver) withdraw(ctx context.Context) {
 	var requests errgroup.Group
 	requests.SetLimit(mostWithdrawals)
-	for turn := 0; sleep(ctx, longestSleep); turn++ {
-		link, nowUs := d.links[turn%len(d.links)], time.Now().UnixMicro()
+	for sleep(ctx, longestSleep) {
+		nowUs := time.Now().UnixMicro()
 		for number, ok := d.doubts.pop(nowUs); ok; number, ok = d.doubts.pop(nowUs) {
 			id, key := d.id(number), d.keys.get(number)
 			call, _ := d.Calls.Get(id)
@@ -33,9 +33,12 @@ func (d *Driver) withdraw(ctx context.Context) {
 			requests.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, withdrawPatience)
 				defer cancel()
+				ctx, visit := d.gateways.Visit(ctx)
+				defer visit.End(nil)
 				service := d.Plan.Services[d.Plan.Pairs[call.Pair].FromService].Name
-				switch response, err := link.Withdraw(ctx, &ferryv1.WithdrawRequest{Service: service, Key: key}); {
+				switch response, err := visit.Withdraw(ctx, &ferryv1.WithdrawRequest{Service: service, Key: key}); {
 				case err != nil:
+					visit.MoveOn()
 					d.doubts.push(number, time.Now().Add(doubtDelay).UnixMicro())
 				case response.GetCall().GetStage() == ferryv1.Stage_STAGE_WITHDRAWN:
 					d.Calls.Mark(id, record.Withdrawn)

@@ -6,9 +6,12 @@ package proxy
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -29,29 +32,38 @@ type Proxy struct {
 	listener net.Listener
 	server   string
 	up, down gate
+	spoil    func(error)
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 }
 
-// Start listens on a free loopback port.
-func Start(server string) (*Proxy, error) {
+// Start listens on a free loopback port. It calls spoil if it lacks the open files for a connection, which would
+// otherwise pass for a fault of the network.
+func Start(server string, spoil func(error)) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Proxy{listener: listener, server: server, stop: stop}
+	p := &Proxy{listener: listener, server: server, spoil: spoil, stop: stop}
 	p.Set(Condition{}, Condition{})
 	p.running.Go(func() {
 		for ctx.Err() == nil {
 			if client, err := listener.Accept(); err == nil {
 				p.running.Go(func() { p.serve(ctx, client) })
 			} else {
-				wait(ctx, nil, time.Now().Add(10*time.Millisecond)) // Out of descriptors, or closed.
+				p.noteShortage(err)
+				wait(ctx, nil, time.Now().Add(10*time.Millisecond))
 			}
 		}
 	})
 	return p, nil
+}
+
+func (p *Proxy) noteShortage(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		p.spoil(fmt.Errorf("the proxies need a higher limit on open files, or more hosts: %w", err))
+	}
 }
 
 // Address is where clients connect.
@@ -91,6 +103,7 @@ func (p *Proxy) serve(ctx context.Context, client net.Conn) {
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", p.server)
 	if err != nil {
+		p.noteShortage(err)
 		p.down.pass(ctx, clientOpen.Done(), time.Now())
 		return
 	}

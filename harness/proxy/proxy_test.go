@@ -24,7 +24,7 @@ func newBench(t *testing.T) bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, err := Start(server.Addr().String())
+	p, err := Start(server.Addr().String(), func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -31,8 +31,10 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 			return fmt.Errorf("verdicts of block %d: %w", height, err)
 		}
 		if pair := r.placed(verdict.Place, verdict.Peer, ledger.Name); pair != NoPair {
-			ledger.Verdicts = append(ledger.Verdicts,
-				Verdict{Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason})
+			ledger.Verdicts = append(ledger.Verdicts, Verdict{
+				Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason,
+				Long: verdict.WasPending,
+			})
 		}
 	}
 	for offer, err := range event.Offers(block.GetOffers()) {
@@ -57,15 +59,13 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 	return nil
 }
 
-// addRun passes over other contracts' logs, and other runs' calls on pairs that this one did not use.
+// addRun passes over other contracts' logs.
 func (r *Record) addRun(ledger *Ledger, height uint32, data []byte) {
 	if entry, err := app.ParseEntry(data); err == nil {
-		if pair := r.tagged(entry.Tag); pair != NoPair || r.Client(entry.ID) != nil {
-			ledger.Runs = append(ledger.Runs, Run{
-				ID: entry.ID, Pair: pair, Index: narrow(entry.Index), Height: height, Sum: entry.Sum,
-				Detail: entry.Detail, Kind: entry.Kind,
-			})
-		}
+		ledger.Runs = append(ledger.Runs, Run{
+			ID: entry.ID, Pair: r.tagged(entry.Tag), Index: narrow(entry.Index), Height: height, Sum: entry.Sum,
+			Detail: entry.Detail, Kind: entry.Kind,
+		})
 	}
 }
 

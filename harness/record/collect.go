@@ -1,9 +1,9 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -28,27 +28,62 @@ const pairsPerRead = 1000
 // Collect reads each named ledger's whole history and its state, once the clients have stopped
 // listening. The ledgers may go on working meanwhile. It keeps what concerns the record's pairs.
 func (r *Record) Collect(ctx context.Context, sources map[string]Source) error {
-	var ledgers []*Ledger
-	for _, name := range slices.Sorted(maps.Keys(sources)) {
-		ledgers = append(ledgers, &Ledger{Name: name})
+	c := r.NewCollector(sources)
+	for _, phase := range c.Phases() {
+		if err := phase(ctx); err != nil {
+			return err
+		}
 	}
-	// No ledger's last block is chosen until every horizon is: see Ledger.Horizon.
-	for _, phase := range []func(context.Context, *Ledger, Source) error{r.readToHorizon, r.readRest} {
+	r.SetLedgers(c.Ledgers)
+	return nil
+}
+
+// A Collector does one machine's share of Collect. It reduces payloads to their sums, so they need not travel.
+type Collector struct {
+	Ledgers []*Ledger
+	record  *Record
+	sources map[string]Source
+}
+
+// NewCollector prepares to read the named ledgers.
+func (r *Record) NewCollector(sources map[string]Source) *Collector {
+	c := &Collector{record: r, sources: sources}
+	for name := range sources {
+		c.Ledgers = append(c.Ledgers, &Ledger{Name: name})
+	}
+	return c
+}
+
+// Phases lists the collector's steps. One that fails may be tried again. Every machine must end a step before any
+// begins the next: see Ledger.Horizon.
+func (c *Collector) Phases() []func(context.Context) error {
+	return []func(context.Context) error{c.onEach(c.record.readToHorizon), c.onEach(c.record.readRest)}
+}
+
+func (c *Collector) onEach(read func(context.Context, *Ledger, Source) error) func(context.Context) error {
+	return func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
-		for _, ledger := range ledgers {
+		for _, ledger := range c.Ledgers {
 			group.Go(func() error {
-				if err := phase(ctx, ledger, sources[ledger.Name]); err != nil {
+				if err := read(ctx, ledger, c.sources[ledger.Name]); err != nil {
 					return fmt.Errorf("collect ledger %s: %w", ledger.Name, err)
 				}
 				return nil
 			})
 		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
+		return group.Wait()
 	}
-	r.Ledgers = ledgers
-	return nil
+}
+
+// SetLedgers takes what all collectors read, once the record has every client. It drops other runs' calls on pairs
+// that this one did not use.
+func (r *Record) SetLedgers(ledgers []*Ledger) {
+	r.Ledgers = slices.SortedFunc(slices.Values(ledgers), func(a, b *Ledger) int { return cmp.Compare(a.Name, b.Name) })
+	for _, ledger := range ledgers {
+		ledger.Runs = slices.DeleteFunc(ledger.Runs, func(run Run) bool {
+			return run.Pair == NoPair && r.Client(run.ID) == nil
+		})
+	}
 }
 
 func (r *Record) readToHorizon(ctx context.Context, ledger *Ledger, source Source) error {

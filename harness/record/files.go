@@ -56,6 +56,7 @@ func (r *Record) Save(dir string) error {
 				writeTable(tablePath(dir, "arrivals", i), ledger.Arrivals),
 				writeTable(tablePath(dir, "offers", i), ledger.Offers),
 				writeTable(tablePath(dir, "commits", i), ledger.Commits),
+				writeTable(tablePath(dir, "committers", i), ledger.Committers),
 				writeTable(tablePath(dir, "ends", i), ledger.Ends))
 		})
 	}
@@ -155,10 +156,13 @@ func (l *Ledger) load(dir string, position, pairs int) error {
 		err = errors.Join(err, readTable(tablePath(dir, "arrivals", position), &l.Arrivals),
 			readTable(tablePath(dir, "offers", position), &l.Offers))
 	}
+	if l.Copies != nil {
+		err = errors.Join(err, readTable(tablePath(dir, "committers", position), &l.Committers))
+	}
 	if err != nil {
 		return err
 	}
-	sound := int(l.Horizon) <= len(l.Blocks)
+	sound := int(l.Horizon) <= len(l.Blocks) && (l.Copies == nil || len(l.Committers) == len(l.Commits))
 	for _, run := range l.Runs {
 		sound = sound && (int(run.Pair) < pairs || run.Pair == NoPair) && int(run.Height-1) < len(l.Blocks)
 	}

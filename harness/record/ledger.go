@@ -19,8 +19,10 @@ type Ledger struct {
 	InvalidDeliveries   uint64 `json:"invalid_deliveries"`
 	// Frozen names the peers that the ledger holds frozen, each with the reason.
 	Frozen map[string]string `json:"frozen,omitempty"`
-	// Workers has the Store.Due of each service that a worker serves.
+	// Workers has the lowest Store.Due of each service that a worker serves.
 	Workers map[string]uint32 `json:"workers,omitempty"`
+	// Copies counts the stores of each such service.
+	Copies map[string]int `json:"copies,omitempty"`
 	// IntervalMs and StallLimitsMs, which is by service, are what the ledger was set up with.
 	IntervalMs    int64            `json:"interval_ms,omitempty"`
 	StallLimitsMs map[string]int64 `json:"stall_limits_ms,omitempty"`
@@ -36,6 +38,8 @@ type Ledger struct {
 	Arrivals []Arrival `json:"-"`
 	// Commits is what the workers' stores hold, each in its own order.
 	Commits []Commit `json:"-"`
+	// Committers has the Store.Copy of each of Commits.
+	Committers []uint8 `json:"-"`
 	// Offers is what the workers were asked to vote on.
 	Offers []Offer `json:"-"`
 	// Ends has the state of each pair's end that was in use at the horizon.
@@ -64,6 +68,8 @@ type Verdict struct {
 	ResultSum uint32
 	Reason    contract.Reason
 	Waived    bool
+	// Long marks the second verdict of a pending call.
+	Long bool
 }
 
 // Arrival says that a worker's pair had received its calls up to Last by the end of a block.

@@ -5,6 +5,8 @@ import "tidewater.example/ferry/harness/worker"
 // Store is what a worker had committed to its own disk at the end of a run.
 type Store struct {
 	Ledger, Service string
+	// Copy is the worker's number among those of its service. Each copy commits every verdict.
+	Copy int
 	// Due is a height up to which the worker had the time to commit every verdict.
 	Due     uint32
 	Entries []worker.Entry
@@ -24,13 +26,17 @@ type Offer struct{ Pair, Index, PayloadSum uint32 }
 func (r *Record) AddStore(store Store) {
 	ledger := r.Ledger(store.Ledger)
 	if ledger.Workers == nil {
-		ledger.Workers = map[string]uint32{}
+		ledger.Workers, ledger.Copies = map[string]uint32{}, map[string]int{}
 	}
-	ledger.Workers[store.Service] = store.Due
+	if due, known := ledger.Workers[store.Service]; !known || store.Due < due {
+		ledger.Workers[store.Service] = store.Due
+	}
+	ledger.Copies[store.Service]++
 	for _, offer := range store.Offers {
 		ledger.Offers = append(ledger.Offers, Offer{r.tagged(offer.Tag), offer.Index, offer.PayloadSum})
 	}
 	for _, entry := range store.Entries {
 		ledger.Commits = append(ledger.Commits, Commit{entry, r.tagged(entry.Tag)})
+		ledger.Committers = append(ledger.Committers, uint8(store.Copy))
 	}
 }

@@ -260,7 +260,8 @@ func (l *load) finishOpenCalls() {
 	l.Expect("query bank/payments ann", 0, `{"balance":800,"escrow":200}`)
 	ctx, cancel := context.WithCancel(l.ctx)
 	var working sync.WaitGroup
-	defer func() { cancel(); working.Wait() }()
+	// The worker stays, since doctor finds one that has left verdicts unapplied.
+	l.Cleanup(func() { cancel(); working.Wait() })
 	working.Go(func() { l.work(ctx, "bank/later") })
 	l.old.Expect("call port/gate carrier/cargo s1", 0, "executed")
 	for i, want := range []string{"released", "stamped form"} {

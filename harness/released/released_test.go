@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/examples/trade"
 	"tidewater.example/ferry/internal/network/identity"
@@ -59,6 +60,11 @@ func TestANetworkGoesOnFromAReleasedBuildsData(t *testing.T) {
 			n.checkRecords()
 			n.checkKeys()
 			n.Expect("call bank/echo carrier/echo again --lane 3", 0, "executed", "index 3")
+
+			n.raiseRules()
+			n.checkRecords()
+			n.checkProofs()
+			n.Expect("call bank/echo carrier/echo newest --lane 3", 0, "executed", "index 4")
 		})
 	}
 }
@@ -122,10 +128,21 @@ func (n *network) startLedgers() {
 	n.Start(names...)
 }
 
+func (n *network) raiseRules() {
+	for ledger := range n.clients {
+		n.Eventually("admin upgrade "+ledger, "final at height")
+		n.Eventually("admin show "+ledger, fmt.Sprint("in force rules ", broker.NewestRules))
+	}
+}
+
 func (n *network) checkRegistries() {
 	for ledger := range n.clients {
-		var was, is any
+		var was, is map[string]any
 		n.Must(json.Unmarshal(n.read(ledger+".registry.json"), &was))
+		// The nodes have another build now, and it lifts older rules.
+		delete(was, "nodes")
+		versions, _ := was["versions"].(map[string]any)
+		delete(versions, "rules")
 		n.Eventually("admin show "+ledger, "echo")
 		n.Decode(n.OK("admin", "show", ledger, "--json"), &is)
 		if !holds(is, was) {
@@ -323,7 +340,7 @@ func (n *network) expectOutcome(from, key, result string, undecided bool) {
 
 // thaw follows the runbook for a peer that sent more than its terms allow (R15).
 func (n *network) thaw() {
-	n.Eventually("doctor", "frozen route: port -> bank", "over the size in the terms")
+	n.Eventually("doctor", "frozen route: port -> bank", "size", "in the terms")
 	n.Expect("call bank/echo port/echo", 1, "frozen")
 	n.Expect("admin evidence bank port --disclose", 0, "delivery")
 	n.Expect("admin peer raise bank port --accept payload_bytes=262144", 0)

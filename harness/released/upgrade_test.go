@@ -21,27 +21,29 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// A release is a commit whose networks must upgrade while they run, and the rules that they have.
-type release struct {
-	commit string
-	rules  int
-}
-
 // Port and bank run on CometBFT, and carrier is simulated.
 var members = []string{"port", "bank", "carrier"}
 
-var secondRelease = release{"7ef977a92d4b4e1dbc50234ec592dce9f3891460", 2}
+// lastRelease is the commit whose networks must upgrade while they run. Its newest rules are broker.OldestRules.
+const lastRelease = "31ec329dfadb18e59ff4b9c6a242f5b2126ebf87"
 
-func TestTheSecondReleaseUpgradesUnderLoad(t *testing.T) { upgradeUnderLoad(t, secondRelease) }
-
-func TestTheThirdReleaseUpgradesUnderLoad(t *testing.T) {
-	upgradeUnderLoad(t, release{"f61d5370c8f66113e5779cbcfd3181d82a78082b", 3})
+func TestTheLastRelease(t *testing.T) {
+	t.Parallel()
+	released := buildLastRelease(t)
+	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
+	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
+	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
+	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 }
 
 // The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.
-func upgradeUnderLoad(t *testing.T, from release) {
+func upgradeUnderLoad(t *testing.T, released string) {
 	t.Parallel()
-	n := foundOn(t, from)
+	archive, bucket := serveArchive(t)
+	archived := fmt.Sprintf("[[ledgers]]\narchive = '%s'\narchive_versioned = true\n", bucket)
+	n := foundOn(t, released, func(file string) string {
+		return strings.ReplaceAll(file, "[[ledgers]]\n", archived)
+	})
 	load := n.startLoad()
 	load.leaveCallsOpen()
 	load.exportProofs(n.old)
@@ -55,18 +57,20 @@ func upgradeUnderLoad(t *testing.T, from release) {
 	tried := []string{"bank.relay-0", "bank.gateway0", "bank.node0", "bank.node1", "bank.node2"}
 	load.replace(n.Operator, crash, tried...)
 	n.Eventually("admin upgrade bank", "bank.node3 lacks rules")
-	spans := n.spans("bank")
+	spans := spansIn(archive + "/bank")
 	n.OK("admin", "rotate", "bank", "--replace", "2")
 	n.old.OK("admin", "rotate", "bank", "--replace", "2")
 	load.exportProofs(n.Operator)
-	n.until("both builds have seen a span archived", func() bool { return n.spans("bank") > spans })
+	n.until("both builds have seen a span archived", func() bool { return spansIn(archive+"/bank") > spans })
 	load.replace(n.old, wipe, "bank.node3")
+	n.readEveryBlock("bank.node3")
 	load.replace(n.old, shutDown, tried[:3]...)
 	load.replace(n.old, crash, tried[3:]...)
 
 	t.Log("port upgrades, and loses a disk on the way")
 	load.replace(n.Operator, shutDown, "port.relay-0", "port.gateway0", "port.node0")
 	load.replace(n.Operator, wipe, "port.node1")
+	n.readEveryBlock("port.node1")
 	n.OK("admin", "reencrypt", "port")
 	load.replace(n.Operator, crash, "port.node2", "port.node3")
 	n.raiseRules("port")
@@ -83,6 +87,9 @@ func upgradeUnderLoad(t *testing.T, from release) {
 	n.raiseRules("bank")
 
 	t.Log("port changes its keys, and every machine")
+	for _, member := range members {
+		n.dropOldObjects(filepath.Join(archive, member))
+	}
 	n.OK("admin", "rotate", "port", "--replace", "1")
 	load.replace(n.Operator, keepOnlyKeys, "port.node0", "port.node1", "port.node2", "port.node3")
 	load.finishOpenCalls()
@@ -99,16 +106,15 @@ func upgradeUnderLoad(t *testing.T, from release) {
 type upgrading struct {
 	*testnet.Operator
 	old     *testnet.Operator
-	from    release
 	ctx     context.Context
 	clients map[string]*client.Client
 }
 
-// build compiles the release from the repository's history, with the contracts that this test has.
-func (r release) build(t *testing.T) string {
+// buildLastRelease compiles it from the repository's history, with the contracts that this test has.
+func buildLastRelease(t *testing.T) string {
 	dir := t.TempDir()
 	for _, command := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), r.commit},
+		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), lastRelease},
 		{"tar", "--extract", "--directory", dir, "--file", filepath.Join(dir, "source.tar")},
 		{"go", "-C", dir, "build", "-o", "ferry", "./examples/trade/ferry-trade"},
 	} {
@@ -119,11 +125,11 @@ func (r release) build(t *testing.T) string {
 	return filepath.Join(dir, "ferry")
 }
 
-func foundOn(t *testing.T, from release) *upgrading {
-	released := from.build(t)
+// foundOn starts a network on a released program, once edit has changed its file.
+func foundOn(t *testing.T, released string, edit func(file string) string) *upgrading {
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	t.Cleanup(cancel)
-	n := &upgrading{Operator: testnet.New(t), from: from, ctx: ctx, clients: map[string]*client.Client{}}
+	n := &upgrading{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
 	n.old = &testnet.Operator{TB: t, Layout: n.Layout, Binary: released}
 	t.Cleanup(n.LogOnFailure)
 
@@ -139,9 +145,7 @@ func foundOn(t *testing.T, from release) *upgrading {
 	n.old.OK(assemble...)
 	file, err := os.ReadFile(n.Layout.File)
 	n.Must(err)
-	withArchives := strings.ReplaceAll(string(file), "[[ledgers]]\n", "[[ledgers]]\narchive = 'archive'\n")
-	n.Must(os.WriteFile(n.Layout.File, []byte(withArchives), 0o600))
-	n.Must(os.Mkdir(filepath.Join(n.Layout.Dir, "archive"), 0o700))
+	n.Must(os.WriteFile(n.Layout.File, []byte(edit(string(file))), 0o600))
 
 	specs := launch.Specs(n.Layout, n.Network().Processes())
 	for i := range specs {
@@ -177,9 +181,9 @@ func (n *upgrading) until(what string, holds func() bool) {
 	}
 }
 
-// spans counts those in a member's archive.
-func (n *upgrading) spans(member string) int {
-	manifests, _ := filepath.Glob(filepath.Join(n.Layout.Dir, "archive", member, "*", "*.manifest"))
+// spansIn counts those in a member's archive.
+func spansIn(archive string) int {
+	manifests, _ := filepath.Glob(filepath.Join(archive, "*", "*.manifest"))
 	return len(manifests)
 }
 
@@ -222,6 +226,10 @@ func (n *upgrading) restart(build *testnet.Operator, end ending, names ...string
 		specs = append(specs, spec)
 	}
 	n.Must(n.Group.StartAll(n.ctx, specs))
+}
+
+func (n *upgrading) awaitReady(names ...string) {
+	n.Helper()
 	for _, name := range names {
 		n.until(name+" is ready", func() bool { return isReady(n.ctx, n.Group.Process(name)) })
 	}
@@ -239,13 +247,13 @@ func isReady(ctx context.Context, p *launch.Process) bool {
 
 func (n *upgrading) raiseRules(member string) {
 	n.Helper()
-	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", n.from.rules))
+	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", broker.OldestRules))
 	n.Expect("admin upgrade "+member, 0)
 	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
 }
 
 // trouble is what a ledger outlasts with no sign to its apps: a double vote, or data that one build cannot use.
-var trouble = regexp.MustCompile("conflicting vote|different data|it is damaged|the archive has (another|a wrong copy)")
+var trouble = regexp.MustCompile("conflicting vote|different data|it is damaged|of another history than the ledger")
 
 func (n *upgrading) checkLogs() {
 	for _, p := range n.Group.Processes() {

@@ -8,7 +8,7 @@ type BlockTimes struct {
 	CutMS Quantiles `json:"slot_to_cut_ms"`
 	// AttestedMS runs from when the floor counts a block as final until a member was shown it, attested.
 	AttestedMS Quantiles `json:"slot_to_attested_ms"`
-	// LostSlots counts the slots that passed between two blocks, on ledgers that make empty blocks.
+	// LostSlots counts the slots that got no block, while a call waited or on ledgers that make empty blocks.
 	LostSlots uint64 `json:"lost_slots"`
 }
 
@@ -22,6 +22,9 @@ func (run *Run) blockTimes(clocks []clock, stretch span) (times BlockTimes) {
 			}
 			slotUs := c.cut(height)
 			cut, attested = append(cut, c.blocks[height-1].CutUs-slotUs), append(attested, shownUs-c.final(slotUs))
+			if c.budget != nil {
+				times.LostSlots += uint64(c.lostSlots(height))
+			}
 			for us := c.next(c.cut(height - 1)); us < slotUs &&
 				run.Network.Ledgers[number].MakesEmptyBlocks(); us = c.next(us) {
 				times.LostSlots++

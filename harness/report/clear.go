@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/record"
 )
@@ -82,7 +83,7 @@ func (s *source) during(number uint32, stretch span) bool {
 // clear is the rule for which calls the latency figures cover.
 func (s *source) clear(number uint32) bool {
 	call := s.calls.Call(number)
-	return !s.stalled[number] && !s.faulted[number] &&
+	return !s.stalled[number] && !s.faulted[number] && call.Spec.Behaviour&app.Defer == 0 &&
 		int64(call.TimeoutMs)*1000 >= 2*(s.floors[number].endUs-call.ScheduledUs)
 }
 
@@ -143,7 +144,7 @@ func (s *source) stall(number uint32) (span, bool) {
 func (s *source) waited(number uint32, stretch span) bool {
 	call := s.calls.Call(number)
 	for _, leg := range legs(call.ScheduledUs, s.trails[number], &s.clocks[s.number], s.decider(call)) {
-		if leg.actualUs > leg.firstUs && leg.readyUs <= stretch.end && leg.actualUs >= stretch.start {
+		if leg.missed && leg.readyUs <= stretch.end && leg.actualUs >= stretch.start {
 			return true
 		}
 	}

@@ -26,6 +26,7 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 			*sum = testbed.Usage{
 				CPU: sum.CPU + usage.CPU, Written: sum.Written + usage.Written,
 				Resident: sum.Resident + usage.Resident, Largest: max(sum.Largest, usage.Largest),
+				Private: sum.Private + usage.Private,
 			}
 		}
 	}
@@ -103,6 +104,7 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 		raise(&section.RSS.LedgerMax, s.Ledger.Largest)
 		raise(&section.RSS.GatewayMax, s.Gateway.Largest)
 		raise(&section.RSS.Total, s.Resident())
+		raise(&section.RSS.Private, s.Private())
 	}
 }
 

@@ -24,6 +24,8 @@ type clock struct {
 	// finalityUs is 0 on CometBFT: a block counts as final at its slot.
 	finalityUs int64
 	blocks     []record.Block
+	// budget is set for a CometBFT ledger that makes no empty blocks.
+	budget *budget
 	// site is its number among the scenario's sites, or -1.
 	site int
 	// votes is set in the view of a call that a worker decides.
@@ -54,7 +56,21 @@ func (c *clock) next(us int64) int64 {
 	if c.planned != nil {
 		return c.planned.Next(time.UnixMicro(us)).UnixMicro()
 	}
-	return us + c.intervalUs - (us-c.phaseUs)%c.intervalUs
+	if c.budget != nil {
+		return c.budget.next(us)
+	}
+	return c.slotAfter(us)
+}
+
+func (c *clock) slotAfter(us int64) int64 { return us + c.intervalUs - (us-c.phaseUs)%c.intervalUs }
+
+// grace is how long after its first chance a call may be in a block, and not have missed one. A block that is cut on
+// demand waits for its call, so it always comes a little later than with instant carriers.
+func (c *clock) grace() int64 {
+	if c.budget == nil {
+		return 0
+	}
+	return c.intervalUs / 4
 }
 
 // decides is the first planned cut that can decide a call which is ready at a time. A worker is shown
@@ -77,11 +93,18 @@ func (c *clock) cut(height uint32) int64 {
 		return never
 	case c.planned != nil:
 		return c.blocks[height-1].CutUs
+	case c.budget != nil:
+		return c.budget.dueUs[height-1] + c.lostSlots(height)*c.intervalUs
 	}
 	return c.next(c.blocks[height-1].CutUs+c.intervalUs/4) - c.intervalUs
 }
 
-// floor is a call's way with instant carriers and empty blocks.
+// lostSlots counts the intervals for which a block of a ledger with a budget was overdue.
+func (c *clock) lostSlots(height uint32) int64 {
+	return max(0, c.blocks[height-1].CutUs+c.grace()-c.budget.dueUs[height-1]) / c.intervalUs
+}
+
+// floor is a call's way with instant carriers, and with a block at each chance that its ledgers' plans gave it.
 type floor struct {
 	// decidedUs is the cut of the destination's block, and endUs the finality of the source's last.
 	decidedUs, endUs int64
@@ -95,8 +118,8 @@ func floorOf(scheduledUs int64, trail record.Trail, from, to *clock, distanceUs 
 	decided := to.decides(from.final(saved) + distanceUs)
 	settled := from.next(to.final(decided) + distanceUs)
 	return floor{
-		decided, from.final(settled), from.cut(trail.Saved) <= saved && to.cut(trail.Decided) <= decided &&
-			from.cut(trail.Settled) <= settled,
+		decided, from.final(settled), from.cut(trail.Saved) <= saved+from.grace() &&
+			to.cut(trail.Decided) <= decided+to.grace() && from.cut(trail.Settled) <= settled+from.grace(),
 	}
 }
 
@@ -121,7 +144,10 @@ var slackEdgesUs = [...]int64{
 type hops [3][len(slackEdgesUs)]struct{ calls, missed uint64 }
 
 // leg is one hop of a call: when it could start, the first cut after that, and the cut that it made.
-type leg struct{ readyUs, firstUs, actualUs int64 }
+type leg struct {
+	readyUs, firstUs, actualUs int64
+	missed                     bool
+}
 
 // legs judges each hop from where the one before really left the call, so one miss is blamed on one
 // hop. It ends after a hop that was never made.
@@ -129,8 +155,8 @@ func legs(scheduledUs int64, trail record.Trail, from, to *clock) iter.Seq2[int,
 	return func(yield func(int, leg) bool) {
 		readyUs, heights := scheduledUs, [3]uint32{trail.Saved, trail.Decided, trail.Settled}
 		for hop, c := range [3]*clock{from, to, from} {
-			actualUs := c.cut(heights[hop])
-			if !yield(hop, leg{readyUs, c.decides(readyUs), actualUs}) || actualUs == never {
+			firstUs, actualUs := c.decides(readyUs), c.cut(heights[hop])
+			if !yield(hop, leg{readyUs, firstUs, actualUs, actualUs > firstUs+c.grace()}) || actualUs == never {
 				return
 			}
 			readyUs = c.final(actualUs)
@@ -143,7 +169,7 @@ func (h *hops) add(hop int, l leg) {
 	for l.firstUs-l.readyUs >= slackEdgesUs[bucket] {
 		bucket++
 	}
-	if h[hop][bucket].calls++; l.actualUs > l.firstUs {
+	if h[hop][bucket].calls++; l.missed {
 		h[hop][bucket].missed++
 	}
 }

@@ -73,9 +73,9 @@ type Window struct {
 
 // Section is the figures that apply to the whole run and to a window alike.
 type Section struct {
-	Counts
+	Promptness
+	Traffic      []Traffic `json:"traffic"`
 	OutcomesPerS Number    `json:"outcomes_per_s"`
-	LatencyMS    Quantiles `json:"latency_ms"`
 	ExcessMS     Quantiles `json:"excess_ms"`
 	OnFloor      Number    `json:"on_floor"`
 	WorstRoute   *Route    `json:"worst_route"`
@@ -169,6 +169,8 @@ type RSS struct {
 	LedgerMax  Number `json:"ledger_max"`
 	GatewayMax Number `json:"gateway_max"`
 	Total      Number `json:"total"`
+	// Private leaves out the program's own pages, which Total counts once for each process.
+	Private Number `json:"private"`
 }
 
 // Fault is one episode of a fault, in seconds from the start of the load.
@@ -207,6 +209,7 @@ func Build(run *Run, judged *check.Report) *Report {
 		spans = append(spans, span{run.at(window.WindowS[0]), run.at(window.WindowS[1])})
 	}
 	clocks, trails := newClocks(run), run.Record.Trails()
+	run.replayBudgets(clocks, trails)
 	outages := fault.Outages(run.Network, run.Events)
 	sources := make([]*source, len(run.Plan.Ledgers))
 	var working sync.WaitGroup

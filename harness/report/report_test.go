@@ -257,7 +257,7 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 	sample := func(second time.Duration, cpu float64, resident int64, deliveries uint64) testbed.Sample {
 		return testbed.Sample{
 			At: second * time.Second, MachineCPU: 2 * cpu, MachineCores: 2, Relay: testbed.Usage{
-				CPU: cpu, Resident: resident * mib, Largest: resident * mib,
+				CPU: cpu, Resident: resident * mib, Largest: resident * mib, Private: resident * mib / 2,
 			}, Deliveries: deliveries, Duplicates: 1,
 		}
 	}
@@ -271,7 +271,8 @@ func TestCostsAddUpMachinesAndFollowWindows(t *testing.T) {
 		r.DuplicateDeliveries != 0 {
 		t.Errorf("the run: %+v", r.Section)
 	}
-	if w := r.Windows[0]; w.CPU.Relay != 6e6 || w.RSS.Total != 60 || w.StepsPerCall != 30 || w.Cores != 0.6 {
+	if w := r.Windows[0]; w.CPU.Relay != 6e6 || w.RSS.Total != 60 || w.RSS.Private != 30 ||
+		w.StepsPerCall != 30 || w.Cores != 0.6 {
 		t.Errorf("the window: %+v", w)
 	}
 	if got, want := r.Windows[0].Hosts[1],

@@ -15,6 +15,8 @@ const leastRouteCalls = 1000
 // tally is one source's calls in one section.
 type tally struct {
 	Counts
+	// waits is by pair, as in waitsOf.
+	waits map[int]*waits
 	// heard counts the outcomes heard during the section, whenever their calls were scheduled.
 	heard, onFloor uint64
 	hops           hops
@@ -24,15 +26,15 @@ type tally struct {
 	hopExcessUs [3]int64
 	hearingUs   int64
 	// The times are sorted microseconds. excess is by destination.
-	latency, heardExcess, distantExcess []int64
-	excess                              [][]int64
+	heardExcess, distantExcess []int64
+	excess                     [][]int64
 }
 
 func (s *source) tally(spans []span) {
 	s.tallies = make([]tally, len(spans))
 	for i, section := range spans {
 		t := &s.tallies[i]
-		t.excess = make([][]int64, len(s.clocks))
+		t.excess, t.waits = make([][]int64, len(s.clocks)), map[int]*waits{}
 		for id, call := range s.calls.All() {
 			if call.HeardUs != 0 && section.has(call.HeardUs) {
 				t.heard++
@@ -41,7 +43,10 @@ func (s *source) tally(spans []span) {
 				s.count(t, id.Number(), call)
 			}
 		}
-		for _, times := range append(t.excess, t.latency, t.heardExcess, t.distantExcess) {
+		for _, w := range t.waits {
+			slices.Sort(w.latency)
+		}
+		for _, times := range append(t.excess, t.heardExcess, t.distantExcess) {
 			slices.Sort(times)
 		}
 	}
@@ -76,7 +81,7 @@ func (s *source) onFloor(number uint32) bool {
 
 func (s *source) count(t *tally, number uint32, call *record.Call) {
 	trail, floor, to := s.trails[number], s.floors[number], s.destination(call)
-	t.add(Counts{
+	counts := Counts{
 		Offered:    1,
 		Saved:      one(trail.Saved != 0),
 		Refused:    one(trail.Saved == 0 && call.Refused()),
@@ -85,20 +90,22 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		Expired:    one(trail.Settled != 0 && trail.Reason == contract.Expired),
 		Stalled:    one(trail.Settled != 0 && trail.Reason == contract.Stalled),
 		Unresolved: one(!call.Resolved()),
-	})
+		Clear:      one(s.clear(number)),
+	}
+	t.add(counts)
+	s.waitsOf(t, call).count(call, counts)
 	if call.HeardUs != 0 {
 		t.heardExcess = append(t.heardExcess, call.HeardUs-floor.endUs)
 	}
-	if !s.clear(number) {
+	if counts.Clear == 0 {
 		return
 	}
-	t.Clear++
 	t.onFloor += one(s.onFloor(number))
-	latency, excess := int64(never), int64(never)
+	excess := int64(never)
 	if served(call) {
-		latency, excess = call.HeardUs-call.ScheduledUs, call.HeardUs-floor.endUs
+		excess = call.HeardUs - floor.endUs
 	}
-	t.latency, t.excess[to] = append(t.latency, latency), append(t.excess[to], excess)
+	t.excess[to] = append(t.excess[to], excess)
 	source, destination := &s.clocks[s.number], s.decider(call)
 	if served(call) && min(trail.Saved, trail.Decided, trail.Settled) > 0 {
 		t.traced++
@@ -165,15 +172,14 @@ func sum(sources []*source, section int) (total tally) {
 func (run *Run) section(sources []*source, number int, stretch span) Section {
 	total := sum(sources, number)
 	section := Section{
-		Counts:       total.Counts,
 		OnFloor:      Number(total.onFloor) / Number(total.Clear),
 		OutcomesPerS: Number(total.heard) * 1e6 / (Number(stretch.end) - Number(stretch.start)),
 	}
-	var latency, excess, heardExcess, distantExcess [][]int64
+	section.Promptness, section.Traffic = run.traffic(sources, number)
+	var excess, heardExcess, distantExcess [][]int64
 	for _, s := range sources {
 		t := &s.tallies[number]
-		latency, excess, heardExcess = append(latency, t.latency), append(excess, t.excess...),
-			append(heardExcess, t.heardExcess)
+		excess, heardExcess = append(excess, t.excess...), append(heardExcess, t.heardExcess)
 		distantExcess = append(distantExcess, t.distantExcess)
 		for to, times := range t.excess {
 			if len(times) < leastRouteCalls {
@@ -185,8 +191,7 @@ func (run *Run) section(sources []*source, number int, stretch span) Section {
 			}
 		}
 	}
-	section.LatencyMS, section.ExcessMS, section.HeardExcessMS = quantiles(latency), quantiles(excess),
-		quantiles(heardExcess)
+	section.ExcessMS, section.HeardExcessMS = quantiles(excess), quantiles(heardExcess)
 	if len(run.Plan.Sites) > 0 {
 		section.DistantExcessMS = new(quantiles(distantExcess))
 	}

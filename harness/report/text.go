@@ -51,11 +51,13 @@ var rows = []struct {
 	{"    stalled", func(s *Section) any { return s.Stalled }},
 	{"  unresolved", func(s *Section) any { return s.Unresolved }},
 	{"outcomes/s", func(s *Section) any { return s.OutcomesPerS.ratio(0) }},
+	{"heard within 5 s", func(s *Section) any { return s.HeardWithinMS[5000].percent() }},
 	{"clear", func(s *Section) any { return s.Clear }},
 	{"  on floor", func(s *Section) any { return s.OnFloor.percent() }},
 	{"  latency mean, ms", func(s *Section) any { return s.LatencyMS.Mean.text(0) }},
 	{"  latency p50, ms", func(s *Section) any { return s.LatencyMS.P50.text(0) }},
 	{"  latency p99, ms", func(s *Section) any { return s.LatencyMS.P99.text(0) }},
+	{"  latency p99.9, ms", func(s *Section) any { return s.LatencyMS.P999.text(0) }},
 	{"  excess mean, ms", func(s *Section) any { return s.ExcessMS.Mean.text(1) }},
 	{"    client to source", func(s *Section) any { return s.Hops[0].MeanExcessMS.text(1) }},
 	{"    source to destination", func(s *Section) any { return s.Hops[1].MeanExcessMS.text(1) }},
@@ -88,6 +90,7 @@ var rows = []struct {
 	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
 	{"  by other programs", func(s *Section) any { return s.OtherCores.ratio(2) }},
 	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},
+	{"  less the shared program", func(s *Section) any { return s.RSS.Private.text(0) }},
 	{"  largest ledger", func(s *Section) any { return s.RSS.LedgerMax.text(0) }},
 	{"  largest relay", func(s *Section) any { return s.RSS.RelayMax.text(0) }},
 	{"  largest gateway", func(s *Section) any { return s.RSS.GatewayMax.text(0) }},
@@ -106,6 +109,13 @@ func (r *Report) WriteText(out io.Writer) error {
 		fmt.Fprint(table, "\n", row.name)
 		for _, section := range sections {
 			fmt.Fprint(table, "\t", row.cell(section))
+		}
+	}
+	for i, flow := range r.Traffic {
+		fmt.Fprintf(table, "\n%q within 5 s, p99.9", flow.Name)
+		for _, section := range sections {
+			own := &section.Traffic[i]
+			fmt.Fprint(table, "\t", own.HeardWithinMS[5000].percent(), " ", own.LatencyMS.P999.text(0))
 		}
 	}
 	fmt.Fprint(table, "\n\n")

@@ -32,30 +32,48 @@ var (
 	nextRules    = fmt.Sprint("rules ", broker.NewestRules+1)
 )
 
-// buildNext compiles a program that has one more version of the rules, under which echo answers twice.
-func buildNext(t *testing.T) string {
-	dir := t.TempDir()
-	original, err := filepath.Abs("../../broker/versions.go")
-	must(t, err)
-	source, err := os.ReadFile(original)
-	must(t, err)
-	for old, changed := range map[string]string{
+// nextChanges make one more version of the rules. Under it echo answers twice, and a route's record has a part that the
+// present program cannot read.
+var nextChanges = map[string]map[string]string{
+	"versions.go": {
 		fmt.Sprint("NewestRules = ", broker.NewestRules): fmt.Sprint("NewestRules = ", broker.NewestRules+1),
 		"return call.Payload, nil": `if versions.Rules == NewestRules {
 				return slices.Concat(call.Payload, call.Payload), nil
 			}
 			return call.Payload, nil`,
-	} {
-		if bytes.Count(source, []byte(old)) != 1 {
-			t.Fatalf("%s does not have %q once", original, old)
+	},
+	"state.go": {
+		"r.id), r.append(b.value[:0])": `r.id), append(r.append(b.value[:0]),
+			map[uint32]string{NewestRules: newPart}[b.settings.versions.Rules]...)`,
+		"func (s *state) routesWith": `const newPart = "\xff\xff\xff\xff"
+			func (s *state) routesWith`,
+		"\tr.read(&in)": `if end := len(stored) - len(newPart); string(stored[end:]) == newPart {
+				in = codec.NewReader(stored[:end])
+			}
+			r.read(&in)`,
+	},
+}
+
+// buildNext compiles a program whose broker has nextChanges.
+func buildNext(t *testing.T) string {
+	dir, patched := t.TempDir(), map[string]string{}
+	for name, changes := range nextChanges {
+		original, err := filepath.Abs("../../broker/" + name)
+		must(t, err)
+		source, err := os.ReadFile(original)
+		must(t, err)
+		for old, changed := range changes {
+			if bytes.Count(source, []byte(old)) != 1 {
+				t.Fatalf("%s does not have %q once", original, old)
+			}
+			source = bytes.Replace(source, []byte(old), []byte(changed), 1)
 		}
-		source = bytes.Replace(source, []byte(old), []byte(changed), 1)
+		patched[original] = filepath.Join(dir, name)
+		must(t, os.WriteFile(patched[original], source, 0o600))
 	}
-	patched, overlay, binary := filepath.Join(dir, "versions.go"), filepath.Join(dir, "overlay.json"),
-		filepath.Join(dir, "ferry")
-	replacing, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "ferry")
+	replacing, err := json.Marshal(map[string]any{"Replace": patched})
 	must(t, err)
-	must(t, os.WriteFile(patched, source, 0o600))
 	must(t, os.WriteFile(overlay, replacing, 0o600))
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary,
 		"./testdata/node").CombinedOutput(); err != nil {
@@ -91,6 +109,9 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 		height := n.upgrade("--without", "customs.node3")
 		n.expectStop("customs.node3", height)
 		n.settleSome()
+		// It says the same if it misses that block, and copies a later state.
+		n.Must(os.RemoveAll(n.Layout.NodeData("customs.node3")))
+		n.Expect("ledger customs.node3", 1, "of customs needs "+nextRules, "which this program lacks: install")
 
 		// The ledger then needs the node that had stopped.
 		n.install(next, "customs.node3")

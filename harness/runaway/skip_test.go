@@ -227,15 +227,9 @@ func TestTheCommandSaysNoOnlyOfAnOrderThatNoValidatorCanUse(t *testing.T) {
 	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
 	o.OK("init", "--relays", "1", "--engine", "comet", "--block-ms", "200")
-	file, err := os.ReadFile(o.Layout.File)
-	o.Must(err)
-	o.Must(os.WriteFile(o.Layout.File, regexp.MustCompile(`rules = \d+`).ReplaceAll(file, []byte("rules = 3")), 0o600))
 	o.Start()
 	const command = "admin skip 1 Execute port/echo customs/echo 9"
 	o.Expect("call port/echo customs/echo hello", 0, "executed")
-	o.Expect(command, 1, "not skipped yet", "may obey it until block 4096")
-	o.OK("admin", "upgrade", "customs")
-	o.Eventually("admin show customs", "rules 4")
 	o.Expect(command, 1, "not skipped, and the order is void")
 	o.Expect("admin show customs --json", 0, "void_orders")
 }

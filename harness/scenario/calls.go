@@ -18,6 +18,7 @@ const (
 	FollowOn
 	CallbackFails
 	SendTwice
+	Defer
 )
 
 // StallForever is the StallMS of a call that is never ready.
@@ -257,6 +258,7 @@ func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 	call.TimeoutMS = p.drawTimeout(random, traffic.Timeouts, p.Pairs[call.Pair])
 	for bit, share := range [...]float64{
 		traffic.App.Refuse, traffic.App.FollowOn, traffic.App.CallbackFails, p.Clients.DuplicateShare,
+		traffic.App.Deferred,
 	} {
 		if share > 0 && random.Float64() < share {
 			call.Behaviour |= 1 << bit

@@ -25,6 +25,7 @@ const (
 	DropTxs          Kind = "drop_txs"
 	BadInput         Kind = "bad_input"
 	Lie              Kind = "lie"
+	Starve           Kind = "starve"
 )
 
 // The disks that a restart may come back with.

@@ -29,6 +29,8 @@ const (
 	mostRate        = 10_000_000
 	mostRepeats     = 10_000
 	mostBodyBytes   = 256 << 10
+	mostWaitMS      = 60_000
+	mostCopies      = 16
 	mostExecuteUS   = 60_000_000
 	longestRunS     = 24 * 3600
 	longestTimeoutS = 7 * 24 * 3600
@@ -166,7 +168,7 @@ func (c *checker) network() {
 		group.Engine, group.Validators = cmp.Or(group.Engine, EngineSim), cmp.Or(group.Validators, 4)
 		group.BlockSteps, group.BlockMiB = cmp.Or(group.BlockSteps, 20_000), cmp.Or(group.BlockMiB, 32)
 		group.Gateways = cmp.Or(group.Gateways, c.defaultGateways())
-		group.EmptyBlocks = cmp.Or(group.EmptyBlocks, new(true))
+		group.EmptyBlocks = cmp.Or(group.EmptyBlocks, new(group.Engine != EngineComet))
 		if group.Engine != EngineSim && group.Engine != EngineComet && group.Engine != EngineCosmos {
 			c.fail(path+"engine", "%q is not %q, %q or %q", group.Engine, EngineSim, EngineComet, EngineCosmos)
 		}
@@ -248,9 +250,6 @@ func (c *checker) hot(path string, hot *Hot) {
 	if hot.WindowS == nil {
 		hot.WindowS = Range{0, c.LoadS}
 	}
-	if len(hot.Stalls) > 0 && hot.inherit(c.Traffic).App.Worker {
-		c.fail(path+"stalls", "do not go with app.worker; pause the workers instead")
-	}
 	for i, stall := range hot.Stalls {
 		entry := fmt.Sprintf("%sstalls[%d].", path, i)
 		c.require(entry, "at_s", "for_s")
@@ -306,10 +305,18 @@ func (c *checker) traffic(path string, t Traffic) {
 	within(c, path+"refuse", t.App.Refuse, 0, 1)
 	within(c, path+"follow_on", t.App.FollowOn, 0, 1)
 	within(c, path+"callback_fails", t.App.CallbackFails, 0, 1)
+	within(c, path+"deferred", t.App.Deferred, 0, 1)
 	within(c, path+"execute_us", t.App.ExecuteUS, 0, mostExecuteUS)
 	within(c, path+"stall_limit_s", t.App.StallLimitS, 0.001, longestTimeoutS)
-	if t.App.Worker && (t.App.FollowOn > 0 || len(t.App.Stalls) > 0) {
-		c.fail(path+"worker", "does not go with follow_on or stalls, which only a contract can do")
+	if t.App.Worker && t.App.FollowOn > 0 {
+		c.fail(path+"worker", "does not go with follow_on, which only a contract can do")
+	}
+	c.span(path+"wait_ms", t.App.WaitMS, mostWaitMS)
+	within(c, path+"copies", t.App.Copies, 1, mostCopies)
+	for _, field := range []string{"wait_ms", "copies"} {
+		if !t.App.Worker && c.file.Has(path+field) {
+			c.fail(path+field, "needs worker = true")
+		}
 	}
 	sum := 0.0
 	for i, stall := range t.App.Stalls {

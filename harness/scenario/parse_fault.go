@@ -32,6 +32,7 @@ var rules = map[Kind]rule{
 	StaleReads:       {required: []string{"target", "share", "blocks"}, optional: []string{"for_s"}, ledgersOnly: true},
 	DropTxs:          {required: []string{"target", "share"}, optional: []string{"for_s"}, ledgersOnly: true},
 	Lie:              {required: []string{"target"}, optional: []string{"for_s"}},
+	Starve:           {required: []string{"target", "count"}, optional: []string{"for_s"}},
 	BadInput:         {required: []string{"target", "rps"}, optional: []string{"for_s"}, ledgersOnly: true},
 }
 

@@ -25,6 +25,9 @@ type Service struct {
 	StallLimitS float64
 	// Worker means that a worker serves it, and that it makes no call.
 	Worker bool
+	// WaitMS and Copies are those of its worker.
+	WaitMS Range
+	Copies int
 }
 
 // Flow is the pairs of one class or hot entry: Plan.Pairs[First : First+Count], in rank order.
@@ -79,8 +82,10 @@ func (p *Plan) deal(flow Flow, prefix string, least int) Flow {
 		services++
 	}
 	add := func(prefix string, worker bool) (first int) {
+		app := flow.Traffic.App
 		for i := range services {
-			p.Services = append(p.Services, Service{prefix + strconv.Itoa(i), flow.Traffic.App.StallLimitS, worker})
+			p.Services = append(p.Services,
+				Service{prefix + strconv.Itoa(i), app.StallLimitS, worker, app.WaitMS, max(app.Copies, 1)})
 		}
 		return len(p.Services) - services
 	}
@@ -142,15 +147,17 @@ func (t Traffic) inherit(outer Traffic) Traffic {
 	return t
 }
 
-// Worker names a worker by the numbers of its ledger and its service.
-type Worker struct{ Ledger, Service int }
+// Worker names a worker's process by the numbers of its ledger, its service and its copy.
+type Worker struct{ Ledger, Service, Copy int }
 
-// Workers lists a worker for each service that is served by one, on each ledger where it is called.
+// Workers lists the copies of each service that a worker serves, on each ledger where it is called.
 func (p *Plan) Workers() (workers []Worker) {
 	listed := map[Worker]bool{}
 	for _, pair := range p.Pairs {
-		if w := (Worker{int(pair.To), int(pair.ToService)}); p.Services[w.Service].Worker && !listed[w] {
-			listed[w], workers = true, append(workers, w)
+		if w := (Worker{int(pair.To), int(pair.ToService), 0}); p.Services[w.Service].Worker && !listed[w] {
+			for listed[w] = true; w.Copy < p.Services[w.Service].Copies; w.Copy++ {
+				workers = append(workers, w)
+			}
 		}
 	}
 	return workers

@@ -149,9 +149,14 @@ type App struct {
 	Stalls        []Stall `toml:"stalls"`
 	FollowOn      float64 `toml:"follow_on"`
 	CallbackFails float64 `toml:"callback_fails"`
+	Deferred      float64 `toml:"deferred"`
 	StallLimitS   float64 `toml:"stall_limit_s"`
 	ExecuteUS     int     `toml:"execute_us"`
 	Worker        bool    `toml:"worker"`
+	// WaitMS is how long a worker waits in each Vote and each Commit, as for a database.
+	WaitMS Range `toml:"wait_ms"`
+	// Copies is how many processes serve each of a worker's services. It is 1 if unset.
+	Copies int `toml:"copies"`
 }
 
 // Stall is a share of all calls, and how long each holds its pair.

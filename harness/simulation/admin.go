@@ -50,7 +50,11 @@ func (l *ledger) administer(b *block) {
 		_, from, _ := strings.Cut(status.GetPair().GetFrom(), "/")
 		peer, to, _ := strings.Cut(status.GetPair().GetTo(), "/")
 		// It waives ahead too, where it knows that the handler will fail.
-		for index := status.GetCallback() + 1; index <= status.GetReceived(); index++ {
+		first, last := status.GetCallback()+1, status.GetReceived()
+		if late := status.GetHeldIndex(); late > 0 {
+			first, last = late, late
+		}
+		for index := first; index <= last; index++ {
 			call, err := b.view.LookupIndex(status.GetPair(), index)
 			l.must(err)
 			if _, behaviour, _ := app.ParseKey(call.GetKey()); behaviour&app.CallbackFails != 0 {
@@ -83,7 +87,7 @@ func (l *ledger) reregister() {
 	l.change(registry.Change{SetService: &service}, func() { l.note("service registered again", l) })
 }
 
-// raiseTerms goes in the order that the terms ask for: the ledger that accepts, then the one that sends.
+// raiseTerms has the sender's admin follow too, as it must under rules 4.
 func (l *ledger) raiseTerms(sender *ledger) {
 	if sender == l {
 		return

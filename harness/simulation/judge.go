@@ -40,7 +40,8 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 			}
 			back, _, _ := w.ledger(status.GetPeer()).finalized().Receiver(l.name)
 			if status.GetSaved() != status.GetSettled() || status.GetUndecided()+status.GetUnsealed() > 0 ||
-				status.GetHead() != back.Cursor.Segment || status.GetFrozen() != "" {
+				status.GetHead() != back.Cursor.Segment || status.GetFrozen() != "" ||
+				status.GetLongCalls()+status.GetPending()+status.GetDeferred() > 0 {
 				left = append(left,
 					fmt.Sprint(l, " has {", status, "}, and its peer has segment ", back.Cursor.Segment))
 			} else if window := status.GetOutbound(); window.GetCalls()+window.GetBytes() > 0 {

@@ -131,7 +131,8 @@ func (l *ledger) tick() {
 	if !l.up || l.halted {
 		return
 	}
-	if waiting, _ := l.pool.Size(); waiting > 0 || l.tip().Due || l.emptyBlocks || len(l.smuggled) > 0 {
+	waiting, _ := l.pool.Size()
+	if waiting > 0 || l.tip().Due || l.alarmed() || l.emptyBlocks || len(l.smuggled) > 0 {
 		l.cut()
 	}
 }

@@ -27,6 +27,8 @@ type watched struct {
 	verdicts []contract.Reason
 	executed map[uint64]app.ID
 	settled  uint64
+	// These have the indices of the calls that are long, that were deferred, and that have their outcomes.
+	long, deferred, heard map[uint64]bool
 	// work is a worker's true state, after the executed calls.
 	work []byte
 	// stalled is the index that was last seen not ready, and stalledMs since when.
@@ -54,7 +56,10 @@ func (m *monitor) pair(pair contract.Pair) *watched { return m.tagged(app.TagOf(
 
 func (m *monitor) tagged(tag app.Tag) *watched {
 	if m.pairs[tag] == nil {
-		m.pairs[tag] = &watched{executed: map[uint64]app.ID{}}
+		m.pairs[tag] = &watched{
+			executed: map[uint64]app.ID{},
+			long:     map[uint64]bool{}, deferred: map[uint64]bool{}, heard: map[uint64]bool{},
+		}
 	}
 	return m.pairs[tag]
 }
@@ -64,8 +69,8 @@ func (m *monitor) finalized(l *ledger, b *block) {
 	if m.excused(l) {
 		return
 	}
-	// The last handler of a block may add its follow-on call.
-	if b.Stats.Steps > l.blockSteps+1 {
+	// The last handler of a block may add its follow-on call, and a timer its completion too.
+	if over := b.Stats.Steps - l.blockSteps; over > 2 || over > 1 && !m.defers() {
 		m.fail("block %d of %s takes %d steps, and holds %d", b.env.Height, l, b.Stats.Steps, l.blockSteps)
 	}
 	m.results(l, b)
@@ -123,10 +128,12 @@ var codeNames = map[event.Code]string{
 	event.Saved: "saved", event.Known: "known", event.Done: "done", event.Conflict: "conflict", event.Barred: "barred",
 	event.AfterMissing: "after missing", event.Full: "backpressure", event.PeerFrozen: "peer frozen",
 	event.NotFound: "not found", event.TooLate: "too late", event.Rejected: "rejected",
+	event.Unsupported: "unsupported",
 }
 
 var opNames = [...]string{
 	txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin",
+	txn.Join: "join", txn.Leave: "leave",
 }
 
 func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
@@ -153,6 +160,7 @@ func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
 		m.saved(l, op, result.Index)
 	case result.Code == event.Full && (result.RetryAfter <= 0 || result.Detail == ""):
 		m.fail("R8: backpressure on %s names no limit or no time to retry", l)
+	case result.Code == event.Unsupported && op.Long:
 	case result.Code != event.Full && result.Code != event.PeerFrozen && result.Code != event.AfterMissing:
 		due = event.Saved
 	}
@@ -167,6 +175,7 @@ func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
 		m.fail("R7: %s saved %s before %s", l, op.Key, op.After)
 	}
 	p := m.pair(contract.Pair{From: contract.Address{Ledger: l.name, Service: op.Service}, To: op.Peer, Lane: op.Lane})
+	p.long[index] = op.Long
 	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit &&
 		!m.excused(m.ledger(op.Peer.Ledger)) {
 		m.fail("R8: %s saved index %d with %d decided and a window of %d", l, index, len(p.verdicts), limit)
@@ -175,7 +184,12 @@ func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
 
 func (m *monitor) verdict(l *ledger, b *block, verdict event.Verdict) {
 	pair, index, reason := l.incoming(verdict.Place), verdict.Index, verdict.Reason
+	if verdict.WasPending {
+		m.secondVerdict(pair, verdict)
+		return
+	}
 	p := m.pair(pair)
+	p.deferred[index] = reason == contract.Pending
 	m.note("verdict: "+reason.String(), pair, index)
 	if p.verdicts = append(p.verdicts, reason); index != uint64(len(p.verdicts)) {
 		m.fail("promise 2: %v decided index %d, where %d was next", pair, index, len(p.verdicts))
@@ -228,8 +242,9 @@ func (m *monitor) outcome(l *ledger, outcome event.Outcome) {
 	if m.note("outcome", pair, index, outcome.Reason); outcome.Waived {
 		m.seen["outcome waived"]++
 	}
-	switch p.settled++; {
-	case index != p.settled || index > uint64(len(p.saved)):
+	mayBeLate := func(i uint64) bool { return p.long[i] && (p.deferred[i] || m.excused(m.ledger(pair.To.Ledger))) }
+	switch {
+	case !p.inOrder(index, mayBeLate) || index > uint64(len(p.saved)):
 		m.fail("promise 2: %v settled index %d, where %d of %d was next", pair, index, p.settled, len(p.saved))
 	case m.excused(m.ledger(pair.To.Ledger)):
 	case index > uint64(len(p.verdicts)):
@@ -265,7 +280,9 @@ func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 // the calls behind it take no room from other pairs (R5).
 func (m *monitor) stalls(l *ledger, b *block) {
 	held, _ := b.view.Held("", 1000)
-	movable := int(b.Stats.Backlog)
+	// The claims of appointments, and of pending calls' outcomes, are not in any status.
+	alarmMs := b.view.AlarmMs()
+	movable, uncounted := int(b.Stats.Backlog), alarmMs != 0 && alarmMs <= b.env.Time.UnixMilli()
 	for _, status := range held {
 		movable -= int(status.GetReceived() - status.GetInbound() - status.GetCallback())
 		m.seen[status.GetHold().String()]++
@@ -277,6 +294,12 @@ func (m *monitor) stalls(l *ledger, b *block) {
 			m.fail("R5: %s started the stall limit of %v index %d again", l, status.GetPair(), index)
 		}
 		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
+	}
+	before, _ := l.chain[b.env.Height-1].view.Held("", 1000)
+	if uncounted || slices.ContainsFunc(slices.Concat(before, held), func(s *ferryv1.PairStatus) bool {
+		return s.GetHeldIndex() > 0
+	}) {
+		return
 	}
 	// Held heads claim twice the steps that they have just taken, and one more if the block had no room to ask them
 	// all.

@@ -77,12 +77,16 @@ var mutants = []mutant{
 		"failed handler keeps its slots", "broker/send.go",
 		"window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", "",
 	},
+	{"pending call is abandoned early", "broker/deferred.go", "b.clockMs+longestDelayMs", "b.clockMs+500", "deadline"},
+	{"cancel of a pending call executes it", "broker/deferred.go", "= contract.Cancelled", "= contract.Executed", ""},
+	{"ending is applied as executed", "broker/pending.go", "= message.reason, message.body", "= 0, message.body", ""},
+	{"timer fires early", "broker/schedule.go", "max(dueMs, 1)+999", "max(dueMs, 1)", "its timer"},
 	{"withdrawal bars nothing", "broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},
 	{"conflict passes for a resend", "broker/send.go", "known.digest != shortDigest(op.Digest[:])", "false", ""},
 	{"after key is ignored", "broker/send.go", `if op.After != "" {`, "if false {", ""},
 	{"batch can run twice", "broker/block.go", "batch.Sequence != next {", "batch.Sequence > next {", ""},
-	{"sweep finds nothing", "internal/wire/sweep/sweep.go", "ends.Cursor <= l.Cursor", "ends.Cursor < 0", ""},
-	{"sweep doubts nothing", "internal/wire/sweep/doubt.go", "return !had", "return had || !had", "has not frozen"},
+	{"no call is owed", "broker/owed.go", `r == nil || r.frozen != ""`, `r == nil || r.frozen == ""`, ""},
+	{"a check overlooks a fork", "internal/relay/decide/check.go", " && r.fork.dueAt == 0", "", "has not frozen"},
 }
 
 // A simulation that passes proves little until it is seen to fail.

@@ -6,16 +6,13 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/relay/rank"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
-// relay is a shell round the real decisions, ranking and sweep. It verifies nothing, so all that keeps
+// relay is a shell round the real decisions and ranking. It verifies nothing, so all that keeps
 // the promises is on the ledgers (R16).
 type relay struct {
 	*world
-	name  string
-	place int
+	name string
 	// delay is the way to any ledger.
 	delay time.Duration
 
@@ -23,7 +20,6 @@ type relay struct {
 	wakesAt  time.Duration
 	tracks   []*track
 	cutOffOf *ledger
-	doubts   sweep.Doubts
 }
 
 // track is a relay's part in one route.
@@ -39,8 +35,6 @@ type track struct {
 
 func (t *track) String() string { return fmt.Sprint(t.name, " ", t.source, ">", t.destination) }
 
-func (t *track) unit() rank.Unit { return rank.Route(t.source.name, t.destination.name) }
-
 func (r *relay) start() {
 	if r.up {
 		return
@@ -49,7 +43,7 @@ func (r *relay) start() {
 	for _, source := range r.ledgers {
 		for _, destination := range r.ledgers {
 			if source != destination &&
-				r.roster.Rank(rank.Route(source.name, destination.name), r.name) < decide.Watchers {
+				r.roster.Rank(source.name, r.name) < decide.Watchers {
 				r.track(source, destination).step()
 			}
 		}
@@ -70,7 +64,7 @@ func (r *relay) track(source, destination *ledger) *track {
 		}
 	}
 	t := &track{relay: r, source: source, destination: destination}
-	t.core = decide.New(r.roster.Rank(t.unit(), r.name))
+	t.core = decide.New(r.roster.Rank(source.name, r.name))
 	t.core.SetRoundTrips(4 * r.delay)
 	t.core.SourceConnected(source.up)
 	t.core.DestinationConnected(destination.up)
@@ -149,14 +143,6 @@ func (t *track) step() {
 	if effects.WatchDestination {
 		t.ask(t.destination, func() { t.destination.watchIncoming(t) })
 	}
-	if effects.UnwatchDestination {
-		t.ask(t.destination, func() { t.destination.setWatch(t, decide.Unchanged) })
-	}
-	for _, sibling := range t.tracks {
-		if effects.Vouch != 0 && sibling != t && sibling.unit() == t.unit() {
-			t.after(0, func() { sibling.handle(func() { sibling.core.Vouched(effects.Vouch) }) })
-		}
-	}
 	if effects.Fetch {
 		t.ask(t.source, func() {
 			parcels := t.source.readRoute(t.destination.name, effects.FetchAfter)
@@ -180,28 +166,24 @@ func (t *track) step() {
 
 func (r *relay) reaches(l *ledger) bool { return r.up && r.now >= r.wakesAt && l.up && r.cutOffOf != l }
 
-func (r *relay) sweep() {
-	r.after(sweep.Turn(r.now, r.place, len(r.relays)), r.sweep)
-	var round sweep.Round
+// attend stands in for the ledgers' summonses. A ledger knows only what its own state says that it is owed.
+func (r *relay) attend() {
+	r.after(r.between(time.Second, 2*time.Second), r.attend)
 	for _, l := range r.ledgers {
-		if !r.reaches(l) {
-			continue
-		}
-		for _, lag := range round.Add(l.name, l.survey()) {
-			r.after(sweep.Waits*decide.Wait(4*r.delay, 0), func() {
-				if destination := r.ledger(lag.Destination); r.reaches(destination) &&
-					lag.Neglected(destination.survey()) {
-					t := r.track(r.ledger(lag.Source), destination)
-					r.note("sweep finds a neglected route", t)
-					t.handle(func() { t.core.Neglected(r.now, lag.Head) })
-				}
-			})
+		for _, peer := range r.ledgers {
+			if !r.reaches(l) {
+				break
+			}
+			if owed := l.finalized().Owed(peer.name); owed.Calls > 0 || owed.Ack {
+				r.check(l, peer)
+				r.check(peer, l)
+			}
 		}
 	}
-	for _, doubt := range round.Doubts().Since(r.doubts) {
-		t := r.track(r.ledger(doubt.Source), r.ledger(doubt.Destination))
-		r.note("sweep doubts a head", t)
-		t.handle(func() { t.core.Doubted(r.now) })
-	}
-	r.doubts = round.Doubts()
+}
+
+func (r *relay) check(source, destination *ledger) {
+	t := r.track(source, destination)
+	r.note("relay is summoned", t)
+	t.handle(func() { t.core.Summoned(r.now) })
 }

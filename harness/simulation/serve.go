@@ -7,7 +7,6 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // watch is what one relay has asked a ledger to say about one of its routes.
@@ -161,23 +160,10 @@ func (l *ledger) tell(t *track, carrier *relay, cursor decide.Cursor) {
 	case carrier == nil:
 	case carrier == t.relay:
 		cursor.Carrier = decide.Self
-	case l.roster.Above(t.unit(), carrier.name, t.name):
+	case l.roster.Above(t.source.name, carrier.name, t.name):
 		cursor.Carrier = decide.Higher
 	default:
 		cursor.Carrier = decide.Lower
 	}
 	t.hear(l, func() { t.core.Cursor(l.now, cursor) })
-}
-
-func (l *ledger) survey() sweep.Survey {
-	survey := sweep.Survey{}
-	for _, incoming := range l.pool.Routes() {
-		head, _, _ := l.finalized().Outgoing(incoming.Peer)
-		survey[incoming.Peer] = sweep.Ends{
-			Head: head.Segment, HeadLink: sweep.ShortLink(head.Link),
-			Cursor: incoming.Pending.Segment, CursorLink: sweep.ShortLink(incoming.Pending.Link),
-			Open: !incoming.Frozen && !incoming.Full,
-		}
-	}
-	return survey
 }

@@ -87,12 +87,12 @@ func (w *world) build() {
 	for i := range names {
 		names[i] = fmt.Sprint("relay-", w.IntN(100), "-", i)
 		w.relays = append(w.relays,
-			&relay{world: w, name: names[i], place: i, delay: w.between(time.Millisecond, 20*time.Millisecond)})
+			&relay{world: w, name: names[i], delay: w.between(time.Millisecond, 20*time.Millisecond)})
 	}
 	w.roster = rank.NewRoster(names)
 	for _, r := range w.relays {
 		r.start()
-		r.sweep()
+		r.attend()
 	}
 	w.monitor = monitor{
 		world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}, convictions: map[string]int{},

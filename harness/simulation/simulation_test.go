@@ -67,11 +67,12 @@ var mustSee = []string{
 	"reorg", "ledger crashes", "ledger stays away", "halt", "clock skew", "signer restarts", "eviction", "stale read",
 	"message lost", "message repeated", "message overtaken", "relay crashes", "relay pauses",
 	"partition", "relay tampers",
-	"smuggled into a block", "sweep finds a neglected route", "delivery duplicate", "delivery after a gap",
+	"smuggled into a block", "relay is summoned", "delivery duplicate", "delivery after a gap",
 	"delivery without room",
 	"send: known", "send: conflict", "send: barred", "send: after missing", "send: backpressure", "send: peer frozen",
 	"withdraw: done", "withdraw: known", "cancel: done", "cancel: too late", "vote: too late",
-	"worker's votes are void",
+	"worker's votes are void", "join: done", "leave: done",
+	"second verdict: executed", "second verdict: refused", "second verdict: expired", "second verdict: cancelled",
 	"verdict: executed", "verdict: refused", "verdict: expired", "verdict: cancelled", "verdict: stalled",
 	"verdict: failed",
 	"verdict: unknown service", "verdict: not allowed", "worker's call executed", "follow-on calls checked",
@@ -80,7 +81,7 @@ var mustSee = []string{
 	"service registered again",
 	"worker restarts", "second worker starts", "worker loses the baton", "call given up for a late worker",
 	"freeze", "thaw", "evidence is replayed after a thaw",
-	"sweep doubts a head", "ledger is restored from a backup", "liar invents", "liar overfills a window",
+	"ledger is restored from a backup", "liar invents", "liar overfills a window",
 	"liar acks another link",
 }
 

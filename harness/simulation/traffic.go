@@ -114,10 +114,15 @@ func (t *traffic) start(pair contract.Pair, previous string) string {
 	if t.chance(0.4) {
 		timeout = t.between(time.Millisecond, 4*time.Second).Truncate(time.Millisecond)
 	}
+	long := t.defers() && pair.To.Service != workerService && t.chance(0.4) &&
+		c.source.finalized().Registry().InForce().Rules >= txn.LongRules
+	if long {
+		spec.Behaviour |= app.Defer
+	}
 	c.id = c.client.Add(record.Call{Spec: spec, Pair: number, TimeoutMs: uint32(timeout.Milliseconds())})
 	c.op = txn.Op{
 		Kind: txn.Send, Service: pair.From.Service, Key: app.Key(c.id, spec), Peer: pair.To, Lane: pair.Lane,
-		Timeout: timeout, Body: app.AppendPayload(nil, c.id, spec),
+		Timeout: timeout, Body: app.AppendPayload(nil, c.id, spec), Long: long,
 	}
 	if t.chance(0.1) {
 		c.op.After = previous

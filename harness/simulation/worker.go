@@ -20,6 +20,13 @@ type desk struct {
 	// pairs has all that were ever offered, and copies the workers that are alive.
 	pairs  []contract.Pair
 	copies []*worker
+	// reserved is the common database of copies that share the pairs (W5), and is nil for any others.
+	reserved map[reservation]uint64
+}
+
+type reservation struct {
+	pair  contract.Pair
+	index uint64
 }
 
 // worker is one life of one copy, together with its gateway's stream. It votes ahead of the verdicts,
@@ -36,6 +43,7 @@ type worker struct {
 }
 
 type ballots struct {
+	// round is that of the votes.
 	round uint64
 	votes []txn.Op
 }
@@ -45,6 +53,9 @@ const workDigestBytes = 8
 func (t *traffic) desk(l *ledger) *desk {
 	if t.desks[l.name] == nil {
 		t.desks[l.name] = &desk{taken: map[uint64]bool{}, copies: []*worker{{ledger: l}}}
+		if l.finalized().Registry().InForce().Rules >= txn.WorkRules && t.chance(0.5) {
+			t.desks[l.name].reserved = map[reservation]uint64{}
+		}
 	}
 	return t.desks[l.name]
 }
@@ -91,7 +102,9 @@ func foldWork(state []byte, index uint64, payload []byte) []byte {
 func seatOf(result []byte) uint64 { return binary.LittleEndian.Uint64(result[workDigestBytes:]) }
 
 func (w *worker) work(d *desk) {
-	if baton := w.finalized().Baton(workerService); !w.begun || !baton.Admits(w.shift) {
+	if baton := w.finalized().Baton(workerService); d.reserved != nil {
+		w.keepCrew(d, baton)
+	} else if !w.begun || !baton.Admits(w.shift) {
 		if w.begun {
 			w.seen["worker loses the baton"]++
 		}
@@ -101,6 +114,48 @@ func (w *worker) work(d *desk) {
 	for _, i := range w.Perm(len(d.pairs)) {
 		w.vote(d, d.pairs[i])
 	}
+}
+
+// keepCrew joins the crew, and takes out a copy that has died. Now and then it takes out one that lives.
+func (w *worker) keepCrew(d *desk, baton txn.Baton) {
+	if !w.begun {
+		w.shift, w.begun, w.open = baton.Begin(w.Uint32()), true, map[contract.Pair]*ballots{}
+	}
+	op := txn.Op{Kind: txn.Join, Service: workerService, Round: uint64(w.shift)}
+	if baton.InCrew(w.shift.Name()) {
+		mistaken := w.chance(0.05)
+		gone := slices.IndexFunc(baton.Crew, func(s txn.Shift) bool {
+			lives := slices.ContainsFunc(d.copies, func(c *worker) bool { return c.shift.Name() == s.Name() })
+			return mistaken || !lives
+		})
+		if gone < 0 {
+			return
+		}
+		op.Kind, op.Round = txn.Leave, uint64(baton.Crew[gone])
+	}
+	w.unanswered++
+	w.cast(d, op)
+}
+
+// shiftOn returns false if another copy of the crew has the pair.
+func (w *worker) shiftOn(d *desk, pair contract.Pair) (txn.Shift, bool) {
+	crew := w.finalized().Baton(workerService).Crew
+	if len(crew) == 0 {
+		return w.shift, d.reserved == nil
+	}
+	shift := crew[txn.LotOf(pair.From.Ledger, pair.From.Service, pair.Lane)]
+	return shift, shift.Name() == w.shift.Name()
+}
+
+// seatFor reserves one for a call.
+func (w *worker) seatFor(d *desk, call reservation) uint64 {
+	if d.reserved == nil {
+		return w.freeSeat(d)
+	}
+	if _, has := d.reserved[call]; !has {
+		d.reserved[call] = uint64(len(d.reserved))
+	}
+	return d.reserved[call]
 }
 
 // freeSeat is the lowest that is neither taken nor reserved by this worker.
@@ -121,16 +176,18 @@ func (w *worker) freeSeat(d *desk) (seat uint64) {
 
 func (w *worker) vote(d *desk, pair contract.Pair) {
 	status, calls, err := w.finalized().Inbox(pairName(pair), 0, 1000)
-	if w.must(err); status.GetAwaitsAck() && w.finalized().Baton(workerService).Holder != w.shift {
+	w.must(err)
+	shift, serves := w.shiftOn(d, pair)
+	if !serves || status.GetAwaitsAck() && w.finalized().Baton(workerService).Holder != shift {
 		return
 	}
-	open := w.open[pair]
-	if open != nil && open.round != status.GetRound() {
+	open, round := w.open[pair], shift.Round(status.GetRound())
+	if open != nil && open.round != round {
 		w.note("worker's votes are void", pair)
 		open = nil
 	}
 	if open == nil {
-		open = &ballots{round: status.GetRound()}
+		open = &ballots{round: round}
 		w.open[pair] = open
 	}
 	open.votes = slices.DeleteFunc(open.votes, func(vote txn.Op) bool { return vote.Index <= status.GetInbound() })
@@ -150,12 +207,13 @@ func (w *worker) vote(d *desk, pair contract.Pair) {
 		}
 		vote := txn.Op{
 			Kind: txn.Vote, Service: pair.To.Service, Peer: pair.From, Lane: pair.Lane, Index: call.GetIndex(),
-			Round: w.shift.Round(open.round), Accept: err == nil &&
+			Round: round, Accept: err == nil &&
 				spec.Behaviour&app.Refuse == 0, Oversized: spec.Behaviour&app.Panic != 0,
 		}
 		if vote.Accept {
 			state = foldWork(state, vote.Index, call.GetPayload())
-			vote.Body = binary.LittleEndian.AppendUint64(bytes.Clone(state), w.freeSeat(d))
+			seat := w.seatFor(d, reservation{pair, vote.Index})
+			vote.Body = binary.LittleEndian.AppendUint64(bytes.Clone(state), seat)
 		}
 		open.votes = append(open.votes, vote)
 		w.unanswered++

@@ -23,7 +23,7 @@ func (t *Testbed) Space(nodes []string) (space Space) {
 			continue
 		}
 		if space.Kept += spaceUnder(t.Layout.NodeData(p.Name)); p.Ledger.Archive != "" {
-			space.Archived += spaceUnder(filepath.Join(t.Layout.ArchiveDir(p.Ledger), p.Ledger.Name))
+			space.Archived += spaceUnder(filepath.Join(archivePath(t.Layout), p.Ledger.Name))
 		}
 	}
 	return space

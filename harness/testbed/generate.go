@@ -14,9 +14,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 )
 
-// archiveDir, beside the network file, is the archive of every ledger that has one.
-const archiveDir = "archive"
-
 // fullFile is the network with the relays that will join it later.
 func fullFile(layout netfile.Layout) string { return filepath.Join(layout.Dir, "bench", "full.toml") }
 
@@ -57,7 +54,7 @@ func Generate(
 		archive := ""
 		if l.Archive {
 			archive = archiveDir
-			if err := os.MkdirAll(filepath.Join(filepath.Dir(layout.File), archive), 0o700); err != nil {
+			if err := os.MkdirAll(archivePath(layout), 0o700); err != nil {
 				return nil, err
 			}
 		}
@@ -68,9 +65,12 @@ func Generate(
 				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
 				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks, Assist: l.Assist,
 				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS), Archive: archive,
-				ArchiveVersioned: l.Archive, Rules: broker.NewestRules,
+				Rules: broker.NewestRules,
 			},
 		})
+	}
+	if needsBucket(plan, hosts) {
+		wanted.Ledgers[0].GatewayCount = max(wanted.Ledgers[0].GatewayCount, 1) + 1
 	}
 	adapter.Plan(&wanted, engines)
 	for _, l := range wanted.Ledgers {
@@ -82,6 +82,9 @@ func Generate(
 	network, err := netfile.Generate(layout, wanted)
 	if err != nil {
 		return nil, err
+	}
+	if needsBucket(plan, hosts) {
+		placeBucket(network)
 	}
 	nameSites(plan.Scenario, network, hosts)
 	for i := plan.Relays.Count; i < len(network.Relays); i++ {

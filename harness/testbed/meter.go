@@ -28,6 +28,8 @@ type Usage struct {
 	// Resident is their memory now, in bytes. Largest is the most that one has now or, in a thorough
 	// sample, ever had.
 	Resident, Largest int64
+	// Private is Resident less mapped files, such as the one program that all processes share.
+	Private int64
 }
 
 // Sample is one reading of this machine's accounts. Without Linux's /proc, CPU and memory are zero.
@@ -53,8 +55,8 @@ type counters struct {
 
 // account is the present run of a process and the sum of its earlier ones.
 type account struct {
-	present, past  counters
-	resident, peak int64
+	present, past           counters
+	resident, private, peak int64
 }
 
 func (a *account) endRun() {
@@ -62,7 +64,7 @@ func (a *account) endRun() {
 		a.past.cpu + a.present.cpu, a.past.written + a.present.written,
 		a.past.deliveries + a.present.deliveries, a.past.duplicates + a.present.duplicates,
 	}
-	a.present, a.resident = counters{}, 0
+	a.present, a.resident, a.private = counters{}, 0, 0
 }
 
 // read takes the kernel's figures. The peak comes from /proc and not from wait4, whose figure for a
@@ -74,6 +76,9 @@ func (a *account) read(pid int, peak bool) {
 	}
 	if stat, err := process.Stat(); err == nil {
 		a.present.cpu, a.resident = stat.CPUTime(), int64(stat.ResidentMemory())
+	}
+	if pages, err := process.Statm(); err == nil {
+		a.private = int64(pages.Resident-pages.Shared) * int64(os.Getpagesize())
 	}
 	if io, err := process.IO(); err == nil {
 		a.present.written = io.WriteBytes
@@ -151,6 +156,7 @@ func (u *Usage) add(a *account, thorough bool) {
 	u.CPU += a.past.cpu + a.present.cpu
 	u.Written += a.past.written + a.present.written
 	u.Resident += a.resident
+	u.Private += a.private
 	if u.Largest = max(u.Largest, a.resident); thorough {
 		u.Largest = max(u.Largest, a.peak)
 	}
@@ -161,3 +167,6 @@ func (s Sample) CPU() float64 { return s.Ledger.CPU + s.Gateway.CPU + s.Relay.CP
 
 // Resident is the network's, without the load's.
 func (s Sample) Resident() int64 { return s.Ledger.Resident + s.Gateway.Resident + s.Relay.Resident }
+
+// Private is the network's, without the load's.
+func (s Sample) Private() int64 { return s.Ledger.Private + s.Gateway.Private + s.Relay.Private }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -33,10 +34,12 @@ type Testbed struct {
 	Admins []*ledger.Client
 	// Workers has those of every machine.
 	Workers []Worker
-	// Crashed receives the first end of a process that nobody asked for.
+	// Crashed receives the first failure that nobody asked for, such as the end of a process.
 	Crashed chan error
 
 	group launch.Group
+	// bucket is nil unless a ledger archives to it.
+	bucket *buckettest.Bucket
 	// members holds this machine's processes by name. The map never changes.
 	members map[string]*member
 	// nodes reach every machine's nodes by name, and adminKeys are by ledger. Neither map changes.
@@ -108,7 +111,7 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 		t.members[spec.Name] = m
 	}
 	t.addWorkers(host)
-	return t, nil
+	return t, t.serveBucket()
 }
 
 // Dial returns a client of a ledger that holds the given key.
@@ -123,10 +126,10 @@ func (t *Testbed) dial(l *netfile.Ledger, nodes []ledger.Node, key ed25519.Priva
 	})
 }
 
-// AdminOf is like one of Admins, but reaches only some of the ledger's nodes.
+// AdminOf is like one of Admins, but reaches only some of the ledger's nodes, which need not be a quorum.
 func (t *Testbed) AdminOf(number int, nodes []ledger.Node) (*ledger.Client, error) {
 	l := &t.Network.Ledgers[number]
-	admin, err := t.dial(l, nodes, t.adminKeys[l.Name])
+	admin, err := t.dial(l, ledger.AtTheirWord(nodes...), t.adminKeys[l.Name])
 	if err != nil {
 		return nil, err
 	}
@@ -154,6 +157,13 @@ func (t *Testbed) Node(name string) *rpc.Client { return t.nodes[name] }
 // UseFile gives a process a network file of its own. It comes before Up.
 func (t *Testbed) UseFile(name, path string) {
 	t.members[name].spec.Args = append(t.members[name].spec.Args, "--network", path)
+}
+
+// UseMemory gives the nodes a directory for the traces of their watermarks. It comes before Up.
+func (t *Testbed) UseMemory(dir string) {
+	for _, m := range t.members {
+		m.spec.Env = append(m.spec.Env, "FERRY_MEMORY="+dir)
+	}
 }
 
 // founders returns this machine's processes, less the relays that join later.
@@ -218,10 +228,15 @@ func (t *Testbed) exited(p *launch.Process) {
 	refused := m.mayRefuse && p.Telemetry() == ""
 	m.mu.Unlock()
 	if !refused {
-		select {
-		case t.Crashed <- p.Failure():
-		default:
-		}
+		t.Spoil(p.Failure())
+	}
+}
+
+// Spoil ends the run with a failure that is no part of its scenario.
+func (t *Testbed) Spoil(err error) {
+	select {
+	case t.Crashed <- err:
+	default:
 	}
 }
 
@@ -279,6 +294,9 @@ func (t *Testbed) Close() error {
 		link.Close()
 	}
 	err := t.group.Stop()
+	if t.bucket != nil {
+		t.bucket.Close()
+	}
 	select {
 	case crash := <-t.Crashed:
 		return errors.Join(crash, err)

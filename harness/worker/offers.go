@@ -30,15 +30,16 @@ func ReadOffers(dir string) ([]Offer, error) {
 	return offers, err
 }
 
-// openOffers drops a row that a crash cut short.
-func openOffers(dir string) (*os.File, error) {
+// openOffers drops a row that a crash cut short, and counts the others.
+func openOffers(dir string) (_ *os.File, rows uint32, _ error) {
 	file, err := os.OpenFile(offersPath(dir), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, 0, errors.Join(err, file.Close())
 	}
-	return file, file.Truncate(info.Size() - info.Size()%int64(binary.Size(Offer{})))
+	rowBytes := int64(binary.Size(Offer{}))
+	return file, uint32(info.Size() / rowBytes), file.Truncate(info.Size() - info.Size()%rowBytes)
 }

@@ -22,6 +22,9 @@ type Entry struct {
 	// The rest is set for an executed call.
 	ID                            app.ID
 	PayloadSum, ResultSum, Ticket uint32
+	// A pending call has its ID and PayloadSum too, and what its completion is to be.
+	ResultBytes        uint32
+	Refuse, WasPending bool
 }
 
 // store is a file of commits. Each is a header, a cursor and entries.

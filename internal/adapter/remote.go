@@ -114,9 +114,3 @@ func (b blocks) Block(height uint64) (*chain.Block, error) {
 	}
 	return block, nil
 }
-
-// Cover implements history.Local. The chain decides for itself what it keeps.
-func (blocks) Cover(uint64) (uint64, error) { return 0, nil }
-
-// Forget implements history.Local.
-func (blocks) Forget(uint64) error { return nil }

@@ -56,6 +56,7 @@ type grant struct {
 func (g *gateway) replace(r *registry.Registry) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
 	next.rules = r.InForce().Rules
+	g.submitter.SetRules(next.rules)
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}
@@ -66,6 +67,7 @@ func (g *gateway) replace(r *registry.Registry) {
 				ledger: g.name, services: map[string]bool{}, historyReads: make(chan struct{}, maxHistoryReads),
 				reads: make(chan struct{}, maxTokenReads), archiveReads: make(chan struct{}, maxTokenArchiveReads),
 			}
+			t.held.Token = txn.TokenIDOf(token.Hash)
 			t.life, t.close = context.WithCancelCause(context.Background())
 			next.grants[token.Hash] = t
 		}
@@ -147,8 +149,9 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	services := slices.Sorted(maps.Keys(g.access.Load().services))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
 	return &ferryv1.InfoResponse{
-		Ledger: g.name, Height: g.feed.height(), Services: services, TimeUnixMs: g.feed.ledgerTimeMs(),
-		StrictAfter: g.access.Load().rules >= txn.StrictAfterRules,
+		Series: g.takesSeries(),
+		Ledger: g.name, Height: g.feed.Height(), Services: services, TimeUnixMs: g.feed.LedgerTimeMs(),
+		StrictAfter: true,
 	}, nil
 }
 
@@ -218,6 +221,10 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 	}
 	if g.access.Load() == nil {
 		return nil, cause.Unavailable("the gateway has not yet reached ledger " + g.name)
+	}
+	if rules := g.access.Load().rules; rules < registry.OldestRules {
+		return nil, cause.Unavailable(fmt.Sprintf(
+			"ledger %s is under rules %d, which this release does not serve: see docs/upgrades.md", g.name, rules))
 	}
 	info, _ := connect.CallInfoForServerContext(ctx)
 	scheme, token, _ := strings.Cut(info.RequestHeader().Get("Authorization"), " ")

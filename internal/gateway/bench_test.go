@@ -32,9 +32,9 @@ type bed struct {
 	payload []byte
 }
 
-// eachSize runs a benchmark with small payloads and with the largest. An op is one call.
+// eachSize runs a benchmark with small payloads, usual ones and the largest. An op is one call.
 func eachSize(b *testing.B, run func(*bed)) {
-	for _, size := range []int{100, limit.PayloadBytes} {
+	for _, size := range []int{100, 5000, limit.PayloadBytes} {
 		b.Run(fmt.Sprint(size, "B"), func(b *testing.B) {
 			n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS, l.BlockSteps, l.BlockMiB = 100, 200_000, 64 })
 			b.SetBytes(int64(size))
@@ -52,6 +52,7 @@ func (d *bed) measure(gateway string, run func()) {
 	d.b.StopTimer()
 	d.b.ReportMetric(float64(d.b.N)/d.b.Elapsed().Seconds(), "calls/s")
 	d.b.ReportMetric((cpu()-before)*1e6/float64(d.b.N), "gateway-µs/call")
+	d.b.ReportMetric(d.Metric(gateway, "process_resident_memory_bytes")/(1<<20), "gateway-MiB")
 }
 
 // share has callers take the benchmark's calls in runs of step.
@@ -196,6 +197,45 @@ func BenchmarkCallStream(b *testing.B) {
 	eachSize(b, func(d *bed) { d.measure("port.gateway0", func() { d.stream("bank/echo", d.b.N) }) })
 }
 
+// Each of the Go client's calls waits for its outcome.
+func BenchmarkCallAndWait(b *testing.B) {
+	eachSize(b, func(d *bed) {
+		port, taken := d.Client("port"), make(indices, d.b.N)
+		d.measure("port.gateway0", func() {
+			d.share(d.fit(4000, 16<<20), 1, func(int, int) error {
+				status, err := port.Call(d.Ctx, client.Call{From: "echo", To: "bank/echo", Payload: d.payload})
+				if err != nil || !bytes.Equal(status.Result, d.payload) {
+					return fmt.Errorf("the call ended as %v: %w", status.GetVerdict(), err)
+				}
+				return taken.take(status.Index)
+			})
+		})
+	})
+}
+
+// 5,000 streams hear nothing of 2,000 calls a second.
+func BenchmarkBesideQuietStreams(b *testing.B) {
+	n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS = 1000 })
+	d := &bed{n, b, port, make([]byte, 100)}
+	for range 5000 {
+		stream, err := port.Outcomes(n.Ctx, &ferryv1.OutcomesRequest{Services: []string{"desk"}, Live: true})
+		n.Must(err)
+		go func() { _ = drain(stream.Receive) }()
+	}
+	time.Sleep(10 * time.Second)
+	d.measure("port.gateway0", func() {
+		sender, began := n.Client("port").NewSender(), time.Now()
+		for i := range b.N {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / 2000)))
+			pending, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "bank/echo", Payload: d.payload})
+			if n.Must(err); i == b.N-1 {
+				_, err = pending.Wait(n.Ctx)
+				n.Must(err)
+			}
+		}
+	})
+}
+
 // Look-ups go one at a time, so ns/op is their latency.
 func BenchmarkLookup(b *testing.B) { eachSize(b, func(d *bed) { d.lookUp(1) }) }
 
@@ -251,22 +291,24 @@ func BenchmarkOutcomes(b *testing.B) {
 	})
 }
 
-func BenchmarkWorker(b *testing.B) { eachSize(b, work) }
+func BenchmarkWorker(b *testing.B) { eachSize(b, func(d *bed) { work(d, 4096) }) }
+
+func BenchmarkWorkerWithNoMaxRun(b *testing.B) { eachSize(b, func(d *bed) { work(d, 0) }) }
 
 // These are the peak's ledgers. A call takes two steps on each, so they allow 10,000 calls a second.
 func BenchmarkWorkerOnSlowBlocks(b *testing.B) {
 	n, port := start(b, func(l *netfile.LedgerPlan) { l.BlockMS, l.FinalityMS, l.BlockSteps = 1000, 500, 20_000 })
-	work(&bed{n, b, port, make([]byte, 100)})
+	work(&bed{n, b, port, make([]byte, 100)}, 4096)
 }
 
 // work has one worker serve one pair. The time runs from the first send to the last commit.
-func work(d *bed) {
+func work(d *bed, maxRun int) {
 	bank, errDone, done := d.Client("bank"), errors.New("done"), 0
 	d.measure("bank.gateway0", func() {
 		stopped := make(chan error, 1)
 		go func() {
 			stopped <- bank.Work(d.Ctx, client.Worker{
-				Service: "clerk",
+				Service: "clerk", MaxRun: maxRun,
 				Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
 					return make([]client.Vote, len(run.Offers)), nil
 				},

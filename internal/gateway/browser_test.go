@@ -27,11 +27,14 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// serveOrdinarily starts port's gateway again, with an ECDSA certificate for localhost and one allowed origin.
-func serveOrdinarily(t *testing.T, n *testnet.Net, origin string) *x509.Certificate {
+// serveOrdinarily starts port's gateway again, with an ECDSA certificate for loopback and one allowed origin.
+func serveOrdinarily(t *testing.T, n *testnet.Net, origin string, flags ...string) *x509.Certificate {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	n.Must(err)
-	template := &x509.Certificate{DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{
+		DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		NotAfter: time.Now().Add(time.Hour),
+	}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	n.Must(err)
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
@@ -46,6 +49,7 @@ func serveOrdinarily(t *testing.T, n *testnet.Net, origin string) *x509.Certific
 	spec := old.Spec
 	spec.Args = append(spec.Args, "--certificate", write("CERTIFICATE", certificateDER),
 		"--certificate-key", write("PRIVATE KEY", keyDER), "--allow-origin", origin)
+	spec.Args = append(spec.Args, flags...)
 	started, err := n.Group.Start(spec)
 	n.Must(err)
 	n.Must(started.WaitReady(n.Ctx))
@@ -75,6 +79,22 @@ func TestEachClientGetsTheCertificateThatItTrusts(t *testing.T) {
 		n.Must(conn.Close())
 	}
 	pinning, err := client.Dial(client.Gateway{Address: byName(n), Key: gateway.Key}, n.Token("port"))
+	n.Must(err)
+	defer pinning.Close()
+	_, err = pinning.Info(n.Ctx, &ferryv1.InfoRequest{})
+	n.Must(err)
+}
+
+func TestAPreferredCertificateIsServedAtTheGatewaysHostToAllButFerrysClients(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Ledger("port"))
+	authority := x509.NewCertPool()
+	authority.AddCert(serveOrdinarily(t, n, "https://app.example.com", "--prefer-certificate"))
+	gateway := n.Gateways("port")[0]
+	conn, err := tls.Dial("tcp", gateway.Address, &tls.Config{RootCAs: authority})
+	n.Must(err)
+	n.Must(conn.Close())
+	pinning, err := client.Dial(client.Gateway{Address: gateway.Address, Key: gateway.Key}, n.Token("port"))
 	n.Must(err)
 	defer pinning.Close()
 	_, err = pinning.Info(n.Ctx, &ferryv1.InfoRequest{})

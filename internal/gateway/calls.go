@@ -8,6 +8,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -20,12 +21,12 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		return nil, cause.InvalidError("the request has no call")
 	}
 	entries := appendSends(nil, grantOf(ctx), call)
-	service, encoding := entries[0].Op.Service, encodingOf(call.Text, call.Json)
+	service, encoding := entries[0].Op.Service, content.EncodingOf(call.Text, call.Json)
 	call.Payload, call.Text, call.Json = nil, "", nil // As in CallBatch, and this wait may take days.
-	var outcome <-chan settled
+	var outcome <-chan *settled
 	if req.Wait {
 		var stop func()
-		outcome, stop = g.waiters.watch(service, call.Key)
+		outcome, stop = g.waiters.await(service, call.Key)
 		defer stop()
 	}
 	r := g.await(ctx, entries...)[0]
@@ -57,7 +58,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			o := res.Outcome
 			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight,
 				status.Verdict, status.Reason, status.Waived
-			o.Result, o.Text, o.Json = render(status.Result, encoding)
+			o.Result, o.Text, o.Json = content.Render(status.Result, encoding)
 			return res, nil
 		}
 	}
@@ -70,7 +71,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	case o := <-outcome:
 		fillOutcome(res.Outcome, &o.Outcome, encoding)
 		return res, nil
-	case <-g.feed.whileReached().Done():
+	case <-g.feed.WhileReached().Done():
 	case <-ctx.Done():
 	}
 	return nil, unseen(0)
@@ -83,16 +84,20 @@ func historyLost(failure *ferryv1.Failure) bool {
 
 // CallBatch implements the API.
 func (g *gateway) CallBatch(ctx context.Context, req *ferryv1.CallBatchRequest) (*ferryv1.CallBatchResponse, error) {
+	if len(req.Calls) > maxBatchCalls {
+		return nil, cause.InvalidError("%d calls is over the limit of %d for one batch, and none was submitted; "+
+			"send several batches, or use CallStream", len(req.Calls), maxBatchCalls)
+	}
 	entries := appendSends(nil, grantOf(ctx), req.Calls...)
 	req.Calls = nil // Payloads count against the limits only as batches, so the wait must not keep them.
-	return &ferryv1.CallBatchResponse{Answers: answersOf(g.await(ctx, entries...))}, nil
+	return batchResponse(g.await(ctx, entries...)), nil
 }
 
 // change submits a Withdraw or Cancel, and returns the call's record as of its block.
 func (g *gateway) change(ctx context.Context, kind txn.Kind, service, key string) (*ferryv1.CallStatus, uint64, error) {
 	e := submit.Entry{Op: txn.Op{Kind: kind, Key: key}}
 	e.Op.Service, e.Failure = grantOf(ctx).service(service)
-	check(&e, 0)
+	e.Check(0)
 	r := g.await(ctx, e)[0]
 	// A repeated or late cancel is no error: the record tells how the call stands.
 	// Nor is a forgotten key, if the history has its call.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,9 +14,12 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // callStream is one app's stream of calls.
@@ -23,6 +27,7 @@ type callStream struct {
 	*gateway
 	stream ferryv1connect.GatewayServiceCallStreamServerStream
 	box    *submit.Mailbox
+	waits  streamWaits
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
@@ -37,6 +42,8 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	}
 	s := &callStream{gateway: g, stream: stream, box: submit.NewMailbox(&grantOf(ctx).held), drained: wake.NewSignal()}
 	s.total.Store(-1)
+	s.waits = streamWaits{gateway: g, own: grantOf(ctx).waitsFor(onStreams), signal: s.box.Signal}
+	defer s.waits.close()
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.receive(running) })
 	group.Go(func() error {
@@ -73,6 +80,9 @@ func (s *callStream) receive(ctx context.Context) error {
 			s.wantPlan.Store(true)
 			s.box.Signal()
 		}
+		if err := s.beginWaits(t, position, req); err != nil {
+			return err
+		}
 		for calls := range slices.Chunk(req.Calls, submit.MaxBatchOps) {
 			entries = appendSends(entries[:0], t, calls...)
 			s.vet(ctx, entries)
@@ -88,6 +98,21 @@ func (s *callStream) receive(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// beginWaits takes a request whose first call has the given position.
+func (s *callStream) beginWaits(t *grant, position uint64, req *ferryv1.CallStreamRequest) error {
+	for i, place := range req.WaitFor {
+		if int(place) >= len(req.Calls) || i > 0 && place <= req.WaitFor[i-1] {
+			return cause.InvalidError("wait_for must have rising places among the request's %d calls", len(req.Calls))
+		}
+		call := req.Calls[place]
+		// Any other call is about to be refused.
+		if service, _ := t.service(call.From); route.ValidName(service) && len(call.Key) <= limit.KeyBytes {
+			s.waits.begin(position+uint64(place), service, call.Key)
+		}
+	}
+	return nil
 }
 
 // eagerGap is the time between a stream's messages below which a doze gathers several.
@@ -112,9 +137,15 @@ func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Dur
 }
 
 func (s *callStream) answer(ctx context.Context) error {
-	for answered := int64(0); answered != s.total.Load(); {
+	for answered := int64(0); answered != s.total.Load() || s.waits.any(); {
+		var lost <-chan struct{}
+		if s.waits.any() {
+			lost = s.feed.WhileReached().Done()
+		}
 		select {
 		case <-s.box.Wake:
+		case <-lost:
+			s.waits.giveUp()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -123,17 +154,56 @@ func (s *callStream) answer(ctx context.Context) error {
 				return err
 			}
 		}
-		for replies := s.box.Take(); len(replies) > 0; {
-			count := 0
-			for size := 0; count < len(replies) && size < responseBytes; count++ {
-				size += eventOverheadBytes + len(replies[count].Failure.GetMessage())
-			}
-			if err := s.stream.Send(&ferryv1.CallStreamResponse{Answers: answersOf(replies[:count])}); err != nil {
-				return err
-			}
-			replies, answered = replies[count:], answered+int64(count)
+		ended, replies := s.waits.takeEnded(), s.box.Take()
+		if err := s.sendAnswers(replies); err != nil {
+			return err
 		}
+		if err := s.sendSettled(ctx, ended); err != nil {
+			return err
+		}
+		answered += int64(len(replies))
 		wake.Raise(s.drained)
 	}
 	return nil
+}
+
+func (s *callStream) sendAnswers(replies []submit.Reply) error {
+	for part := range inResponses(replies, func(r submit.Reply) int { return len(r.Failure.GetMessage()) }) {
+		answers := answersOf(part)
+		s.waits.promise(answers)
+		if err := s.stream.Send(&ferryv1.CallStreamResponse{Answers: answers}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *callStream) sendSettled(ctx context.Context, ended []*ferryv1.Settled) error {
+	for part := range inResponses(ended, func(e *ferryv1.Settled) int { return waitBytes + len(e.Call.GetResult()) }) {
+		// A token sees nothing of the block that revokes it.
+		err := grantOf(ctx).ended()
+		if promised := s.waits.finish(part); err == nil && len(promised) > 0 {
+			err = s.stream.Send(&ferryv1.CallStreamResponse{Settled: promised})
+		}
+		if clear(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inResponses cuts items, whose content has the given size, into parts that each fill a response.
+func inResponses[Item any](items []Item, bytes func(Item) int) iter.Seq[[]Item] {
+	return func(yield func([]Item) bool) {
+		for rest := items; len(rest) > 0; {
+			count := 0
+			for size := 0; count < len(rest) && size < content.ResponseBytes; count++ {
+				size += content.ItemBytes + bytes(rest[count])
+			}
+			if !yield(rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
 }

@@ -191,22 +191,33 @@ func TestAStandbyTakesOverFromCallsThatKeepExpiringW2(t *testing.T) {
 	first := c.holder()
 	c.send(quickLane)
 	c.next(first, quickLane)
-	c.vote(c.next(c.start(), quickLane))
+	second := c.start()
+	c.vote(c.next(second, quickLane))
+	// A gateway passes live calls only on pairs that its worker has voted on.
+	const firstLane, lanes = 10, 16
+	for lane := range uint8(lanes) {
+		c.send(firstLane + lane)
+		c.vote(c.next(second, uint32(firstLane+lane)))
+	}
 
 	// The second copy answers nothing more.
 	sender := c.port.NewSender()
-	flow := time.NewTicker(20 * time.Millisecond)
+	flow := time.NewTicker(5 * time.Millisecond)
 	defer flow.Stop()
-	for {
+	for i := 0; ; i++ {
 		select {
 		case <-flow.C:
-			_, err := sender.Send(c.Ctx, client.Call{From: "echo", To: "bank/clerk", Timeout: 500 * time.Millisecond})
+			_, err := sender.Send(c.Ctx, client.Call{
+				From: "echo", To: "bank/clerk", Lane: uint8(firstLane + i%lanes),
+				Timeout: time.Duration(200+i*37%500) * time.Millisecond,
+			})
 			c.Must(err)
 		case run, open := <-first:
 			if !open {
 				t.Fatal("the first copy has not taken over")
 			}
-			if c.cast(run).Void == 0 {
+			// The standby answers only once calls have been expiring for a while.
+			if i > 400 && c.cast(run).Void == 0 {
 				return
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/feed"
 )
 
 // maxLagBlocks is how far the best node that answers may be behind a block which another has published.
@@ -66,18 +67,19 @@ func (g *gateway) reach(ctx context.Context, height uint64, markMs int64) error 
 	waiting, cancel := context.WithTimeout(ctx, g.quietWait())
 	defer cancel()
 	for live := false; ; live = true {
-		tip, timeMs := g.feed.tip()
+		tip, timeMs := g.feed.Tip()
 		switch {
 		case height <= tip:
 			return nil
 		// Block time never falls. With no mark, only a ledger that is seen to make blocks can tell its height.
 		case markMs != 0 && markMs < timeMs && tip > 0,
-			markMs == 0 && live && height > max(g.ledger.Highest(waiting), g.feed.height())+maxLagBlocks &&
+			markMs == 0 && live && height > max(g.ledger.Highest(waiting), g.feed.Height())+maxLagBlocks &&
 				waiting.Err() == nil:
 			return foreignCursor("it has passed block %d, and the ledger is at block %d", height, tip)
 		}
-		if _, err := g.feed.await(waiting, tip+1); err != nil {
-			if ctx.Err() != nil || errors.Is(err, errLost) {
+		g.askForBlock()
+		if _, err := g.feed.Await(waiting, tip+1); err != nil {
+			if ctx.Err() != nil || errors.Is(err, feed.ErrLost) {
 				return err
 			}
 			return cause.Error(cause.Unavailable(fmt.Sprintf("the cursor has passed block %d, and this gateway "+
@@ -88,11 +90,11 @@ func (g *gateway) reach(ctx context.Context, height uint64, markMs int64) error 
 
 // blockTime returns the time of a block that the feed has reached.
 func (g *gateway) blockTime(ctx context.Context, height uint64) (int64, error) {
-	tip, timeMs := g.feed.tip()
+	tip, timeMs := g.feed.Tip()
 	if height == tip || height == 0 {
 		return timeMs, nil
 	}
-	block, err := g.feed.await(ctx, height)
+	block, err := g.feed.Await(ctx, height)
 	if err == nil && block == nil {
 		err = g.history(ctx, &ledgerv1.FollowRequest{From: height, To: height}, func(old *ledgerv1.Block) error {
 			block = old

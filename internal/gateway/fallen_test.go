@@ -47,7 +47,7 @@ func (n timedNode) Follow(
 func TestACallInABlockWhoseTimeFellIsListedInOnePeriod(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, timedNode{nodeAt{height: 5}, []int64{100, 210, 90, 220, 300}, 2})
-	g.feed.start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 300}, time.Now())
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 300}, time.Now())
 	for sinceMs, want := range map[int64][]uint64{100: {1}, 200: {3, 4}, 211: {4, 5}, 300: {5}} {
 		request := &ferryv1.ListCallsRequest{Service: "echo", SinceUnixMs: sinceMs, UntilUnixMs: sinceMs + 100}
 		var got []uint64

@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -29,6 +30,8 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 		err := step(ctx)
 		switch code := connect.CodeOf(err); {
 		case err == nil, ctx.Err() != nil, code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
+			return err
+		case errors.As(err, new(*RepacedError)):
 			return err
 		case code == connect.CodeFailedPrecondition:
 			return fmt.Errorf("%w: %w", ErrOtherHistory, err)
@@ -60,12 +63,12 @@ func (g *gateway) start(ctx context.Context) error {
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.submitter.Date(info.TimeUnixMs)
-	g.feed.start(info, asked)
+	g.feed.Start(info, asked)
 	return g.loadRegistry(ctx, info.Height)
 }
 
 func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
-	res, err := g.ledger.Registry(ctx, &ledgerv1.RegistryRequest{})
+	res, err := g.ledger.Registry(ctx, &ledgerv1.RegistryRequest{OwnOnly: true})
 	if err != nil {
 		return err
 	}
@@ -77,25 +80,25 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 		return fmt.Errorf("registry at block %d: %w", res.Height, err)
 	}
 	g.replace(r)
-	return nil
+	return g.checkPace(r.Pace)
 }
 
 // follow acts on each finalized block, and puts off the quiet timer while blocks come.
 func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
-	height, timeMs := g.feed.tip()
+	height, timeMs := g.feed.Tip()
 	req := &ledgerv1.FollowRequest{From: height + 1, PreviousTimeUnixMs: timeMs, Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
 		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
 	}}
 	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		block := res.Block
-		if g.feed.whileReached().Err() != nil {
+		if g.feed.WhileReached().Err() != nil {
 			quiet.Reset(0)
 		} else {
 			quiet.Reset(g.quietWait())
 		}
 		// The registry comes first, so that a token sees nothing of the block that revokes it.
-		if len(block.Notices) > 0 {
+		if event.HasRareNotice(block.Notices) {
 			if err := g.loadRegistry(ctx, block.Height); err != nil {
 				return err
 			}
@@ -103,8 +106,8 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		// The height moves before any answer goes out, so no later read is older than that answer.
 		results := block.Results
 		block.Results = nil
-		g.offering.noteSigns(block)
-		g.feed.publish(block)
+		g.offers.NoteSigns(block)
+		g.feed.Publish(block)
 		// The streams go before the answers: an outcome ends a call and an offer holds one up, but a saved call is
 		// on its way whenever its app hears so.
 		runtime.Gosched()

@@ -3,13 +3,15 @@ package gateway
 import (
 	"context"
 	"testing"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/gateway/feed"
 )
 
 // One node answers from a block that the feed has not reached, and then another that lags.
 func TestAReadIsNeverOlderThanAnEarlierRead(t *testing.T) {
-	g, heights := &gateway{feed: newFeed(0)}, []uint64{4, 3, 4}
+	g, heights := &gateway{feed: feed.New(time.Second, 0)}, []uint64{4, 3, 4}
 	pairs := func(context.Context, *ledgerv1.PairsRequest) (res *ledgerv1.PairsResponse, _ error) {
 		res, heights = &ledgerv1.PairsResponse{Height: heights[0]}, heights[1:]
 		return res, nil

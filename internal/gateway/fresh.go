@@ -15,16 +15,16 @@ import (
 // floor is the last block that the gateway has reported, from its feed or from a read. No answer may be older, so
 // what an app has heard is never missing from a later one. Answers from the ledger go through read, and those from
 // the feed or the registry come after catchUp.
-func (g *gateway) floor() uint64 { return max(g.feed.height(), g.lastRead.Load()) }
+func (g *gateway) floor() uint64 { return max(g.feed.Height(), g.lastRead.Load()) }
 
 // catchUp waits for the feed to reach the floor.
 func (g *gateway) catchUp(ctx context.Context) *ferryv1.Failure {
 	floor := g.floor()
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
-	if _, err := g.feed.await(ctx, floor); err != nil {
+	if _, err := g.feed.Await(ctx, floor); err != nil {
 		return cause.Unavailable(fmt.Sprintf("the gateway may have answered from block %d of ledger %s, and has "+
-			"followed it only to block %d", floor, g.name, g.feed.height()))
+			"followed it only to block %d", floor, g.name, g.feed.Height()))
 	}
 	return nil
 }

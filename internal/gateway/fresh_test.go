@@ -54,12 +54,12 @@ func asAnyService(t *testing.T, g *gateway) context.Context {
 func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, nodeAt{height: 6})
-	g.feed.start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 1000}, time.Now())
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 1000}, time.Now())
 	ctx := asAnyService(t, g)
 	if _, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); err != nil {
 		t.Fatal(err)
 	}
-	g.feed.setLost(true)
+	g.feed.SetLost(true)
 	listing := &ferryv1.ListCallsRequest{Service: "echo", Cursor: &ferryv1.Cursor{Height: 6}}
 	_, errList := g.ListCalls(ctx, listing)
 	_, errInfo := g.Info(ctx, nil)
@@ -70,8 +70,8 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 		}
 	}
 
-	g.feed.setLost(false)
-	go g.feed.publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
+	g.feed.SetLost(false)
+	go g.feed.Publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
 	if info, err := g.Info(ctx, nil); info.GetHeight() != 6 {
 		t.Errorf("once the feed has caught up: %v, %v", info, err)
 	}

@@ -17,31 +17,30 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/feed"
+	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/gateway/offer"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Config describes a gateway.
 type Config struct {
 	Network, Ledger string
-	Nodes           []ledger.Node
+	Nodes           *ledger.List
+	// Validators is what the machine knows of them.
+	Validators light.Origin
 	// Key is the gateway's identity towards both apps and the ledger, which must have it registered.
 	Key ed25519.PrivateKey
 	// Listener is closed when Run returns.
 	Listener net.Listener
-	// Host is the name or IP by which apps reach the gateway.
-	Host string
-	// CertificateFile and CertificateKeyFile, if set, hold an ordinary certificate to serve too, as PEM.
-	CertificateFile, CertificateKeyFile string
-	// Origins are the web sites whose pages may call the gateway.
-	Origins []string
+	Front    front.Options
 	// Limits should come from LimitsFor. If zero they suit 20,000 steps a second.
 	Limits submit.Limits
 	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
@@ -56,6 +55,9 @@ var LimitsFor = submit.LimitsFor
 
 // gateway implements the API.
 type gateway struct {
+	// askedAfter is the last block after which it has asked for another.
+	askedAfter atomic.Uint64
+
 	// life ends when the gateway stops.
 	life    context.Context
 	network string
@@ -63,7 +65,7 @@ type gateway struct {
 	limits  submit.Limits
 	// pageWait bounds a page of a listing.
 	pageWait time.Duration
-	ledger   *ledger.Client
+	ledger   *ledger.Lasting
 	log      *slog.Logger
 	metrics  *metrics
 	ready    func(bool)
@@ -72,26 +74,29 @@ type gateway struct {
 	started                  chan struct{}
 	access                   atomic.Pointer[access]
 	requests, waits, uploads allowance
+	awaited                  allowance
 	leveling                 leveling
 	submitter                *submit.Submitter
-	feed                     *feed
-	replay                   *replay
+	feed                     *feed.Feed
+	replay                   *feed.Replay
 	waiters                  *waiters
 	lookups                  *lookups
-	offering                 offering
+	offers                   *offer.Server
 	queries                  queryTurns
 	// lastRead is the latest block that a read may have come from, which the feed may not have reached.
 	lastRead atomic.Uint64
 }
 
-func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
+func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	g := &gateway{
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
 		limits: cfg.Limits, pageWait: answerWait, waiters: newWaiters(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
 	}
-	g.feed, g.replay = newFeed(g.quietWait()), newReplay(client.Follow)
+	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
+	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
 	g.requests.limit, g.waits.limit, g.uploads.limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
+	g.awaited.limit = maxAwaitedBytes
 	return g
 }
 
@@ -100,26 +105,14 @@ func newGateway(cfg Config, client *ledger.Client, log *slog.Logger) *gateway {
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	log := cmp.Or(cfg.Logger, slog.Default())
-	if err := checkOrigins(cfg.Origins); err != nil {
+	server, err := front.New(cfg.Front, cfg.Key, log, cfg.Metrics)
+	if err != nil {
 		return err
 	}
-	server := rpcserver.ServerConfig{
-		Key: cfg.Key, Host: cfg.Host, Anonymous: true, MaxMessageBytes: maxRequestBytes, Logger: log,
-		Options: []connecthttp.Option{connecthttp.WithCodecs(newBinaryCodec(), newJSONCodec())},
-	}
-	if cfg.CertificateFile != "" {
-		ordinary := &ordinaryCertificate{
-			certificateFile: cfg.CertificateFile, keyFile: cfg.CertificateKeyFile, host: cfg.Host, log: log,
-		}
-		if err := ordinary.load(); err != nil {
-			return err
-		}
-		server.Choose = ordinary.choose
-	}
-	client, err := ledger.Dial(ledger.Config{
-		Network: cfg.Network, Name: cfg.Ledger, Nodes: cfg.Nodes, Key: cfg.Key,
+	client, err := ledger.DialLasting(ledger.Config{
+		Network: cfg.Network, Name: cfg.Ledger, Origin: cfg.Validators, Key: cfg.Key,
 		Ping: ledgerPing, Patience: readPatience, OnDemand: true, Logger: log,
-	})
+	}, cfg.Nodes)
 	if err != nil {
 		return err
 	}
@@ -127,9 +120,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
 	g := newGateway(cfg, client, log)
-	standard := newStandard()
 	g.ready = func(ready bool) {
-		standard.setServing(ready && g.access.Load() != nil)
+		server.SetServing(ready && g.access.Load() != nil)
 		if cfg.Ready != nil {
 			cfg.Ready(ready)
 		}
@@ -140,17 +132,13 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: log, Metrics: cfg.Metrics,
 	})
 
-	services := connect.NewServer(g.admit, withHeartbeats)
+	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
-	server.Toll = g.toll
-	server.Wrap = func(api http.Handler) http.Handler {
-		return withExpiry(server.Choose, cfg.Metrics,
-			withOrigins(cfg.Origins, standard.before(withInterrupt(g.withUpload(front(services, api))))))
-	}
-	group.Go(func() error { return rpcserver.Serve(running, cfg.Listener, services, server) })
+	wrap := func(api http.Handler) http.Handler { return withInterrupt(g.withUpload(api)) }
+	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.toll, wrap) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })
 		err := persist(running, g.start, func(err error) {
@@ -163,7 +151,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		close(g.started)
 		g.ready(true)
-		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.height())
+		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.Height())
 		group.Go(func() error { g.submitter.Run(running); return nil })
 		group.Go(func() error { g.submitter.Confirm(running, client.Forwarding()); return nil })
 		group.Go(func() error { client.KeepUp(running, g.submitter.Prompt); return nil })

@@ -12,6 +12,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/feed"
 )
 
 // A reader of old blocks passes, in each round trip, at least gainPerTrip times the blocks that its ledger makes in
@@ -27,12 +28,12 @@ func (g *gateway) blocks(
 	ctx context.Context, from uint64, visit func(*ledgerv1.Block) error, old func(from, to uint64) (uint64, error),
 ) error {
 	for {
-		block, err := g.feed.await(ctx, from)
+		block, err := g.feed.Await(ctx, from)
 		switch {
 		case err != nil:
 		case block == nil:
 			// It stops at a block whose registry the gateway has seen.
-			from, err = old(from, g.feed.height())
+			from, err = old(from, g.feed.Height())
 		default:
 			err = grantOf(ctx).ended()
 			if err == nil {
@@ -48,7 +49,7 @@ func (g *gateway) blocks(
 // oldBlocks passes to visit the first of the blocks between two heights that may have wanted calls, with
 // the one section that those are in. It returns the height from which to go on.
 func (g *gateway) oldBlocks(
-	ctx context.Context, follow followFunc, wanted *ledgerv1.FindRequest, from, to uint64,
+	ctx context.Context, follow feed.FollowFunc, wanted *ledgerv1.FindRequest, from, to uint64,
 	visit func(*ledgerv1.Block) error,
 ) (uint64, error) {
 	// One turn covers every run of blocks, so a reader that has begun is not refused half way.
@@ -128,11 +129,11 @@ func (g *gateway) history(ctx context.Context, req *ledgerv1.FollowRequest, visi
 
 // followOld reads blocks from the ledger, for a caller that has a turn.
 func (g *gateway) followOld(
-	ctx context.Context, follow followFunc, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error,
+	ctx context.Context, follow feed.FollowFunc, req *ledgerv1.FollowRequest, visit func(*ledgerv1.Block) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(g.feed.whileReached(), cancel)()
+	defer context.AfterFunc(g.feed.WhileReached(), cancel)()
 	err := follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if err := grantOf(ctx).ended(); err != nil {
 			return err

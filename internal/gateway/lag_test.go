@@ -11,12 +11,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/gateway/front"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 )
 
 // narrowLink leads to an address. While it is slow, it brings back about 100 kB a second.
@@ -24,8 +28,22 @@ type narrowLink struct {
 	net.Listener
 	to   string
 	slow atomic.Bool
+	// deaf is locked while it brings nothing back.
+	deaf sync.RWMutex
 	// gateway is the one at its near end.
 	gateway client.Gateway
+	metrics *prometheus.Registry
+}
+
+type gatedWriter struct {
+	io.Writer
+	gate *sync.RWMutex
+}
+
+func (w gatedWriter) Write(data []byte) (int, error) {
+	w.gate.RLock()
+	defer w.gate.RUnlock()
+	return w.Writer.Write(data)
 }
 
 func (l *narrowLink) serve(tasks *sync.WaitGroup) {
@@ -38,7 +56,7 @@ func (l *narrowLink) serve(tasks *sync.WaitGroup) {
 			}
 			tasks.Go(func() { _, _ = io.Copy(far, near); _ = far.Close() })
 			for err == nil {
-				if _, err = io.CopyN(near, far, 1000); l.slow.Load() {
+				if _, err = io.CopyN(gatedWriter{near, &l.deaf}, far, 1000); l.slow.Load() {
 					time.Sleep(10 * time.Millisecond)
 				}
 			}
@@ -53,7 +71,7 @@ func behindNarrowLink(n *testnet.Net) *narrowLink {
 	n.Process(own.Name).Kill()
 	key, err := identity.LoadKey(n.Layout.ProcessKey(own.Name))
 	n.Must(err)
-	link := &narrowLink{to: nodes[0].Address}
+	link := &narrowLink{to: nodes[0].Address, metrics: prometheus.NewRegistry()}
 	link.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	n.Must(err)
 	apps, err := net.Listen("tcp", "127.0.0.1:0")
@@ -66,9 +84,10 @@ func behindNarrowLink(n *testnet.Net) *narrowLink {
 	tasks.Go(func() { link.serve(&tasks) })
 	tasks.Go(func() {
 		err := gateway.Run(ctx, gateway.Config{
-			Network: n.Network.Name, Ledger: l.Name, Nodes: nodes, Key: key, Listener: apps, Host: "127.0.0.1",
+			Network: n.Network.Name, Ledger: l.Name, Nodes: live.Of(nodes), Key: key, Listener: apps,
+			Front:  front.Options{Host: "127.0.0.1"},
 			Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
-			Logger: slog.New(slog.DiscardHandler),
+			Logger: slog.New(slog.DiscardHandler), Metrics: link.metrics,
 		})
 		if err != nil {
 			n.Error(err)

@@ -27,7 +27,7 @@ type leveling struct {
 // level returns once the registry and the clock may be relied on. That is at once while blocks have kept pace.
 // After a pause or a cut, or on a slow link, those that come may be old.
 func (g *gateway) level(ctx context.Context) *ferryv1.Failure {
-	if g.feed.isLevel() {
+	if g.feed.IsLevel() {
 		return nil
 	}
 	return g.levelNow(ctx)
@@ -42,7 +42,7 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
-	case <-g.feed.whileReached().Done():
+	case <-g.feed.WhileReached().Done():
 		return g.unreachable()
 	case <-ctx.Done():
 		return g.unreachable()
@@ -50,7 +50,7 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 	if l.began.After(asked) {
 		return nil
 	}
-	if g.feed.whileReached().Err() != nil {
+	if g.feed.WhileReached().Err() != nil {
 		return g.unreachable()
 	}
 	wake.Sleep(ctx, time.Until(l.began.Add(levelEvery)))
@@ -61,7 +61,7 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 	}
 	if failure == nil {
 		l.began = began
-		g.feed.confirm(info, began)
+		g.feed.Confirm(info, began)
 	}
 	return failure
 }
@@ -69,10 +69,11 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 // watchLag ends the streams and waits of a gateway that gets blocks and yet cannot catch up, as it refuses new ones.
 // They would otherwise fall ever further behind, and their apps would never turn to another gateway.
 func (g *gateway) watchLag(ctx context.Context) {
-	for height, failures := g.feed.height(), 0; wake.Sleep(ctx, lagEvery); {
+	for height, failures := g.feed.Height(), 0; wake.Sleep(ctx, lagEvery); {
 		before := height
-		if height = g.feed.height(); height == before {
-			continue // That is for watchContact.
+		if height = g.feed.Height(); height == before {
+			_, _ = g.feed.Await(ctx, height+1) // A ledger that sends no block is for watchContact.
+			continue
 		}
 		if g.level(ctx) == nil {
 			failures = 0
@@ -80,7 +81,7 @@ func (g *gateway) watchLag(ctx context.Context) {
 		}
 		// One failure may only mean that this process was paused.
 		if failures++; failures > 1 && ctx.Err() == nil {
-			g.feed.endWaits()
+			g.feed.EndWaits()
 			if failures == 2 {
 				g.log.Warn("cannot keep up with the ledger; ending streams and waits", "ledger", g.name)
 			}
@@ -101,6 +102,7 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
 	if failure == nil && grantOf(ctx).ended() != nil {
 		failure = cause.Unavailable("the token has changed; send the request again")
 	}
+	g.refuseEarlyForms(ctx, entries)
 	for i := 0; failure != nil && i < len(entries); i++ {
 		entries[i].Failure = failure
 	}

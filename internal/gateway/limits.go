@@ -1,20 +1,19 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/gateway/offer"
+	"tidewater.example/ferry/internal/wire/limit"
+)
 
 // Package submit has the limits on operations that wait for their block.
 const (
-	// maxRequestBytes bounds a message from an app. It holds 30 of the largest payloads.
-	maxRequestBytes = 8 << 20
-	// maxRequestItems bounds the calls of a message, or the values of a JSON one, before it is decoded:
-	// an empty item takes two bytes to send and a hundred times that to hold.
-	maxRequestItems = 1 << 18
-	// maxJSONDepth stays within what the protobuf libraries of other languages will nest.
-	maxJSONDepth = 30
 	// maxOpenRequests bounds the requests and streams in progress, and maxUploadBytes the messages that have
 	// arrived in part. One token may have half of each.
 	maxOpenRequests = 1 << 16
-	maxUploadBytes  = 32 * maxRequestBytes
+	maxUploadBytes  = 32 * front.MaxRequestBytes
 	// maxOpenWaits bounds the requests that wait for an outcome, which count as no others. One token's waits for one
 	// peer may have half.
 	maxOpenWaits = 1 << 16
@@ -34,17 +33,9 @@ const (
 	// maxUnsentAnswers is where the gateway stops reading a stream whose app does not read its answers.
 	maxUnsentAnswers = 1 << 16
 	maxPairsRead     = 1024
-	// responseBytes is where a stream's response is cut. With one more event it stays under the 4 MiB
-	// that gRPC clients accept by default.
-	responseBytes = 1 << 20
-
-	// The feed keeps this much for streams that run a little behind. Slower ones read from the ledger.
-	feedBlocks = 64
-	feedBytes  = 16 << 20
-	// After streams were ended it keeps returnFactor times as much, for returnWait. They come back together, and would
-	// each need their own copy of the blocks that they missed.
-	returnFactor = 16
-	returnWait   = time.Minute
+	// maxAnswerBytes is the most that gRPC clients accept by default. It holds the answers to maxBatchCalls.
+	maxAnswerBytes = 4 << 20
+	maxBatchCalls  = 100_000
 
 	// answerWait is how long a unary request waits for its block, beyond the time that one takes, before it says
 	// "unknown".
@@ -52,12 +43,13 @@ const (
 	// waitsRetry is the pause advised to a wait that has no room. Room comes only as outcomes do.
 	waitsRetry = 2 * time.Second
 	// readWait is how long a read tries to reach a node that is up to date.
-	readWait = 3 * time.Second
+	readWait = offer.ReadWait
 	// outageGrace is how long a block may be overdue before the gateway doubts its ledger, and probeWait how
 	// long it then waits for an answer. Together they ride out a failover.
-	outageGrace = 3 * time.Second
+	outageGrace = limit.GatewayLag
 	probeWait   = 2 * time.Second
-	ledgerPing  = 3 * time.Second
+	// ledgerPing leaves the links of a quiet ledger to watchContact.
+	ledgerPing = 5 * time.Second
 	// A node has readPatience to answer a read before another is asked too.
 	readPatience = 300 * time.Millisecond
 

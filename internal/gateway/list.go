@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
@@ -19,6 +21,8 @@ import (
 const (
 	defaultListed = 1000
 	maxListed     = 10_000
+	// pageBytes is where a page ends early. It leaves room for one more call, the framing of each, and the cursor.
+	pageBytes = maxAnswerBytes - 64<<10
 	// listTime is how long a page may go on looking after its first block. It then ends early, with a cursor.
 	listTime = 500 * time.Millisecond
 )
@@ -39,6 +43,8 @@ type page struct {
 	// lastHeight is the last block that was read, and lastMs the time at which it counts.
 	lastHeight uint64
 	lastMs     int64
+	// bytes is the size of the calls so far.
+	bytes int
 }
 
 // ListCalls implements the API.
@@ -58,7 +64,10 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 	if failure := g.catchUp(ctx); failure != nil {
 		return nil, cause.Error(failure)
 	}
-	height, timeMs := g.feed.tip()
+	height, timeMs := g.feed.Tip()
+	if timeMs < req.UntilUnixMs && req.UntilUnixMs <= g.feed.LedgerTimeMs() {
+		g.askForBlock() // Only a later block shows that the listing is complete.
+	}
 	p.res = &ferryv1.ListCallsResponse{Height: height, TimeUnixMs: timeMs}
 	wanted := &ledgerv1.FindRequest{
 		Incoming: req.Incoming, Services: []string{p.service}, Peer: p.peer,
@@ -131,8 +140,8 @@ func (p *page) add(ctx context.Context, block *ledgerv1.Block) error {
 		}
 		if call := p.pick(&ended); call != nil {
 			call.Height, call.TimeUnixMs = block.Height, p.lastMs
-			p.res.Calls = append(p.res.Calls, call)
-			if len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) {
+			p.res.Calls, p.bytes = append(p.res.Calls, call), p.bytes+proto.Size(call)
+			if len(p.res.Calls) == int(cmp.Or(p.req.Limit, defaultListed)) || p.bytes >= pageBytes {
 				return endBefore(block.Height, position)
 			}
 		}
@@ -180,7 +189,8 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	}
 	verdict, reason := verdictOf(ended.Reason)
 	if own != p.service || cmp.Or(p.peer, ended.Peer) != ended.Peer || cmp.Or(p.peerService, other) != other ||
-		cmp.Or(p.req.Verdict, verdict) != verdict {
+		cmp.Or(p.req.Verdict, verdict) != verdict ||
+		verdict == ferryv1.Verdict_VERDICT_PENDING && p.req.Verdict != verdict {
 		return nil
 	}
 	pair := &ferryv1.Pair{From: p.name + "/" + own, To: ended.Peer + "/" + other, Lane: uint32(ended.Pair.Lane)}

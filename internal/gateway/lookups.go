@@ -55,7 +55,7 @@ func (g *gateway) lookup(
 	var r *sharedRead
 	var place int
 	// What might fail or wait on its own account must not take others with it.
-	alone := ref.Pair != nil || minHeight > g.feed.height() || g.mayBeSearchedFor(ref.Key)
+	alone := ref.Pair != nil || minHeight > g.feed.Height() || g.mayBeSearchedFor(ref.Key)
 	if !alone {
 		r, place = g.share(ref)
 	}
@@ -107,7 +107,7 @@ func (g *gateway) lookupInArchive(
 	defer allDone()
 	ctx, cancel := context.WithTimeout(ctx, answerWait)
 	defer cancel()
-	defer context.AfterFunc(g.feed.whileReached(), cancel)()
+	defer context.AfterFunc(g.feed.WhileReached(), cancel)()
 	req := &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}}
 	res, failure := readUntilDone(ctx, g, minHeight, g.ledger.Lookup, req)
 	if failure != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -119,7 +119,7 @@ func (g *gateway) lookupInArchive(
 // mayBeSearchedFor reports whether a key is dated so long ago that the ledger may read many old blocks for it.
 func (g *gateway) mayBeSearchedFor(key string) bool {
 	dateMs, dated := txn.KeyDate(key)
-	return dated && dateMs < g.feed.ledgerTimeMs()-limit.KeyLag.Milliseconds()
+	return dated && dateMs < g.feed.LedgerTimeMs()-limit.KeyLag.Milliseconds()
 }
 
 // share returns a finished read that includes ref. The first to join a read makes it.

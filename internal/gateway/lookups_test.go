@@ -38,7 +38,7 @@ func TestALookupWaitsForASlowArchive(t *testing.T) {
 			t.Parallel()
 			g := gatewayOf(t, slowArchiveNode{nodeAt{height: 1}})
 			g.life = t.Context()
-			g.feed.start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
+			g.feed.Start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
 			res, err := g.Lookup(asAnyService(t, g), req)
 			if res.GetCall().GetStage() != ferryv1.Stage_STAGE_SETTLED {
 				t.Errorf("the call is %v: %v", res, err)
@@ -70,7 +70,7 @@ func TestAHungArchiveLeavesATokenItsOtherReads(t *testing.T) {
 	node := hungArchiveNode{nodeAt{height: 1}, new(atomic.Int32)}
 	g := gatewayOf(t, node)
 	g.life = t.Context()
-	g.feed.start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
 	ctx, cancel := context.WithCancel(asAnyService(t, g))
 	lookUp := func(lane uint32) error {
 		pair := &ferryv1.Pair{From: "echo", To: "bank/echo", Lane: lane}

@@ -20,7 +20,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testnet.Main(m, map[string]contract.Contract{"forwarder": forwarder, "paced": paced, "desk": {
+	testnet.Main(m, map[string]contract.Contract{"forwarder": forwarder, "paced": paced, "big": sprawling, "desk": {
 		Send: func(ctx contract.Context, call contract.Call) error {
 			if string(call.Payload) == "decline" {
 				return errors.New("declined \xff")

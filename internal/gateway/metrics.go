@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater.example/ferry/internal/gateway/feed"
 )
 
 // metrics are updated once for a response, never for each call. Package submit has more.
@@ -11,7 +13,7 @@ type metrics struct {
 	requests, unreachable prometheus.Gauge
 }
 
-func newMetrics(f *feed, registerer prometheus.Registerer) *metrics {
+func newMetrics(f *feed.Feed, registerer prometheus.Registerer) *metrics {
 	auto := promauto.With(registerer)
 	named := func(name, help string) prometheus.Opts {
 		return prometheus.Opts{Name: "ferry_gateway_" + name, Help: help}
@@ -23,7 +25,7 @@ func newMetrics(f *feed, registerer prometheus.Registerer) *metrics {
 		return auto.NewGauge(prometheus.GaugeOpts(named(name, help)))
 	}
 	auto.NewGaugeFunc(prometheus.GaugeOpts(named("height", "The last finalized block seen.")),
-		func() float64 { return float64(f.height()) })
+		func() float64 { return float64(f.Height()) })
 	return &metrics{
 		events:      counter("streamed_events_total", "Outcomes and verdicts sent to apps."),
 		badTokens:   counter("bad_tokens_total", "Requests with a token that is not registered."),

@@ -53,7 +53,7 @@ func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (
 		return nil, cause.InvalidError(
 			"a verdict is on its destination; ask a gateway of ledger %s, or give the call's key",
 			addressOf(pair.To).Ledger)
-	case req.Height > g.feed.height():
+	case req.Height > g.feed.Height():
 		return nil, cause.Error(cause.Unavailable(fmt.Sprintf("this gateway has not seen block %d", req.Height)))
 	}
 	caller := addressOf(pair.From)

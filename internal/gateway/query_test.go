@@ -16,6 +16,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -63,7 +64,7 @@ func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *
 		ledgerv1connect.RegisterLedgerServiceHandler(services, handler)
 		serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
 	}
-	client, err := ledger.Dial(ledger.Config{Key: identity.NewKey(), Nodes: nodes, OnDemand: true})
+	client, err := ledger.DialLasting(ledger.Config{Key: identity.NewKey(), OnDemand: true}, live.Of(nodes))
 	if err != nil {
 		t.Fatal(err)
 	}

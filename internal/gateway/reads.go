@@ -7,6 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -67,10 +68,10 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 	res := &ferryv1.LookupResponse{}
 	res.Call, res.Height, failure = g.lookup(ctx, ref, req.MinHeight)
 	if req.Wait && unsettled(res.Call) {
-		outcome, stop := g.waiters.watch(service, res.Call.Key)
+		outcome, stop := g.waiters.await(service, res.Call.Key)
 		defer stop()
 		// Only a block that the gateway saw after the read can have slipped past the watch.
-		if g.feed.height() > res.Height {
+		if g.feed.Height() > res.Height {
 			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
 		}
 		if unsettled(res.Call) {
@@ -84,8 +85,8 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			res.Call = nil // The wait may be long, and must not keep a result.
 			select {
 			case o := <-outcome:
-				res.Call, res.Height, failure = g.lookup(ctx, ref, o.height)
-			case <-g.feed.whileReached().Done():
+				res.Call, res.Height = o.status(g.name), o.height
+			case <-g.feed.WhileReached().Done():
 				failure = g.unreachable()
 			case <-ctx.Done():
 				return nil, ctx.Err()
@@ -95,7 +96,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
-	res.Call.Result, res.Text, res.Json = render(res.Call.Result, req.Encoding)
+	res.Call.Result, res.Text, res.Json = content.Render(res.Call.Result, req.Encoding)
 	return res, nil
 }
 
@@ -126,7 +127,7 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
-	input, failure := bodyOf(req.Input, req.Text, req.Json)
+	input, failure := content.Body(req.Input, req.Text, req.Json)
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
@@ -148,7 +149,7 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 		return nil, cause.Error(cause.Unavailable("the ledger gave no output"))
 	}
 	res := &ferryv1.QueryResponse{Height: answer.Height}
-	res.Output, res.Text, res.Json = render(answer.Outputs[0], encodingOf(req.Text, req.Json))
+	res.Output, res.Text, res.Json = content.Render(answer.Outputs[0], content.EncodingOf(req.Text, req.Json))
 	return res, nil
 }
 

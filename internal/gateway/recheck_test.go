@@ -14,8 +14,8 @@ import (
 func TestNoReadIsSentFromABlockThatTheGatewayHasNotFollowed(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, nodeAt{height: 9})
-	g.feed.start(&ledgerv1.InfoResponse{Height: 5}, time.Now())
-	g.feed.setLost(true)
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 5}, time.Now())
+	g.feed.SetLost(true)
 	ctx := asAnyService(t, g)
 	res, err := g.Pairs(ctx, &ferryv1.PairsRequest{})
 	if err != nil {

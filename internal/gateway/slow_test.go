@@ -32,7 +32,7 @@ func TestARequestWaitsOutItsLedgersFinality(t *testing.T) {
 		g.submitter = submit.New(submit.Config{Key: identity.NewKey(), Limits: limits})
 		g.submitter.Fit(1000, 1<<20)
 		began := time.Now()
-		g.feed.start(&ledgerv1.InfoResponse{}, began)
+		g.feed.Start(&ledgerv1.InfoResponse{}, began)
 		_, err := g.Withdraw(asAnyService(t, g), &ferryv1.WithdrawRequest{Service: "echo", Key: "k"})
 		if waited := time.Since(began); waited <= limits.Finality+limits.Interval {
 			t.Errorf("after %v, before its block can be final, it ends with %v", waited, err)
@@ -97,9 +97,9 @@ func linkTo(t *testing.T, g *gateway) *client.Link {
 func TestOffersComeFromANodeThatIsTooSlowForOneLargeRead(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, adapterNode{nodeAt{height: 1}})
-	g.feed.start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 1}, time.Now())
 	link := linkTo(t, g)
-	g.access.Store(&access{services: map[string]*registry.Service{"desk": {Name: "desk", Contract: workerContract}}})
+	g.access.Store(&access{services: map[string]*registry.Service{"desk": {Name: "desk", Contract: "worker"}}})
 	offers, err := link.Offers(t.Context(), &ferryv1.OffersRequest{Service: "desk"})
 	for offered := 0; err == nil && offered == 0; {
 		var res *ferryv1.OffersResponse
@@ -147,7 +147,7 @@ func listDistant(t *testing.T, node *distantNode) (calls, pages int64, err error
 	if node.failure == connect.CodeInternal {
 		g.pageWait = time.Second
 	}
-	g.feed.start(&ledgerv1.InfoResponse{Height: 100, TimeUnixMs: 1}, time.Now())
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 100, TimeUnixMs: 1}, time.Now())
 	req := &ferryv1.ListCallsRequest{Service: "echo"}
 	for more := true; more; more = req.Cursor != nil {
 		var page *ferryv1.ListCallsResponse

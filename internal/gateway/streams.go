@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -13,22 +12,24 @@ import (
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
 const (
-	// eventOverheadBytes is about what an event or answer takes in a response, apart from its content.
-	eventOverheadBytes = 128
 	// eventsBytes is where a response of events is cut, so that an app reads one while the next is made.
 	eventsBytes = 128 << 10
+	// While it reads history, a stream reports one in so many of the blocks that have nothing for it.
+	oldReportEvery = 64
 )
 
 // eventStream sends one section of each block from a cursor, as responses of bounded size.
 type eventStream[Event, Item any] struct {
-	// wanted covers every event that pick takes.
-	wanted *ledgerv1.FindRequest
-	events func(*ledgerv1.Block) iter.Seq2[Event, error]
-	// pick returns the item for an event that the app wants, and the size of its content.
+	// wanted has the services whose events are sent, or nil for all.
+	wanted  *ledgerv1.FindRequest
+	section *feed.Section[Event]
+	// pick returns the item for an event, and the size of its content.
 	pick func(e Event, position uint32) (*Item, int)
 	send func(block *ledgerv1.Block, items []*Item, next *ferryv1.Cursor) error
 }
@@ -41,10 +42,10 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 	if err := s.send(nil, nil, start); err != nil {
 		return err
 	}
-	defer g.replay.join()()
+	defer g.replay.Join()()
 	var items []*Item
 	visit := func(block *ledgerv1.Block) error {
-		position, size := uint32(0), 0
+		size := 0
 		flush := func(next *ferryv1.Cursor) error {
 			next.Mark = g.mark(block.Height, block.TimeUnixMs)
 			g.metrics.events.Add(float64(len(items)))
@@ -53,39 +54,38 @@ func (s *eventStream[Event, Item]) run(ctx context.Context, g *gateway, from *fe
 			items, size = items[:0], 0
 			return err
 		}
-		for e, err := range s.events(block) {
-			if err != nil {
-				return fmt.Errorf("events of block %d: %w", block.Height, err)
-			}
-			position++
-			if block.Height == start.Height && position <= start.Position {
-				continue
-			}
-			if item, content := s.pick(e, position-1); item != nil {
-				items, size = append(items, item), size+content+eventOverheadBytes
-			}
-			if size >= eventsBytes {
-				if err := flush(&ferryv1.Cursor{Height: block.Height, Position: position}); err != nil {
-					return err
-				}
+		passed := uint32(0)
+		if block.Height == start.Height && start.Position > 0 {
+			passed = start.Position
+			if index, err := s.section.Index(block); err == nil && index.Events < passed {
+				return foreignCursor("block %d has only %d events", block.Height, index.Events)
 			}
 		}
-		if block.Height == start.Height && position < start.Position {
-			return foreignCursor("block %d has only %d events", block.Height, position)
+		err := s.section.Each(block, s.wanted.Services, func(e Event, position uint32) error {
+			if position < passed {
+				return nil
+			}
+			item, bytes := s.pick(e, position)
+			if items, size = append(items, item), size+bytes+content.ItemBytes; size < eventsBytes {
+				return nil
+			}
+			return flush(&ferryv1.Cursor{Height: block.Height, Position: position + 1})
+		})
+		if err != nil {
+			return fmt.Errorf("events of block %d: %w", block.Height, err)
 		}
-		// While it reads history, a stream reports few of the blocks that have nothing for it.
-		if len(items) == 0 && block.Height < g.feed.height() && block.Height%feedBlocks != 0 {
+		if len(items) == 0 && block.Height < g.feed.Height() && block.Height%oldReportEvery != 0 {
 			return nil
 		}
 		return flush(&ferryv1.Cursor{Height: block.Height + 1})
 	}
-	old := g.replay.newReader()
+	old := g.replay.NewReader()
 	return g.blocks(ctx, start.Height, visit, func(from, to uint64) (uint64, error) {
 		// A position is checked against its block, even one that has nothing for this stream.
 		if from == start.Height && start.Position > 0 {
 			to = from
 		}
-		return g.oldBlocks(ctx, old.follow, s.wanted, from, to, visit)
+		return g.oldBlocks(ctx, old.Follow, s.wanted, from, to, visit)
 	})
 }
 
@@ -124,36 +124,34 @@ func verdictOf(reason contract.Reason) (ferryv1.Verdict, ferryv1.Reason) {
 	if reason == contract.Executed {
 		return ferryv1.Verdict_VERDICT_EXECUTED, ferryv1.Reason_REASON_UNSPECIFIED
 	}
+	if reason == contract.Pending {
+		return ferryv1.Verdict_VERDICT_PENDING, ferryv1.Reason_REASON_UNSPECIFIED
+	}
 	return ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(reason)
 }
 
 func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding) {
 	o.Index, o.Key, o.SavedHeight, o.Waived = e.Index, e.Key, e.SavedHeight, e.Waived
 	o.Verdict, o.Reason = verdictOf(e.Reason)
-	o.Result, o.Text, o.Json = render(e.Result, encoding)
+	o.Result, o.Text, o.Json = content.Render(e.Result, encoding)
 }
 
 // Outcomes implements the API.
 func (g *gateway) Outcomes(
 	ctx context.Context, req *ferryv1.OutcomesRequest, stream ferryv1connect.GatewayServiceOutcomesServerStream,
 ) error {
-	t := grantOf(ctx)
-	// services is empty if all are wanted.
-	services := map[string]bool{}
-	if len(req.Services) == 0 && !t.all {
-		services = t.services
-	}
-	wanted := t.covers
-	if len(req.Services) > 0 {
-		for _, name := range req.Services {
-			service, failure := g.registered(ctx, name)
-			if failure != nil {
-				return cause.Error(failure)
-			}
-			services[service.Name] = true
+	var services []string
+	for _, name := range req.Services {
+		service, failure := g.registered(ctx, name)
+		if failure != nil {
+			return cause.Error(failure)
 		}
-		wanted = func(service string) bool { return services[service] }
+		services = append(services, service.Name)
 	}
+	if t := grantOf(ctx); services == nil && !t.all {
+		services = slices.AppendSeq([]string{}, maps.Keys(t.services))
+	}
+	slices.Sort(services)
 	from := req.Cursor
 	if req.Live {
 		if from != nil {
@@ -162,7 +160,7 @@ func (g *gateway) Outcomes(
 		if failure := g.catchUp(ctx); failure != nil {
 			return cause.Error(failure)
 		}
-		height, timeMs := g.feed.tip()
+		height, timeMs := g.feed.Tip()
 		from = &ferryv1.Cursor{Height: height + 1, Mark: g.mark(height, timeMs)}
 	}
 	var items slab[struct {
@@ -170,12 +168,9 @@ func (g *gateway) Outcomes(
 		pair    ferryv1.Pair
 	}]
 	s := eventStream[event.Outcome, ferryv1.Outcome]{
-		wanted: &ledgerv1.FindRequest{Services: slices.Collect(maps.Keys(services))},
-		events: func(b *ledgerv1.Block) iter.Seq2[event.Outcome, error] { return event.Outcomes(b.Outcomes) },
+		wanted:  &ledgerv1.FindRequest{Services: slices.Compact(services)},
+		section: feed.Outcomes,
 		pick: func(e event.Outcome, position uint32) (*ferryv1.Outcome, int) {
-			if !wanted(e.Pair.From) {
-				return nil, 0
-			}
 			item := items.next()
 			item.pair.From, item.pair.To, item.pair.Lane = items.name(g.name, e.Pair.From),
 				items.name(e.Peer, e.Pair.To), uint32(e.Pair.Lane)
@@ -197,7 +192,7 @@ func (g *gateway) Outcomes(
 func (g *gateway) Verdicts(
 	ctx context.Context, req *ferryv1.VerdictsRequest, stream ferryv1connect.GatewayServiceVerdictsServerStream,
 ) error {
-	worker, failure := g.worker(ctx, req.Service)
+	worker, failure := g.offers.Worker(ctx, req.Service)
 	if failure != nil {
 		return cause.Error(failure)
 	}
@@ -208,19 +203,20 @@ func (g *gateway) Verdicts(
 	}]
 	to := g.name + "/" + service
 	s := eventStream[event.Verdict, ferryv1.Decision]{
-		wanted: &ledgerv1.FindRequest{Incoming: true, Services: []string{service}},
-		events: func(b *ledgerv1.Block) iter.Seq2[event.Verdict, error] { return event.Verdicts(b.Verdicts) },
+		wanted:  &ledgerv1.FindRequest{Incoming: true, Services: []string{service}},
+		section: feed.Verdicts,
 		pick: func(e event.Verdict, position uint32) (*ferryv1.Decision, int) {
-			if e.Pair.To != service {
-				return nil, 0
-			}
 			item := items.next()
 			item.pair.From, item.pair.To, item.pair.Lane = items.name(e.Peer, e.Pair.From), to, uint32(e.Pair.Lane)
 			d := &item.decision
-			d.Pair, d.Index, d.Position = &item.pair, e.Index, position
+			d.Pair, d.Index, d.Position, d.WasPending = &item.pair, e.Index, position, e.WasPending
 			d.Verdict, d.Reason = verdictOf(e.Reason)
-			d.Payload, d.Text, d.Json = render(e.Payload, req.Encoding)
-			d.Result, d.ResultText, d.ResultJson = render(e.Result, req.Encoding)
+			// A block may hold the payload of a call that did not run, even of a caller that is not allowed.
+			if e.Reason != contract.Executed && e.Reason != contract.Pending {
+				e.Payload = nil
+			}
+			d.Payload, d.Text, d.Json = content.Render(e.Payload, req.Encoding)
+			d.Result, d.ResultText, d.ResultJson = content.Render(e.Result, req.Encoding)
 			return d, len(e.Payload) + len(e.Result)
 		},
 		send: func(b *ledgerv1.Block, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {

@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // paced applies one callback in each half of a second.
@@ -49,15 +47,13 @@ func TestOutcomesThatTrickleThroughAnOutageAreNoOverloadP5(t *testing.T) {
 	n.Until("their receipts have come", func() bool { return status().GetReceived() == slowCalls })
 	n.Process("relay-0").Kill()
 
-	var wrong error
-	for i := 0; wrong == nil && status().GetCallback() < slowCalls; i++ {
+	for i := 0; status().GetCallback() < slowCalls; i++ {
 		n.Must(n.Ctx.Err())
 		for _, answer := range send(echoes(fmt.Sprint(i, "-"), 10)) {
 			if why := answer.GetFailure().GetMessage(); strings.Contains(why, "more slowly") {
-				wrong = errors.New(why)
+				t.Fatal(why)
 			}
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	openbug.Shows(t, "An outage can pass for an overload while slow callbacks apply its last receipts", wrong)
 }

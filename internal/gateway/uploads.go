@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -18,7 +19,8 @@ var errUploadsFull = errors.New("no room for the upload")
 // message is decoded. With no room it fails, since uploads that waited could each hold what another lacks.
 type upload struct {
 	io.ReadCloser
-	all *allowance
+	all   *allowance
+	began time.Time
 	// own is the token's part. It is set only while a message is being received.
 	own     *atomic.Int64
 	charged int64
@@ -30,7 +32,7 @@ type uploadKey struct{}
 
 func (g *gateway) withUpload(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body := &upload{ReadCloser: r.Body, all: &g.uploads}
+		body := &upload{ReadCloser: r.Body, all: &g.uploads, began: time.Now()}
 		r = r.WithContext(context.WithValue(r.Context(), uploadKey{}, body))
 		r.Body = body
 		next.ServeHTTP(w, r)

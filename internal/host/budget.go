@@ -16,8 +16,10 @@ const (
 	batchParts = 8
 	// maxSlowdown is the most that one block lowers the known speed. More is likely to have been a pause.
 	maxSlowdown = 3
+	// maxSpeedup is the most that one block raises a budget which is in use.
+	maxSpeedup = 3
 	// leastSteps keeps routes moving when the time goes on work that takes no step, such as asking held pairs again.
-	leastSteps = 2048
+	leastSteps = 512
 )
 
 // budget keeps a block to the steps that this node can execute in about an interval. Otherwise a block
@@ -36,18 +38,25 @@ type budget struct {
 func (h *Host) Took(record *ledgerv1.Block, took time.Duration) {
 	h.handlers.orders.ran(record.GetHeight())
 	record.BusyUs = took.Microseconds()
-	record.StepsPerS = uint64(h.budget.learn(h.config.Interval, record.GetSteps(), took))
+	record.StepsPerS = uint64(h.budget.learn(h.interval(), record.GetSteps(), took))
 }
 
 func (b *budget) learn(interval time.Duration, steps uint64, took time.Duration) (speed float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.steps = 0
 	if steps > 0 {
 		b.speed = max(float64(steps)/max(took, time.Microsecond).Seconds(), b.speed/maxSlowdown)
 	}
-	if allowed := interval + max(interval/4, leastOverrun); interval > 0 && took >= allowed/3 {
-		b.steps = max(leastSteps, int(b.speed*allowed.Seconds()))
+	allowed := interval + max(interval/4, leastOverrun)
+	fitting := max(leastSteps, int(b.speed*allowed.Seconds()))
+	switch {
+	case b.steps > 0 && int(steps) >= b.steps/2:
+		// One quick block may only have had its core to itself, and the next would take all that has piled up.
+		b.steps = min(fitting, maxSpeedup*b.steps)
+	case interval > 0 && took >= allowed/3:
+		b.steps = fitting
+	default:
+		b.steps = 0
 	}
 	return b.speed
 }

@@ -25,7 +25,9 @@ func TestBlocksAreFittedToTheNodesSpeed(t *testing.T) {
 		{"a quick block again", 1000, 100 * time.Millisecond, 0},
 		{"time that took no steps", 1, time.Minute, 6944},
 		{"more of it", 1, time.Minute, 2314},
-		{"yet more", 1, time.Minute, leastSteps},
+		{"yet more", 1, time.Minute, 771},
+		{"and more", 1, time.Minute, leastSteps},
+		{"a quick block that was full", leastSteps, time.Millisecond, maxSpeedup * leastSteps},
 	} {
 		record := &ledgerv1.Block{Steps: step.steps}
 		if h.Took(record, step.took); h.budget.steps != step.want || record.BusyUs != step.took.Microseconds() ||

@@ -34,6 +34,8 @@ type carry struct {
 	dozes bool
 	// claimed is the name that the relay has given, if any.
 	claimed string
+	// unprompt is set for a relay of the last release.
+	unprompt func()
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -46,7 +48,6 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	c := &carry{
 		Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{},
 	}
-	defer s.prompter.join(stream.key, c.outbox)()
 	defer s.announceTo(c.outbox)()
 	defer s.feed.readers.leave(stream.key)
 	s.readers.Go(func() {
@@ -83,7 +84,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 
 func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (err error) {
 	defer c.catchUnreadable(&err)
-	for c.stream.ctx.Err() == nil {
+	for first := true; c.stream.ctx.Err() == nil; first = false {
 		if c.outbox.congested() {
 			select {
 			case <-c.outbox.drained:
@@ -97,6 +98,9 @@ func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (er
 		}
 		if err != nil {
 			return refusalOf(err)
+		}
+		if first && !request.GetAttends() {
+			c.unprompt = c.prompter.join(c.stream.key, c.outbox)
 		}
 		if err := c.handle(request); err != nil {
 			return err
@@ -182,6 +186,9 @@ func (h *Host) watchIncoming(box *outbox, watch *ledgerv1.Watch) {
 }
 
 func (c *carry) unwatch() {
+	if c.unprompt != nil {
+		c.unprompt()
+	}
 	c.parking.dismiss(c.outbox)
 	for peer := range c.outgoing {
 		c.feed.watch(c.outbox, &ledgerv1.Watch{Peer: peer})

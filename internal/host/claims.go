@@ -1,14 +1,11 @@
 package host
 
 import (
-	"slices"
-
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -22,6 +19,7 @@ var (
 		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
 	}
 	siblingClaims = map[string]rpcserver.Claim{
+		sightingv1connect.SightingServiceLendProcedure:      {RequestBytes: smallRequestBytes, Bytes: 4 << 20},
 		catchupv1connect.CatchUpServiceReadChangesProcedure: {RequestBytes: smallRequestBytes, Bytes: 16 << 20},
 		catchupv1connect.CatchUpServiceReadHistoryProcedure: {RequestBytes: smallRequestBytes, Bytes: 16 << 20},
 		// Its request has a key of the state, which a handler may have made long.
@@ -42,12 +40,12 @@ func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Clai
 	var role Role
 	var owner string
 	if latest := h.chain.latest.Load(); latest != nil && !caller.IsZero() {
-		role, owner = latest.roles.byKey[registry.Key(caller)], latest.roles.owners[registry.Key(caller)]
+		role, owner = latest.roles.byKey[registry.Key(caller)], latest.roles.owner(registry.Key(caller))
 	}
 	if role&Member != 0 {
 		return rpcserver.Claim{Known: true}
 	}
-	sibling := slices.ContainsFunc(h.config.Keyring.Siblings, func(n ledger.Node) bool { return n.Key == caller })
+	sibling := h.isSibling(caller)
 	claim, listed := openClaims[procedure]
 	if !listed && role == Relay {
 		claim, listed = relayClaims[procedure]

@@ -43,7 +43,7 @@ func TestARelayMayHaveFewReadsInProgress(t *testing.T) {
 	}
 }
 
-// A relay of the third release passes on whatever a third ledger's node gives it.
+// A relay may pass on whatever a third ledger's node gives it.
 func TestABadAnnouncementCostsARelayNothing_R19(t *testing.T) {
 	f := newFixture(t)
 	stream := f.watch(f.relay)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/muster"
 )
 
 // watchers lists, for each peer, the streams that watch one direction of its route.
@@ -37,8 +38,9 @@ type feed struct {
 	heads    map[string]*ledgerv1.Head
 	// pushed is when each peer's head was published.
 	pushed map[string]time.Time
-	// readers has a lock of its own.
+	// These have locks of their own.
 	readers routeReaders
+	roll    muster.Roll
 }
 
 func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {

@@ -122,7 +122,10 @@ func (h *handlers) Panicked(cause any) {
 func (h *handlers) Ended() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	lasted, computed := h.watch.stop()
+	lasted, computed, interrupted := h.watch.stop()
+	if interrupted {
+		h.timingOfRun().waits.interrupt()
+	}
 	if h.looks >= stuckAfterLooks {
 		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", lasted)
 		h.process.Tell("")

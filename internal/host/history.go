@@ -1,12 +1,16 @@
 package host
 
-import "tidewater.example/ferry/internal/storage/history"
+import (
+	"tidewater.example/ferry/internal/storage/history"
+)
+
+// History returns the node's old blocks. It works before Start.
+func (h *Host) History() *history.History { return h.history }
 
 // historyConfig completes the engine's with what the ledger's state says.
 func (h *Host) historyConfig() history.Config {
 	config := h.config.History
 	config.Needed = h.neededProofs
-	config.Rules = func() uint32 { return h.chain.latest.Load().roles.registry.InForce().Rules }
 	return config
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"time"
 
 	"tidewater.example/ferry/internal/host/mempool"
@@ -24,12 +25,10 @@ const (
 
 // holdInterval is the interval of this ledger's timetable, or zero if its nodes hold nothing.
 func (h *Host) holdInterval() time.Duration {
-	latest := h.chain.latest.Load()
-	if h.config.GossipLag == nil || h.config.Cuts == nil || latest == nil ||
-		latest.roles.registry.Versions.Rules < hold.Rules {
+	if h.config.GossipLag == nil || h.config.Cuts == nil || h.interval() < hold.LeastInterval {
 		return 0
 	}
-	return h.config.Interval
+	return h.interval()
 }
 
 // gossipWithin returns how soon the other nodes need a transaction that this one has just accepted. It needs the
@@ -48,7 +47,26 @@ func (h *Host) gossipWithin(c *mempool.Candidate, from origin) time.Duration {
 // mayHold reports whether a delivery of some size that a relay brings may wait. It needs the intake's lock.
 func (h *Host) mayHold(peer, carrier string, bytes int) bool {
 	last := h.intake.carriers[peer]
-	return h.holdInterval() > 0 && bytes < hold.MaxBytes && last.name == carrier && last.alone >= steadyDeliveries
+	return h.holdInterval() > 0 && bytes < hold.MaxBytes && last.name == carrier && last.alone >= steadyDeliveries &&
+		h.isPaced()
+}
+
+// isPaced reports whether a transaction must wait for a planned cut, and so loses nothing by being held.
+func (h *Host) isPaced() bool { return h.config.CutsAtOnce == nil || !h.config.CutsAtOnce() }
+
+// awaitPace returns true once a block has left the ledger paced, or false when ctx ends.
+func (h *Host) awaitPace(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		latest := h.chain.latest.Load()
+		if h.holdInterval() > 0 && h.isPaced() {
+			return true
+		}
+		select {
+		case <-latest.superseded:
+		case <-ctx.Done():
+		}
+	}
+	return false
 }
 
 // timetable counts from now.

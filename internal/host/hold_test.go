@@ -7,7 +7,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/testkit/ledgertest"
 )
 
 // gossiping restarts the ledger as one of several nodes, whose next cut is always a second away.
@@ -56,18 +55,14 @@ func TestOnlyASteadyCarriersDeliveriesAreHeld(t *testing.T) {
 	deliver(0)
 }
 
-func TestRelaysAreToldOfHoldingFromRules3(t *testing.T) {
-	for rules, want := range map[uint32]time.Duration{2: 0, 3: 2 * time.Second} {
-		f := newFixture(t)
-		f.world.Genesis.Versions.Rules = rules
-		f.Memory = ledgertest.NewMemory(t, f.world.Spec)
-		f.gossiping()
-		stream := f.watch(f.dial(f.world.Relays[peerName]))
-		f.must(stream.Send(&ledgerv1.CarryRequest{Echo: 1}))
-		response, err := stream.Receive()
-		if f.must(err); response.GetHoldIntervalUs() != want.Microseconds() {
-			t.Errorf("under rules %d the answer is %v", rules, response)
-		}
+func TestRelaysAreToldOfHolding(t *testing.T) {
+	f := newFixture(t)
+	f.gossiping()
+	stream := f.watch(f.dial(f.world.Relays[peerName]))
+	f.must(stream.Send(&ledgerv1.CarryRequest{Echo: 1}))
+	response, err := stream.Receive()
+	if f.must(err); response.GetHoldIntervalUs() != (2 * time.Second).Microseconds() {
+		t.Errorf("the answer is %v", response)
 	}
 }
 
@@ -176,5 +171,24 @@ func TestR10ParkedDeliveriesShareAHeaderUnlessThatWouldHideARotationOrAFork(t *t
 				t.Errorf("the mempool has deliveries of %v segments, and the relay hears %v", segments, cursors)
 			}
 		})
+	}
+}
+
+func TestALedgerThatCutsAtOnceHoldsNothing(t *testing.T) {
+	f := newFixture(t)
+	holds := f.gossipingWithCutIn(time.Hour)
+	paced := f.Configure
+	f.Configure = func(config *host.Config) {
+		paced(config)
+		config.CutsAtOnce = func() bool { return true }
+	}
+	f.Stop()
+	f.Start()
+	stream := f.watch(f.relay)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", key)}}))
+		if within := <-holds; within > 0 {
+			t.Errorf("delivery %s may wait for %v", key, within)
+		}
 	}
 }

@@ -70,6 +70,8 @@ type Config struct {
 	Interval time.Duration
 	// Cuts, if set, returns when the next few blocks will be cut.
 	Cuts func(now time.Time) []time.Time
+	// CutsAtOnce, if set, reports whether a transaction that came now would get a block without waiting for those.
+	CutsAtOnce func() bool
 	// Gossip, if set, gets each transaction that a client brings and the mempool accepts, in order, with
 	// the relay's name if it is a delivery, and how soon the other nodes need it. It must not block or call the host.
 	Gossip func(raw []byte, carrier string, within time.Duration)
@@ -194,6 +196,7 @@ func (h *Host) Register(server *connect.Server) {
 	h.sightings.Register(server)
 	memberv1connect.RegisterMemberServiceHandler(server, hearingService{memberService{h}})
 	h.history.Register(server)
+	h.registerMuster(server)
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
@@ -212,7 +215,7 @@ type service struct{ *Host }
 // is the genesis, whose record needs only a time. Segments are not needed.
 func (h *Host) Start(final Final, tip State) {
 	view := h.config.Broker.View(tip)
-	key := view.OwnKey()
+	key, alarmMs := view.OwnKey(), view.AlarmMs()
 	h.intake.start(tip, mempool.New(h.limits, view))
 
 	first := h.newPublication(final)
@@ -220,6 +223,7 @@ func (h *Host) Start(final Final, tip State) {
 	h.chain.prepared = first
 	h.Publish(first)
 	h.setKey(key)
+	h.intake.alarm.set(alarmMs, h.intake.arrived)
 }
 
 // SetServing with false ends all streams and answers every request with Unavailable, which sends clients to
@@ -243,6 +247,7 @@ func (h *Host) Close() {
 // whose state is about to be replaced, and Start may follow it.
 func (h *Host) Unload() {
 	h.SetServing(false)
+	h.intake.alarm.set(0, nil)
 	h.chain.close()
 	if h.config.Reads != nil {
 		h.config.Reads.Unloaded()

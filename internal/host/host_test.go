@@ -32,10 +32,11 @@ func TestNothingShowsBeforePublish_R11(t *testing.T) {
 	}
 
 	f.Host.Publish(prepared)
-	read, err = f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName})
+	// The block has two segments: the call, and the route's greeting.
+	read, err = f.relay.ReadRoute(f.ctx, &ledgerv1.ReadRouteRequest{Peer: peerName, After: 1})
 	f.must(err)
-	if heads, _ = f.news(stream); len(heads) != 1 || len(read.GetDeliveries()) != 1 ||
-		!bytes.Equal(f.peer.Open(heads[0].GetDelivery()), f.peer.Open(read.GetDeliveries()[0])) {
+	if heads, _ = f.news(stream); len(heads) != 2 || len(read.GetDeliveries()) != 1 ||
+		!bytes.Equal(f.peer.Open(heads[1].GetDelivery()), f.peer.Open(read.GetDeliveries()[0])) {
 		t.Errorf("after Publish the push is %v and the read %v, want the same delivery", heads, read)
 	}
 }
@@ -86,7 +87,7 @@ func TestAPausedRelayHoldsUpNobody(t *testing.T) {
 	f := newFixture(t)
 	paused, live := f.watch(f.dial(f.world.Relays[peerName])), f.watch(f.relay)
 	// Each call fills a segment, and together they are well over what the network and the queue hold.
-	const blocks, perBlock = 40, 25
+	const blocks, perBlock, greetings = 40, 25, 1
 	pushed := 0
 	for range blocks {
 		f.submit(perBlock, 60<<10)
@@ -100,7 +101,7 @@ func TestAPausedRelayHoldsUpNobody(t *testing.T) {
 		}
 	}
 	heads, _ := f.news(paused)
-	if last := heads[len(heads)-1].GetSegment(); pushed != blocks*perBlock || last != uint64(pushed) ||
+	if last := heads[len(heads)-1].GetSegment(); pushed != blocks*perBlock+greetings || last != uint64(pushed) ||
 		len(heads) >= pushed || f.metric("pushes_shed_total") == 0 {
 		t.Errorf("of %d pushes the paused relay got %d, the last for segment %d; want fewer, and the head", pushed,
 			len(heads), last)
@@ -197,7 +198,7 @@ func TestMetricsFollowTheLedger(t *testing.T) {
 	last, _ := f.Block(2)
 	for name, want := range map[string]float64{
 		"height": 2, "steps_total": 3, "mempool_transactions": 1, "deliveries_total": 3, "streams": 1,
-		"unsettled_calls": 3, "unacked_segments": 1, "undecided_calls": 1, "held_pairs": 1, "peer_frozen": 1,
+		"unsettled_calls": 3, "unacked_segments": 2, "undecided_calls": 1, "held_pairs": 1, "peer_frozen": 1,
 		"failing_handlers": 0, "oldest_held_seconds": float64(last.GetTimeUnixMs()-first.GetTimeUnixMs()) / 1e3,
 	} {
 		if got := f.metric(name); got != want {

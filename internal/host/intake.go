@@ -34,6 +34,8 @@ type intake struct {
 	told     map[string]mempool.Route
 	carriers map[string]carrier
 	arrived  chan struct{}
+	// alarm has a lock of its own.
+	alarm alarm
 	// senders follow the keys in told.
 	senders *senders
 	// records has a lock of its own.
@@ -103,6 +105,7 @@ func (h *Host) Reorg(tip State, orphans []*txn.Tx) {
 func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
 	state := h.config.Broker.View(tip)
 	h.setKey(state.OwnKey())
+	h.intake.alarm.set(state.AlarmMs(), h.intake.arrived)
 	h.intake.with(func(pool *mempool.Pool) {
 		move(pool, state)
 		h.intake.announceAll()
@@ -138,11 +141,17 @@ func (h *Host) Pending() (txs []*txn.Tx) {
 	return txs
 }
 
-// Backlogged reports whether any transaction waits for a block, or the ledger needs one for a new encryption key.
+// PassedOver gives the Env.PassedOver of the next block.
+func (h *Host) PassedOver() (peers []string) {
+	h.intake.with(func(pool *mempool.Pool) { peers = pool.PassedOver() })
+	return peers
+}
+
+// Backlogged reports whether any transaction waits for a block, or the ledger needs one for a new key or a timer.
 func (h *Host) Backlogged() bool {
 	waiting := 0
 	h.intake.with(func(pool *mempool.Pool) { waiting, _ = pool.Size() })
-	return waiting > 0 || h.ring.Wanted()
+	return waiting > 0 || h.ring.Wanted() || h.intake.alarm.ringing()
 }
 
 // Arrived has a value after a transaction is accepted. It is for one receiver, which then asks Backlogged.
@@ -254,7 +263,7 @@ func moved(from, to mempool.Route) bool {
 }
 
 func (in *intake) announceAll() {
-	for _, now := range in.pool.Routes() {
+	for _, now := range in.pool.TakeMoved() {
 		in.announce(now)
 	}
 }

@@ -160,18 +160,16 @@ func (h *handlers) allow(height uint64, work broker.Work) broker.Allowance {
 	return broker.Limited
 }
 
-// Limits gives the Env.Limits for a proposer to write into the next block, from the blocks that this node has run
-// and the orders that it holds.
-func (h *Host) Limits() []byte {
+// Limits gives the Env.Limits for a proposer to write into the next block, from the blocks that this node has run.
+func (h *Host) Limits() []broker.Limit {
 	latest := h.chain.latest.Load()
 	if latest == nil {
 		return nil
 	}
-	height := latest.block.GetHeight()
-	return h.handlers.limits(latest.roles.registry, height, h.Orders(height+1)...)
+	return h.handlers.limits(latest.roles.registry, latest.block.GetHeight())
 }
 
-func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) []byte {
+func (h *handlers) limits(r *registry.Registry, height uint64) []broker.Limit {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	turns, busy := h.findTurns(max(height, h.height)+1), uint64(0)
@@ -182,10 +180,12 @@ func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) [
 	}
 	services := r.Services
 	limit := broker.Pooled
-	if !broker.PoolsLimits(r.Versions.Rules) || len(services) > mostPooledServices {
-		limit = func(runs uint64, _ broker.Pool, _ uint64) uint64 { return max(1, runs) }
+	if len(services) > mostPooledServices {
+		limit = func(runs uint64, _ broker.Pool, _ uint64) broker.Limit {
+			return broker.Limit{Runs: uint32(max(1, runs))}
+		}
 	}
-	most := make([]uint64, 2*len(services))
+	most := make([]broker.Limit, 2*len(services))
 	for i := range most {
 		service := services[i%len(services)]
 		work := broker.Work{Service: service.Name, Send: i >= len(services)}
@@ -204,13 +204,13 @@ func (h *handlers) limits(r *registry.Registry, height uint64, orders ...byte) [
 			most[i] = limit(runs, pool, inShare)
 		}
 	}
-	return broker.EncodeLimits(most, orders...)
+	return most
 }
 
 // Overrun is for a block that is running under these limits and could still be replaced. Once its slow runs have
 // taken the tolerated time, and half of the time that it has lasted, it names the services that the limits do not
 // hold. Limits then goes by their slow runs alone.
-func (h *Host) Overrun(height uint64, limits []byte, tolerated, lasted time.Duration) (services []string) {
+func (h *Host) Overrun(height uint64, limits []broker.Limit, tolerated, lasted time.Duration) (services []string) {
 	latest := h.chain.latest.Load()
 	if latest == nil {
 		return nil
@@ -219,7 +219,7 @@ func (h *Host) Overrun(height uint64, limits []byte, tolerated, lasted time.Dura
 }
 
 func (h *handlers) overrun(
-	r *registry.Registry, height uint64, limits []byte, tolerated, lasted time.Duration,
+	r *registry.Registry, height uint64, limits []broker.Limit, tolerated, lasted time.Duration,
 ) (names []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -245,8 +245,10 @@ func (h *handlers) overrun(
 		return nil
 	}
 	services := r.Services
-	for i, limit := range broker.DecodeLimits(limits, len(services)) {
-		most := broker.RunsOf(limit, r.Versions.Rules)
+	all := make([]broker.Limit, 2*len(services))
+	copy(all, limits)
+	for i, limit := range all {
+		most := uint64(limit.Runs)
 		work := broker.Work{Service: services[i%len(services)].Name, Send: i >= len(services)}
 		t := h.timings[work]
 		long := longOf(t)

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -31,17 +30,25 @@ func (h timed) ran(height uint64, service, handler string, runs int, each time.D
 	}
 }
 
+func limitsOf(runs []uint64) []broker.Limit {
+	limits := make([]broker.Limit, 2*len(timedServices.Services))
+	for i, most := range runs {
+		limits[i].Runs = uint32(most)
+	}
+	return limits
+}
+
 func (h timed) expect(height uint64, why string, runs ...uint64) {
 	h.Helper()
-	if got, want := h.limits(timedServices, height), broker.EncodeLimits(runs); !bytes.Equal(got, want) {
+	got, want := h.limits(timedServices, height), limitsOf(runs)
+	if !slices.EqualFunc(got, want, func(a, b broker.Limit) bool { return a.Runs == b.Runs }) {
 		h.Errorf("%s: the limits are %v, want %v", why, got, want)
 	}
 }
 
 func (h timed) blames(height uint64, limits []uint64, want ...string) {
 	h.Helper()
-	if got := h.overrun(timedServices, height, broker.EncodeLimits(limits),
-		750*time.Millisecond, 0); !slices.Equal(got, want) {
+	if got := h.overrun(timedServices, height, limitsOf(limits), 750*time.Millisecond, 0); !slices.Equal(got, want) {
 		h.Errorf("block %d is overrun by %v, want %v", height, got, want)
 	}
 }
@@ -109,7 +116,7 @@ func TestPausesOfAStarvedMachineOverrunNoBlock(t *testing.T) {
 	h := newTimed(t)
 	h.ran(1, "one", "Execute", 5000, time.Microsecond)
 	h.ran(1, "one", "Execute", 10, 100*time.Millisecond)
-	unlimited, tolerated := broker.EncodeLimits([]uint64{0, 0, 0}), 750*time.Millisecond
+	unlimited, tolerated := []broker.Limit{{}, {}, {}}, 750*time.Millisecond
 	if got := h.overrun(timedServices, 1, unlimited, tolerated, 4*time.Second); got != nil {
 		t.Errorf("%v is blamed for a quarter of the block's time", got)
 	}
@@ -157,28 +164,26 @@ func TestASlowSendWithOneCallInEachBlockIsLimited(t *testing.T) {
 }
 
 // R9
-func TestSlowServicesShareAPoolFromRules4(t *testing.T) {
-	h, pooling := newTimed(t), *timedServices
-	pooling.Versions.Rules = 4
+func TestSlowServicesShareAPool(t *testing.T) {
+	h := newTimed(t)
 	h.ran(1, "one", "Execute", 2, 400*time.Millisecond)
 	h.ran(1, "one", "Send", 20, 25*time.Millisecond)
-	want := broker.EncodeLimits([]uint64{
-		0, broker.Pooled(1, broker.SlowQueued, 1), broker.Pooled(trialRuns, broker.Untimed, trialRuns),
-		0, broker.Pooled(10, broker.SlowSends, 10),
-	})
-	if got := h.limits(&pooling, 1); !bytes.Equal(got, want) {
+	want := []broker.Limit{
+		{}, broker.Pooled(1, broker.SlowQueued, 1), broker.Pooled(trialRuns, broker.Untimed, trialRuns),
+		{}, broker.Pooled(10, broker.SlowSends, 10), {},
+	}
+	if got := h.limits(timedServices, 1); !slices.Equal(got, want) {
 		t.Errorf("the limits are %v, want %v", got, want)
 	}
 	h.ran(2, "one", "Execute", 2, 400*time.Millisecond)
-	if got := h.overrun(&pooling, 2, want, 750*time.Millisecond, 0); got != nil {
+	if got := h.overrun(timedServices, 2, want, 750*time.Millisecond, 0); got != nil {
 		t.Errorf("%v is blamed, though its limit could be no lower", got)
 	}
 }
 
 // R9
 func TestASlowSendThatHasRestedGetsARunBesideAFlood(t *testing.T) {
-	h, pooling := newTimed(t), *timedServices
-	pooling.Versions.Rules = 4
+	h := newTimed(t)
 	quiet := broker.Work{Service: "two", Send: true}
 	h.ran(1, "one", "Send", 20, 25*time.Millisecond)
 	h.ran(1, "two", "Send", 20, 25*time.Millisecond)
@@ -190,10 +195,10 @@ func TestASlowSendThatHasRestedGetsARunBesideAFlood(t *testing.T) {
 		}
 	}
 	untimed := broker.Pooled(trialRuns, broker.Untimed, trialRuns)
-	want := broker.EncodeLimits([]uint64{
-		0, untimed, untimed, 0, broker.Pooled(10, broker.SlowSends, 10), broker.Pooled(10, broker.RestedSends, 10),
-	})
-	if got := h.limits(&pooling, 4); !bytes.Equal(got, want) {
+	want := []broker.Limit{
+		{}, untimed, untimed, {}, broker.Pooled(10, broker.SlowSends, 10), broker.Pooled(10, broker.RestedSends, 10),
+	}
+	if got := h.limits(timedServices, 4); !slices.Equal(got, want) {
 		t.Errorf("the limits are %v, want %v", got, want)
 	}
 

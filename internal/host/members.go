@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"encoding/json"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -20,6 +19,7 @@ func (s memberService) Exchange(
 	ctx context.Context, request *memberv1.ExchangeRequest,
 ) (_ *memberv1.ExchangeResponse, err error) {
 	defer s.catchUnreadable(&err)
+	s.awaitRecords(ctx, request.GetAfterDigest())
 	if s.streams.paused.Load() {
 		return nil, s.unavailable()
 	}
@@ -40,22 +40,14 @@ func (s memberService) Exchange(
 	}
 	return read(service(s), func(r reading) (*memberv1.ExchangeResponse, error) {
 		current := r.roles.registry
-		for i, id := range r.roles.recordIDs() {
-			if !slices.Contains(request.GetHeld(), id) {
-				response.Records = append(response.Records, current.Members[i].Encode())
-			}
-		}
+		r.roles.describeMembers(request, response)
 		if request.GetRoots() {
-			response.Archive = &memberv1.Archive{Place: s.config.History.Place, Versioned: s.config.History.Versioned}
+			response.Archive = s.archiveFor(ctx)
 			response.Roots = map[string][]byte{s.config.Ledger: current.Root.Encode()}
 			for _, peer := range current.Peers {
 				receiver, _, _ := r.Receiver(peer.Name)
 				response.Roots[peer.Name] = receiver.Root.Encode()
 			}
-		}
-		if sender := current.Peer(request.GetSender()); sender != nil {
-			encoded, _ := json.Marshal(sender.Accept) // a struct of numbers
-			_ = json.Unmarshal(encoded, &response.Accepts)
 		}
 		if name := request.GetRetiring(); name != "" {
 			caller, _ := rpcserver.Caller(ctx)
@@ -65,6 +57,18 @@ func (s memberService) Exchange(
 		}
 		return response, nil
 	})
+}
+
+// describeMembers adds the records that a caller lacks, and the terms of the sender that it names.
+func (r *roles) describeMembers(request *memberv1.ExchangeRequest, response *memberv1.ExchangeResponse) {
+	response.Digest = r.records.digest[:]
+	if !request.GetDigestOnly() {
+		response.Records = r.records.beyond(request.GetHeld())
+	}
+	if sender := r.registry.Peer(request.GetSender()); sender != nil {
+		encoded, _ := json.Marshal(sender.Accept) // a struct of numbers
+		_ = json.Unmarshal(encoded, &response.Accepts)
+	}
 }
 
 // keyLister is the store of one of Ferry's own engines. No other ever ran rules version 1.

@@ -91,7 +91,7 @@ func (c collector) collectTraffic(emit emitter) {
 func (c collector) collectState(p reading, emit emitter) {
 	emit("height", "The last finalized block.", float64(p.block.GetHeight()), nil)
 	emit("block_time_seconds", "The last finalized block's own time.", float64(p.block.GetTimeUnixMs())/1e3, nil)
-	emit("block_steps_limit", "The steps that one block holds.", float64(c.config.BlockSteps), nil)
+	emit("block_steps_limit", "The steps that one block holds.", float64(c.limitsAfter(p.Publication).BlockSteps), nil)
 	emit("encryption_key_time_seconds", "The block time at which the ledger adopted its encryption key.",
 		float64(p.key.Number)/1e3, nil)
 	held := slices.ContainsFunc(c.ring.Keys(), func(key *envelope.Key) bool { return key.Public == p.key.Public })

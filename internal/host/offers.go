@@ -6,20 +6,38 @@ import (
 	"connectrpc.com/connect/v2"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// hearingService also hears the records that a node is offered while it does not answer. It may be waiting for a
-// peer that has moved, and its ledger can enter no record until that wait ends.
+// hearingService is the part of Exchange that goes on while a node does not answer. It hears the records that it is
+// offered, since it may be waiting for a peer that has moved. And it shows its own to a peer that is waiting too.
 type hearingService struct{ memberService }
 
 func (s hearingService) Exchange(
 	ctx context.Context, request *memberv1.ExchangeRequest,
 ) (*memberv1.ExchangeResponse, error) {
+	if request.GetStored() {
+		return s.exchangeStored(request)
+	}
 	response, err := s.memberService.Exchange(ctx, request)
 	offers, hear := request.GetOffers(), s.config.Sightings.Hear
 	if connect.CodeOf(err) == connect.CodeUnavailable && len(offers) > 0 && hear != nil {
 		hear(offers[:min(len(offers), limit.RecordOffers)])
 	}
 	return response, err
+}
+
+func (s hearingService) exchangeStored(request *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
+	if err := checkCount("held records", len(request.GetHeld()), maxReadItems); err != nil {
+		return nil, err
+	}
+	response := &memberv1.ExchangeResponse{Ledger: s.config.Ledger}
+	if latest := s.chain.latest.Load(); latest != nil {
+		latest.roles.describeMembers(request, response)
+		return response, nil
+	}
+	return response, s.readStored(func(view *broker.View) {
+		newRoles(view.Registry(), nil).describeMembers(request, response)
+	})
 }

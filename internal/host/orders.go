@@ -165,13 +165,9 @@ func (h *Host) Orders(height uint64) []byte {
 }
 
 // takesOrders says why the node cannot skip a call, if so.
-func (h *Host) takesOrders(latest *Publication) error {
+func (h *Host) takesOrders() error {
 	if h.config.Stuck.Dir == "" {
 		return connect.Errorf(connect.CodeUnimplemented, "engine %s takes no order to skip a call", h.config.Engine)
-	}
-	if rules := latest.roles.registry.InForce().Rules; rules < skip.FirstRules {
-		return connect.Errorf(connect.CodeFailedPrecondition, "an order to skip a call needs rules %d, and %s is "+
-			"under rules %d", skip.FirstRules, h.config.Ledger, rules)
 	}
 	return nil
 }
@@ -184,7 +180,7 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 	if latest == nil {
 		return nil, s.unavailable()
 	}
-	if err := s.takesOrders(latest); err != nil {
+	if err := s.takesOrders(); err != nil {
 		return nil, err
 	}
 	given := skip.Decode(request.GetOrder())
@@ -206,12 +202,12 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 const maxOrderBytes = 1024
 
 // stuckRun names the run that has not returned, if there is one, and the order that would skip it, if any would.
-func (h *Host) stuckRun(latest *Publication) (name string, order []byte) {
+func (h *Host) stuckRun(*Publication) (name string, order []byte) {
 	run, stuck := h.handlers.stuck()
 	if !stuck {
 		return "", nil
 	}
-	if h.takesOrders(latest) == nil {
+	if h.takesOrders() == nil {
 		order = skip.Encode(run.Order())
 	}
 	return run.String(), order

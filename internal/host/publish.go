@@ -80,10 +80,11 @@ func (h *Host) newPublication(final Final) *Publication {
 	p.holders.Store(1)
 	view, last := h.config.Broker.View(final.State), h.chain.prepared
 	current := view.Registry()
-	if last != nil && last.roles.registry == current {
+	if last != nil {
 		p.roles = last.roles
-	} else {
-		p.roles = newRoles(current)
+	}
+	if last == nil || last.roles.registry != current {
+		p.roles = newRoles(current, p.roles)
 	}
 	p.key, p.clockMs = view.OwnKey(), view.ClockMs(final.Block.GetTimeUnixMs())
 	return p
@@ -121,15 +122,15 @@ func (h *Host) Publish(p *Publication) {
 	}
 	if last == nil || last.roles != p.roles {
 		h.review()
-		h.sightings.Rotated(p.roles.registry.Rotations)
 	}
 	h.feed.publish(p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
 	h.announceKey()
+	h.tellRoll(p)
 	p.pushes = nil
 	h.counts.published(p.block)
 	h.history.Published(p.block)
-	h.sightings.Published()
+	h.sightings.Published(p.block, p.roles.registry.Rotations)
 	if last != nil {
 		close(last.superseded)
 	}

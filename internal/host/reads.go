@@ -14,6 +14,8 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
@@ -113,9 +115,10 @@ func listLimit(asked uint32) int {
 // Info is open to relays too, whose clients compare the nodes' heights.
 func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.InfoResponse, error) {
+		limits := s.limitsAfter(r.Publication)
 		response := &ledgerv1.InfoResponse{
 			Ledger: s.config.Ledger, Engine: s.config.Engine, Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(),
-			MaxBatchOps: uint64(s.limits.MaxBatchOps()), MaxTransactionBytes: uint64(s.limits.MaxBatchBytes()),
+			MaxBatchOps: uint64(limits.MaxBatchOps()), MaxTransactionBytes: uint64(limits.MaxBatchBytes()),
 			InvalidDeliveries: s.counts.deliveries[mempool.Invalid].Load(),
 			AgeMs:             max(0, time.Now().UnixMilli()-r.block.GetCutUnixUs()/1000),
 			StartedUnixMs:     s.started.UnixMilli(),
@@ -177,7 +180,18 @@ func (s service) Pairs(_ context.Context, request *ledgerv1.PairsRequest) (*ledg
 func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.HeldResponse, error) {
 		pairs, total := r.Held(request.GetService(), listLimit(request.GetLimit()))
-		return &ledgerv1.HeldResponse{Height: r.height, Pairs: pairs, Total: total}, nil
+		response := &ledgerv1.HeldResponse{Height: r.height, Pairs: pairs, Total: total}
+		if request.GetService() == "" {
+			response.Unapplied = r.Unapplied()
+		}
+		return response, nil
+	})
+}
+
+func (s service) Pending(_ context.Context, request *ledgerv1.PendingRequest) (*ledgerv1.PendingResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.PendingResponse, error) {
+		calls, next := r.Pending(request.GetService(), request.GetFrom())
+		return &ledgerv1.PendingResponse{Height: r.height, Calls: calls, Next: next}, nil
 	})
 }
 
@@ -203,6 +217,12 @@ func (s service) Inbox(_ context.Context, request *ledgerv1.InboxRequest) (*ledg
 	return read(s, func(r reading) (*ledgerv1.InboxResponse, error) {
 		baton := r.Baton(request.GetService())
 		response := &ledgerv1.InboxResponse{Height: r.height, Holder: uint64(baton.Holder), Version: baton.Version}
+		for _, shift := range baton.Crew {
+			response.Crew = append(response.Crew, uint64(shift))
+		}
+		if timeMs := r.block.GetTimeUnixMs(); r.Registry().InForce().Rules >= txn.WorkRules {
+			response.AheadMs = timeMs - r.ClockMs(timeMs)
+		}
 		size, prepared := 0, 0
 		for i, asked := range request.GetPairs() {
 			if i == prepared {
@@ -227,7 +247,7 @@ func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	inbox := &ledgerv1.Inbox{}
+	inbox := &ledgerv1.Inbox{Barred: r.Barred(asked.GetPair())}
 	if status.GetRound() == asked.GetRound() {
 		inbox.Through = asked.GetAfter()
 	}
@@ -240,10 +260,15 @@ func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 	return inbox, err
 }
 
-func (s service) Registry(_ context.Context, _ *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RegistryResponse, error) {
+		current := r.Registry()
+		// Callers compare nodes' answers, and under the oldest rules a sibling may not know of own_only.
+		if request.GetOwnOnly() && current.Versions.Rules > registry.OldestRules {
+			current = current.Own()
+		}
 		return &ledgerv1.RegistryResponse{
-			Height: r.height, Registry: r.Registry().Encode(), Build: s.config.Broker.Build().Encode(),
+			Height: r.height, Registry: current.Encode(), Build: s.config.Broker.Build().Encode(),
 		}, nil
 	})
 }

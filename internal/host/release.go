@@ -21,7 +21,7 @@ const (
 // See journal/route-blocks.md.
 func (h *Host) releaseForEver(ctx context.Context) {
 	p := &h.parking
-	for p.awaitDozer(ctx) {
+	for p.awaitDozer(ctx) && h.awaitPace(ctx) {
 		began, timetable := time.Now(), h.timetable()
 		if wait := timetable.Wait(0, h.config.GossipLag()) - unparkTime - readTime; wait > 0 {
 			p.openAndDoze(true)

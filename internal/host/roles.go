@@ -43,6 +43,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceFindProcedure:      Member,
 	ledgerv1connect.LedgerServiceLookupProcedure:    Member,
 	ledgerv1connect.LedgerServicePairsProcedure:     Member,
+	ledgerv1connect.LedgerServicePendingProcedure:   Member,
 	ledgerv1connect.LedgerServiceHeldProcedure:      Member,
 	ledgerv1connect.LedgerServiceRoutesProcedure:    Member,
 	ledgerv1connect.LedgerServiceInboxProcedure:     Member,
@@ -51,7 +52,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceEvidenceProcedure:  Member,
 }
 
-// maxCarries bounds a relay's streams. It needs one; others are left from before a cut or a restart.
+// maxCarries bounds a relay's streams. It needs two; others are left from before a cut or a restart.
 const maxCarries = 4
 
 // roles is a registry by key.
@@ -59,44 +60,55 @@ type roles struct {
 	registry *registry.Registry
 	byKey    map[registry.Key]Role
 	relays   map[registry.Key][]string
-	// owners has each relay's member, or its own name if no record owns it. A record can list another's key, so a key
-	// that several list is on an account of them all together, which none of them can fill alone.
-	owners map[registry.Key]string
-	// recordIDs are in the order of the registry's members.
-	recordIDs func() []uint64
+	members  map[string]bool
+	records  *recordIDs
 }
 
-func newRoles(current *registry.Registry) *roles {
-	r := &roles{
-		registry: current, byKey: map[registry.Key]Role{current.Admin: Admin}, relays: map[registry.Key][]string{},
-		owners: map[registry.Key]string{},
+// newRoles shares what it can with the roles of an earlier registry, which may be nil.
+func newRoles(current *registry.Registry, last *roles) *roles {
+	if last == nil {
+		last = &roles{registry: new(registry.Registry), records: new(recordIDs)}
 	}
-	r.recordIDs = sync.OnceValue(func() (ids []uint64) {
-		for _, record := range current.Members {
-			ids = append(ids, record.ID())
-		}
-		return ids
-	})
+	r, old := *last, last.registry
+	r.registry, r.records = current, last.records.after(current.Members)
+	sameName := func(a, b *member.Record) bool { return a == b || a.Name == b.Name }
+	if r.byKey == nil || old.Admin != current.Admin || !slices.Equal(old.Gateways, current.Gateways) ||
+		!registry.Shared(old.Relays, current.Relays) || !slices.EqualFunc(old.Members, current.Members, sameName) {
+		r.index()
+	}
+	return &r
+}
+
+func (r *roles) index() {
+	current, keys := r.registry, len(r.registry.Relays)
+	r.byKey, r.relays = make(map[registry.Key]Role, keys), make(map[registry.Key][]string, keys)
+	r.members = make(map[string]bool, len(current.Members))
+	r.byKey[current.Admin] = Admin
 	for _, gateway := range current.Gateways {
 		r.byKey[gateway.Key] |= Gateway
 	}
-	listers := map[registry.Key][]string{}
 	for _, relay := range current.Relays {
 		r.byKey[relay.Key] |= Relay
 		r.relays[relay.Key] = append(r.relays[relay.Key], relay.Name)
-		lister := relay.Name
-		for _, record := range current.Members {
-			if member.Owns(record.Name, relay.Name) {
-				lister = record.Name
+	}
+	for _, record := range current.Members {
+		r.members[record.Name] = true
+	}
+}
+
+// owner gives a relay's member, or its own name if no record owns it. A record can list another's key, so a key that
+// several list is on an account of them all together, which none of them can fill alone.
+func (r *roles) owner(key registry.Key) string {
+	listers := slices.Clone(r.relays[key])
+	for i, relay := range listers {
+		for name := range member.Owners(relay) {
+			if r.members[name] {
+				listers[i] = name
 			}
 		}
-		listers[relay.Key] = append(listers[relay.Key], lister)
 	}
-	for key, names := range listers {
-		slices.Sort(names)
-		r.owners[key] = strings.Join(slices.Compact(names), " ")
-	}
-	return r
+	slices.Sort(listers)
+	return strings.Join(slices.Compact(listers), " ")
 }
 
 // relayName lets a key's holder choose among the names that list it. A relay that saw its own deliveries under another
@@ -232,6 +244,7 @@ func (h *Host) closeStream(s *stream) {
 func (h *Host) review() {
 	h.streams.mu.Lock()
 	defer h.streams.mu.Unlock()
+	h.reviewRoll()
 	for s := range h.streams.open {
 		if err := h.permit(s.key, s.allowed); err != nil {
 			if connect.CodeOf(err) == connect.CodePermissionDenied {

@@ -1,38 +1,62 @@
 package host
 
 import (
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 // sightingConfig completes the engine's with what the ledger's state says.
 func (h *Host) sightingConfig() sighting.Config {
 	config := h.config.Sightings
-	config.Incoming = func() (routes []route.Receiver, err error) {
-		defer kv.Catch(&err)
-		if p := h.chain.retain(); p != nil {
-			defer p.Release()
-			return h.incoming(p.state), nil
+	config.Incoming = func(peers ...string) (routes []route.Receiver, err error) {
+		err = h.readStored(func(view *broker.View) {
+			for _, peer := range peers {
+				receiver, _, _ := view.Receiver(peer)
+				routes = append(routes, receiver)
+			}
+		})
+		return routes, err
+	}
+	config.Moved = func(since route.Hash) (peers []string, mark route.Hash, err error) {
+		err = h.readStored(func(view *broker.View) {
+			var all bool
+			if peers, all, mark = view.Moved(since); all {
+				peers = nil
+				for _, peer := range view.Registry().Peers {
+					peers = append(peers, peer.Name)
+				}
+			}
+		})
+		return peers, mark, err
+	}
+	config.Admin = func() (admin identity.PublicKey) {
+		if h.readStored(func(view *broker.View) { admin = identity.PublicKey(view.Registry().Admin) }) != nil {
+			return h.config.Sightings.Admin()
 		}
-		if h.config.Unstarted == nil {
-			return nil, h.unavailable()
-		}
-		state := h.config.Unstarted()
-		if state == nil {
-			return nil, h.unavailable()
-		}
-		defer state.Release()
-		return h.incoming(state), nil
+		return admin
 	}
 	return config
 }
 
-func (h *Host) incoming(state State) (routes []route.Receiver) {
-	view := h.config.Broker.View(state)
-	for _, peer := range view.Registry().Peers {
-		receiver, _, _ := view.Receiver(peer.Name)
-		routes = append(routes, receiver)
+// SetBehind says whether the node knows of blocks that its state lacks, for peers that ask what it has taken.
+func (h *Host) SetBehind(is bool) { h.sightings.SetBehind(is) }
+
+// readStored reads the last final state, whether or not the node serves it. It fails if there is none.
+func (h *Host) readStored(read func(*broker.View)) (err error) {
+	defer h.catchUnreadable(&err)
+	if p := h.chain.retain(); p != nil {
+		defer p.Release()
+		read(h.config.Broker.View(p.state))
+		return nil
 	}
-	return routes
+	if h.config.Unstarted != nil {
+		if state := h.config.Unstarted(); state != nil {
+			defer state.Release()
+			read(h.config.Broker.View(state))
+			return nil
+		}
+	}
+	return h.unavailable()
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"runtime"
+	"runtime/metrics"
 	"time"
 )
 
@@ -14,7 +15,7 @@ const (
 )
 
 // stopwatch times one run of a handler, and tells what the handler took from what a busy machine did.
-// See journal/bug-starved-machine-misjudges-handlers.md.
+// See journal/bugs/starved-machine-misjudges-handlers.md.
 type stopwatch struct {
 	// The run began so long after origin, which spares it a reading of the wall clock.
 	origin  time.Time
@@ -22,7 +23,9 @@ type stopwatch struct {
 	// thread had used so much CPU time at readAt, which is at most leastPause before the run, and at the last look.
 	thread               thread
 	readAt, cpu, lookCPU time.Duration
-	// kept is how long the looks have found the thread ready to run, and kept from a core.
+	// interruptions is the thread's count at readAt.
+	interruptions int64
+	// kept is how long the looks have found the run ready to go on, and kept from a core.
 	kept time.Duration
 }
 
@@ -31,7 +34,7 @@ func (s *stopwatch) start() {
 	runtime.LockOSThread()
 	s.started, s.kept = time.Since(s.origin), 0
 	if now := thisThread(); now != s.thread || s.started-s.readAt > leastPause {
-		s.thread, s.readAt, s.cpu = now, s.started, now.cpuTime()
+		s.thread, s.readAt, s.cpu, s.interruptions = now, s.started, now.cpuTime(), interruptions()
 	}
 	s.lookCPU = s.cpu
 }
@@ -40,19 +43,28 @@ func (s *stopwatch) start() {
 func (s *stopwatch) look() {
 	before := s.lookCPU
 	s.lookCPU = s.thread.cpuTime()
-	if s.thread.runnable() {
+	if s.thread.runnable() || goroutinesWait() {
 		s.kept += max(0, lookEvery-(s.lookCPU-before))
 	}
 }
 
-// stop returns how long the run lasted, and how much of that its thread was on a core.
-func (s *stopwatch) stop() (lasted, computed time.Duration) {
+// goroutinesWait reports whether any goroutine waits for the runtime to run it. A thread whose goroutine does so
+// looks asleep.
+func goroutinesWait() bool {
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(waiting)
+	return waiting[0].Value.Uint64() > 0
+}
+
+// stop returns how long the run lasted, how much of that its thread was on a core, and whether the kernel took that
+// core away.
+func (s *stopwatch) stop() (lasted, computed time.Duration, interrupted bool) {
 	defer runtime.UnlockOSThread()
 	lasted = time.Since(s.origin) - s.started
 	if lasted < leastPause {
-		return lasted, lasted
+		return lasted, lasted, false
 	}
-	return lasted, min(lasted, s.thread.cpuTime()-s.cpu)
+	return lasted, min(lasted, s.thread.cpuTime()-s.cpu), interruptions() != s.interruptions
 }
 
 // waits sorts the times for which one kind of work's runs were off their cores into its own waits, and pauses.
@@ -60,6 +72,14 @@ type waits struct {
 	// doubtful is the last such time, while it stands alone, and quiet counts down the runs after it.
 	doubtful time.Duration
 	quiet    int
+}
+
+// interrupt comes before own for a run that had its core taken away. A starved machine does that often, and a
+// handler that sleeps may meet it too. So the time counts only if the very run before was off its core as well.
+func (w *waits) interrupt() {
+	if w.quiet < pausesApart {
+		w.quiet = 0
+	}
 }
 
 // own returns the time that a run counts for.

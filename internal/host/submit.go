@@ -32,7 +32,9 @@ func (s service) Submit(_ context.Context, request *ledgerv1.SubmitRequest) (*le
 	}) {
 		return nil, s.unavailable()
 	}
-	response.CutsInUs = s.cutsInMicros()
+	if s.isPaced() {
+		response.CutsInUs = s.cutsInMicros()
+	}
 	return response, nil
 }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -9,7 +10,6 @@ import (
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
@@ -54,13 +54,13 @@ func (h *Host) brief(p *Publication) *ledgerv1.Brief {
 		}
 		brief.HeadAgesMs[i] = ageMs
 		copy(link[:], head.GetLink())
-		brief.Heads[i], brief.HeadLinks[i] = head.GetSegment(), sweep.ShortLink(link)
+		brief.Heads[i], brief.HeadLinks[i] = head.GetSegment(), binary.BigEndian.Uint64(link[:])
 	}
 	brief.Peers = names.String()
 	h.intake.with(func(pool *mempool.Pool) {
 		for i := range peers {
 			now, registered := pool.Route(peers[i].Name)
-			brief.Cursors[i], brief.CursorLinks[i] = now.Pending.Segment, sweep.ShortLink(now.Pending.Link)
+			brief.Cursors[i], brief.CursorLinks[i] = now.Pending.Segment, binary.BigEndian.Uint64(now.Pending.Link[:])
 			brief.Open[i] = registered && !now.Frozen && !now.Full
 		}
 	})

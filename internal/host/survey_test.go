@@ -16,7 +16,7 @@ func TestABriefSurveyHasTheHeadsOfTheBlockThatItNames(t *testing.T) {
 	f.Host.PublishWith(prepared, func() { survey, err = f.relay.Survey(f.ctx, &ledgerv1.SurveyRequest{Brief: true}) })
 	f.must(err)
 	brief := survey.GetBrief()
-	if survey.GetHeight() != 1 || brief.GetHeads()[0] != 1 || brief.GetHeadAgesMs()[0] != 1 {
-		t.Errorf("the survey is %v, want block 1 with a new head at segment 1", survey)
+	if survey.GetHeight() != 1 || brief.GetHeads()[0] != 2 || brief.GetHeadAgesMs()[0] != 1 {
+		t.Errorf("the survey is %v, want block 1 with a new head after a call and a greeting", survey)
 	}
 }

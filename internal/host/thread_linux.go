@@ -22,6 +22,13 @@ func (t thread) cpuTime() time.Duration {
 	return time.Duration(used.Nano())
 }
 
+// interruptions counts the times that the calling thread has had its core taken away.
+func interruptions() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // fails only for a wrong argument
+	return int64(usage.Nivcsw)                     //nolint:unconvert // It has 32 bits on some machines.
+}
+
 // runnable reports whether the thread is on a core or waiting for one, and not asleep.
 func (t thread) runnable() bool {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/stat", t)) // unless it is known to be, it is not

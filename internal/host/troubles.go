@@ -52,7 +52,7 @@ func (h *Host) troubles(r reading, routes []*ferryv1.RouteStatus) (reports []*le
 				fmt.Sprintf("it takes no delivery from %s after %s", route.Peer, last.Format(time.RFC3339)))
 		}
 	}
-	return reports
+	return append(reports, h.history.Troubles()...)
 }
 
 func diskTrouble(free, reserve int64) ledgerv1.Trouble {

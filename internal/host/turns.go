@@ -11,7 +11,7 @@ const activeBlocks = 64
 
 // sendTurns is how slow Sends share the block at height. Calls cannot be put in order, and a refused one leaves no
 // timing. So where one run of each is more than a block holds, they go in rounds of several blocks, and each runs in
-// one of those. See journal/bug-many-slow-send-floods.md.
+// one of those. See journal/bugs/many-slow-send-floods.md.
 type sendTurns struct {
 	height uint64
 	// round is the first block of the round, and busy counts the services that ran in the last two blocks.

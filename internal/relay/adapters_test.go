@@ -45,9 +45,12 @@ func TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock(t *testing.T) {
 	r := attach(t, n, int(time.Minute.Milliseconds()), func(b *mockLedger) { b.addServer(t, unblocked{b}) })
 	var streams map[*mockStream]bool
 	n.do(func() { streams = maps.Clone(n.ledgers["b"].streams) })
-	// Each sweep of so small a fleet begins an audit.
-	until := n.metric(r, "sweeps_total", "") + 4
-	n.await("the relay has swept", func() bool { return n.metric(r, "sweeps_total", "") >= until })
+	// A receipt that is overdue brings an audit, which surveys all three adapters.
+	n.do(func() { n.ledgers["a"].awaits = "b" })
+	n.send("a", "b")
+	n.await("the adapters are audited", func() bool { return n.ledgers["b"].surveys >= 3 })
+	until := n.metric(r, "checked_routes_total", "") + 3
+	n.await("the relay is summoned again", func() bool { return n.metric(r, "checked_routes_total", "") >= until })
 	n.do(func() {
 		if !maps.Equal(streams, n.ledgers["b"].streams) {
 			t.Error("the relay has left a sound adapter")

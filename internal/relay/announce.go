@@ -1,20 +1,24 @@
 package relay
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A source encrypts to the last key that its destination has announced, and relays bring it that
-// announcement (R19). They do so at once, so that a leaked key goes out of use, and again with each read,
-// in case that was lost. The source checks it against the destination's trust root.
+// announcement (R19). They do so when they begin to carry the route, and again with each read, in case that was lost.
+// A key that replaces another goes to all ledgers at once, so that a leaked one goes out of use.
+// The source checks it against the destination's trust root.
 
 const (
 	// Each announcement costs every source a check, so a ledger's go on at one in announceEvery and at announceBytes a
@@ -22,13 +26,15 @@ const (
 	announceEvery = 250 * time.Millisecond
 	announceBytes = 64 << 10
 	announceBurst = 5 * time.Second
+	// spreadBurst is how many ledgers get a key with no pause between them.
+	spreadBurst = 8
 )
 
 // announced is a ledger's last announcement of its encryption key.
 type announced struct {
 	latest atomic.Pointer[[]byte]
-	// replaced says that the ledger has announced something else since the relay's last sweep.
-	replaced atomic.Bool
+	// spreading ends the errand that takes the key to other ledgers, if there has been one.
+	spreading atomic.Pointer[context.CancelFunc]
 
 	mu sync.Mutex
 	// waiting takes the place of latest when a timer rings. paidAt is when the ration has paid for those before it.
@@ -36,25 +42,67 @@ type announced struct {
 	paidAt  time.Time
 }
 
-// announce offers the destination's key to the source, once for each key and stream.
+// announce offers each end's key to the other, once for each key and stream. The source's is for the receipts, whose
+// relay then need not read them a second time.
 func (t *track) announce() {
-	if t.from == nil || t.to == nil {
-		return
-	}
-	if latest := t.destination.announced.latest.Load(); latest != t.announced && latest != nil &&
-		t.from.offer(offer{kind: announcementOffer, bytes: *latest}) {
-		t.announced = latest
+	if t.from != nil && t.to != nil {
+		t.from.offerKey(t.destination, &t.offeredFrom)
+		t.to.offerKey(t.source, &t.offeredTo)
 	}
 }
 
-// spreadKey offers a ledger's new key to all the others. A quiet route whose watchers are gone has no other way to it.
-func (v *view) spreadKey(destination *link) {
-	if !destination.announced.replaced.Swap(false) {
+func (s *stream) offerKey(of *link, offered **[]byte) {
+	if latest := of.announced.latest.Load(); latest != *offered && latest != nil &&
+		s.offer(offer{kind: announcementOffer, bytes: *latest}) {
+		*offered = latest
+	}
+}
+
+// spreadKey takes a key that has replaced another to all other ledgers, with a pause after each. Any of them may hold
+// the old one, and would encrypt its next segment to it. A slow errand leaves one that is under way alone.
+func (l *link) spreadKey(pause time.Duration) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	if pause < visitEvery {
+		if earlier := l.announced.spreading.Swap(&cancel); earlier != nil {
+			(*earlier)()
+		}
+	} else if !l.announced.spreading.CompareAndSwap(nil, &cancel) {
+		cancel()
 		return
 	}
-	for _, source := range v.links {
-		if s := source.stream.Load(); s != nil && source != destination {
-			s.offer(offer{kind: announcementOffer, bytes: destination.announced.get()})
+	r := l.relay
+	r.workers.Go(func() {
+		names := r.view.Load().names
+		for count, at := range rand.Perm(len(names)) {
+			if count >= spreadBurst && !wake.Sleep(ctx, pause) {
+				return
+			}
+			if names[at] != l.name {
+				r.workers.Go(func() { l.bringKey(ctx, names[at]) })
+			}
+		}
+	})
+}
+
+// bringKey returns once the source has dealt with the announcement.
+func (l *link) bringKey(ctx context.Context, source string) {
+	var (
+		offered *stream
+		at      time.Duration
+	)
+	for wait := firstRedial; wake.Sleep(ctx, wait-firstRedial); wait = min(2*wait, lastRedial) {
+		to := l.relay.use(source)
+		if to == nil {
+			return
+		}
+		to.release() // It lingers for longer than the wait.
+		s, announcement := to.stream.Load(), l.announced.get()
+		switch now := l.relay.now(); {
+		case s == nil || announcement == nil:
+		case s != offered && s.offer(offer{kind: announcementOffer, bytes: announcement}):
+			offered, at = s, now
+		case s == offered && s.hasEchoed(at):
+			return
 		}
 	}
 }
@@ -74,7 +122,10 @@ func (l *link) hearAnnouncement(encoded []byte) error {
 	if announcement.Ledger != l.name {
 		return errors.New("the node announces another ledger's key")
 	}
-	l.announced.set(encoded, func() {
+	l.announced.set(encoded, func(replaced bool) {
+		if replaced && l.rank() < decide.Watchers && l.ctx.Err() == nil {
+			l.spreadKey(hurriedEvery)
+		}
 		for _, t := range l.relay.allTracks() {
 			if t.destination == l {
 				t.step(nil)
@@ -86,7 +137,7 @@ func (l *link) hearAnnouncement(encoded []byte) error {
 
 // set makes an announcement the latest and calls changed, at once or when the ration allows. A later one replaces one
 // that waits.
-func (a *announced) set(encoded []byte, changed func()) {
+func (a *announced) set(encoded []byte, changed func(replaced bool)) {
 	a.mu.Lock()
 	queued, wait := a.waiting != nil, max(time.Until(a.paidAt), 0)-announceBurst
 	a.waiting = &encoded
@@ -94,12 +145,11 @@ func (a *announced) set(encoded []byte, changed func()) {
 	pass := func() {
 		a.mu.Lock()
 		cost := announceEvery + time.Duration(len(*a.waiting))*time.Second/announceBytes
-		if last := a.latest.Swap(a.waiting); last != nil && !bytes.Equal(*last, *a.waiting) {
-			a.replaced.Store(true)
-		}
+		last := a.latest.Swap(a.waiting)
+		replaced := last != nil && keyOf(*last) != keyOf(*a.waiting)
 		a.waiting, a.paidAt = nil, time.Now().Add(max(time.Until(a.paidAt), 0)+cost)
 		a.mu.Unlock()
-		changed()
+		changed(replaced)
 	}
 	switch {
 	case queued:
@@ -108,6 +158,14 @@ func (a *announced) set(encoded []byte, changed func()) {
 	default:
 		pass()
 	}
+}
+
+// keyOf is zero for what does not decode. Sound nodes may prove one key by different signatures.
+func keyOf(encoded []byte) route.Key {
+	if announcement, err := route.DecodeAnnouncement(encoded); err == nil {
+		return announcement.Key
+	}
+	return route.Key{}
 }
 
 // get is nil until the ledger has been reached and has a key.

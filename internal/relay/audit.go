@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/hold"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // A node that lies can change no route, but can stop the relays that use it: it keeps heads to itself, or claims
@@ -86,7 +85,7 @@ func (r *relay) suspectForEver(ctx context.Context) {
 
 // levelBy is when the route's ends should agree again, or zero if there is nothing to audit. It needs the lock.
 func (t *track) levelBy() time.Duration {
-	if !t.auditable() || t.told.unevenAt == 0 || t.core.Status().Leaning {
+	if !t.auditable() || t.told.unevenAt == 0 {
 		return 0
 	}
 	return decide.Due(t.to.timetable(), t.told.unevenAt, max(t.source.skew(), t.destination.skew()), 1) + auditGrace
@@ -124,7 +123,7 @@ func (t *track) suspect() {
 	}
 	// A false delivery and a false trust root look alike, so the ends take turns.
 	if a.Failures >= failuresToChange && !a.fetching && now >= t.mayChangeAt {
-		rest := suspectEvery<<min(t.changes, maxChangeDoublings) + sweepStrains*t.relay.strained(now)
+		rest := suspectEvery<<min(t.changes, maxChangeDoublings) + restStrains*t.relay.strained(now)
 		t.changes, t.mayChangeAt = t.changes+1, now+rest
 		if end := [...]*link{t.destination, t.source}[t.changes%2]; end.client.Witnesses() > 1 {
 			end.client.Move()
@@ -139,8 +138,8 @@ func (l *link) skew() time.Duration {
 }
 
 func (l *link) auditIfRested(now time.Duration) {
-	if now >= l.mayAuditAt && l.mayInquire(now) && l.audit() {
-		l.mayAuditAt = now + auditRest + sweepStrains*l.relay.strained(now)
+	if int64(now) >= l.mayAuditAt.Load() && l.mayInquire(now) && l.audit() {
+		l.mayAuditAt.Store(int64(now + auditRest + restStrains*l.relay.strained(now)))
 	}
 }
 
@@ -222,11 +221,11 @@ func (l *link) findFault(s *stream, timetable hold.Timetable, apart time.Duratio
 
 // A panel is the surveys of a ledger's nodes, of which so many include a sound one.
 type panel struct {
-	surveys   []sweep.Survey
+	surveys   []survey
 	witnesses int
 }
 
-func (p panel) bearsOut(peer string, holds func(sweep.Ends) bool) bool {
+func (p panel) bearsOut(peer string, holds func(routeEnds) bool) bool {
 	count := 0
 	for _, survey := range p.surveys {
 		if holds(survey[peer]) {
@@ -238,9 +237,9 @@ func (p panel) bearsOut(peer string, holds func(sweep.Ends) bool) bool {
 
 func (p panel) ofSource(peer string, first, last account) string {
 	switch {
-	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Head >= first.head }):
+	case !p.bearsOut(peer, func(e routeEnds) bool { return e.head >= first.head }):
 		return "it told of a segment for " + peer + " that they lack"
-	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Head > last.head }):
+	case p.bearsOut(peer, func(e routeEnds) bool { return e.head > last.head }):
 		return "it has not told of a segment for " + peer
 	}
 	return ""
@@ -248,12 +247,11 @@ func (p panel) ofSource(peer string, first, last account) string {
 
 func (p panel) ofDestination(peer string, first, last account) fault {
 	switch {
-	case first.Leaning || last.Leaning:
-	case !p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor >= min(first.cursor, last.cursor) }):
+	case !p.bearsOut(peer, func(e routeEnds) bool { return e.cursor >= min(first.cursor, last.cursor) }):
 		return fault{words: "it claims a delivery from " + peer + " that they lack", unshared: true}
-	case p.bearsOut(peer, func(e sweep.Ends) bool { return e.Cursor > last.cursor }):
+	case p.bearsOut(peer, func(e routeEnds) bool { return e.cursor > last.cursor }):
 		return fault{words: "it has not told of a delivery from " + peer}
-	case first.blocked && last.blocked && !p.bearsOut(peer, func(e sweep.Ends) bool { return !e.Open }):
+	case first.blocked && last.blocked && !p.bearsOut(peer, func(e routeEnds) bool { return !e.open }):
 		return fault{words: "it takes nothing from " + peer + ", and they do"}
 	case first.settled && first.offeredAt != 0 && last.offeredAt == first.offeredAt:
 		return fault{words: "it ignores a delivery from " + peer}

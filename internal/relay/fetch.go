@@ -16,8 +16,11 @@ import (
 // fetchSilence is how long a read waits on a connection that does not move.
 const fetchSilence = 30 * time.Second
 
-// informedEvery is how often an adopter looks whether the source has told it of its head.
-const informedEvery = 10 * time.Millisecond
+// A relay that steps in looks every informedEvery whether the source has told it of its head, for informedWithin.
+const informedEvery, informedWithin = 10 * time.Millisecond, time.Second
+
+// hesitateEvery is how soon a relay that hesitates finds that it has become the first on duty.
+const hesitateEvery = 100 * time.Millisecond
 
 // A fetch is one read of a route from its source.
 type fetch struct {
@@ -77,9 +80,9 @@ func (t *track) dropFetch() {
 func (t *track) hesitate(ctx context.Context) {
 	for began := time.Now(); ; {
 		t.mu.Lock()
-		left, informed := t.core.Hesitation()-time.Since(began), t.core.Informed() || time.Since(began) > doubtSilence
+		left, informed := t.core.Hesitation()-time.Since(began), t.core.Informed() || time.Since(began) > informedWithin
 		t.mu.Unlock()
-		if informed && left <= 0 || !wake.Sleep(ctx, max(left, informedEvery)) {
+		if informed && left <= 0 || !wake.Sleep(ctx, min(max(left, informedEvery), hesitateEvery)) {
 			return
 		}
 	}

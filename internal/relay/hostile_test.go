@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 func announcementOf(ledger string, number uint64, padding int) []byte {
@@ -18,20 +17,19 @@ func announcementOf(ledger string, number uint64, padding int) []byte {
 	return route.EncodeAnnouncement(nil, proof.Append(nil))
 }
 
-func linksOf(t *testing.T, names ...string) (*relay, *view) {
+func linksOf(t *testing.T, names ...string) *relay {
 	r := &relay{start: time.Now(), config: Config{Logger: slog.New(slog.DiscardHandler)}}
-	v := &view{links: map[string]*link{}}
+	r.links = map[string]*link{}
 	for _, name := range names {
-		v.links[name] = &link{relay: r, name: name}
-		v.links[name].stream.Store(idleStream(t))
+		r.links[name] = &link{relay: r, name: name}
+		r.links[name].stream.Store(idleStream(t))
 	}
-	r.view.Store(v)
-	return r, v
+	return r
 }
 
 func TestR19ARelayPassesOnOnlyALedgersOwnAnnouncement(t *testing.T) {
-	_, v := linksOf(t, "a")
-	l, sound := v.links["a"], announcementOf("a", 1, 0)
+	r := linksOf(t, "a")
+	l, sound := r.links["a"], announcementOf("a", 1, 0)
 	for name, bad := range map[string][]byte{
 		"garbled": append([]byte{7}, sound[1:]...), "another's": announcementOf("b", 1, 0),
 		"oversized": announcementOf("a", 1, limit.AnnouncementBytes),
@@ -50,27 +48,13 @@ func TestR19AFloodOfAnnouncementsIsThinnedToItsLast(t *testing.T) {
 		var a announced
 		var passed atomic.Int64
 		for i := range 10_000 {
-			a.set([]byte{byte(i)}, func() { passed.Add(1) })
+			a.set([]byte{byte(i)}, func(bool) { passed.Add(1) })
 			time.Sleep(time.Millisecond)
 		}
 		if time.Sleep(time.Second); passed.Load() > 64 || a.get()[0] != 9999%256 {
 			t.Errorf("%d were passed on in 10 s, and the last is %v", passed.Load(), a.get())
 		}
 	})
-}
-
-func TestR19ASweepTakesANewKeyToRoutesThatNobodyWatches(t *testing.T) {
-	_, v := linksOf(t, "a", "b")
-	for number, want := range []int{0, 1} {
-		if err := v.links["b"].hearAnnouncement(announcementOf("b", uint64(number), 0)); err != nil {
-			t.Fatal(err)
-		}
-		v.spreadKey(v.links["b"])
-		v.spreadKey(v.links["b"])
-		if got := len(v.links["a"].stream.Load().take().GetAnnouncements()); got != want {
-			t.Errorf("key %d was offered %d times", number, got)
-		}
-	}
 }
 
 func TestR16AFalseEchoMakesNoRoundTrip(t *testing.T) {
@@ -93,31 +77,18 @@ func TestR16AFalseEchoMakesNoRoundTrip(t *testing.T) {
 	}
 }
 
-func TestR16ADistantSourceDelaysNoOthersRecheck(t *testing.T) {
-	const ms = time.Millisecond
-	near, next := graced{nil, 100 * ms, 200 * ms}, graced{nil, 150 * ms, 300 * ms}
-	far := graced{nil, 9 * time.Second, 18 * time.Second}
-	if at := nextRecheck([]graced{far, near, next}); at != 150*ms {
-		t.Errorf("the recheck is at %v", at)
-	}
-}
-
 func TestR16SlowLedgersStrainOnlyTheirOwnRoutes(t *testing.T) {
 	const late = 3 * time.Second
-	r, v := linksOf(t, "a", "b", "slow", "slower")
+	r := linksOf(t, "a", "b", "slow", "slower")
 	r.start = r.start.Add(-time.Minute)
 	now := r.now()
-	v.links["slow"].delay.set(now, late)
-	v.links["slower"].delay.set(now, late)
-	if got := r.strainOn(now, ends{v.links["a"], v.links["slow"]}); got != late {
+	r.links["slow"].delay.set(now, late)
+	r.links["slower"].delay.set(now, late)
+	if got := r.strainOn(now, ends{r.links["a"], r.links["slow"]}); got != late {
 		t.Errorf("a slow route's strain is %v", got)
 	}
-	_, grace := r.overdue(v, v.links["b"], &sweep.Lag{Source: "a", Head: 1}, now)
-	if got := r.strainOn(now, ends{v.links["a"], v.links["b"]}); got != 0 || grace > time.Second {
-		t.Errorf("a healthy route's strain is %v, and its grace %v", got, grace)
-	}
-	if swept := v.prompt(now).links; len(swept) != 2 || swept["a"] == nil || swept["b"] == nil {
-		t.Errorf("a relay that rests still sweeps %v", swept)
+	if got := r.strainOn(now, ends{r.links["a"], r.links["b"]}); got != 0 {
+		t.Errorf("a healthy route's strain is %v", got)
 	}
 }
 

@@ -9,15 +9,14 @@ import (
 )
 
 func TestTroubleOnEveryLinkOpensFewConnections(t *testing.T) {
-	r, v := new(relay), &view{links: map[string]*link{}}
+	r := &relay{links: map[string]*link{}}
 	for i := range 200 {
-		v.links[fmt.Sprint(i)] = &link{relay: r, nodes: make([]ledger.Node, 4)}
+		r.links[fmt.Sprint(i)] = &link{relay: r, nodes: make([]ledger.Node, 4)}
 	}
-	r.view.Store(v)
 	check := func(when string, now time.Duration, want int) {
 		t.Helper()
 		got := 0
-		for _, l := range v.links {
+		for _, l := range r.links {
 			if l.mayInquire(now) {
 				got++
 			}

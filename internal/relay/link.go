@@ -3,8 +3,9 @@ package relay
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,7 @@ import (
 const (
 	firstRedial = 20 * time.Millisecond
 	lastRedial  = time.Second
-	// ping is rare because a fleet has a link for every relay and ledger, and
-	// because standbys and the sweep do not wait for it.
+	// ping is rare, because nothing that has work waits for it.
 	ping = 25 * time.Second
 	// maxFetches bounds the reads from one source at a time, and so their memory.
 	maxFetches = 4
@@ -30,58 +30,51 @@ type link struct {
 	name   string
 	nodes  []ledger.Node
 	client *ledger.Client
-	// ctx ends when the ledger leaves the topology.
+	// ctx ends when the link is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// stream is nil unless the ledger has answered on it.
-	stream  atomic.Pointer[stream]
-	fetches chan struct{}
-	// tried is closed when the first stream has been answered or has failed.
-	tried     chan struct{}
+	stream    atomic.Pointer[stream]
+	fetches   chan struct{}
 	delay     delay
 	announced announced
-	// watched says that the ledger is the source of a route for which the relay is owner or standby.
-	watched atomic.Bool
+	duty      duty
+	// users counts the tracks, posts and errands that need the link. The last let go at usedAt.
+	users  int
+	usedAt time.Duration
 	// mayDoubtAt is when the nodes may next be compared.
 	mayDoubtAt atomic.Int64
 	// inquiredAt is when all the nodes were last asked anything, or zero.
 	inquiredAt atomic.Int64
-	// sweptHeight is the height of its node at this relay's last sweep.
-	sweptHeight atomic.Uint64
-	auditing    atomic.Bool
-	// mayAuditAt is for suspectForEver alone.
-	mayAuditAt time.Duration
+	mayAuditAt atomic.Int64
+	// These say that audit and expectHead are at work.
+	auditing, expecting atomic.Bool
 }
 
-func newLink(ctx context.Context, r *relay, name string, nodes []ledger.Node) (*link, error) {
-	l := &link{
-		relay: r, name: name, nodes: nodes, fetches: make(chan struct{}, maxFetches), tried: make(chan struct{}),
-	}
+func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
+	l := &link{relay: r, name: name, nodes: nodes, fetches: make(chan struct{}, maxFetches)}
+	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
+		Network: r.config.Network, Outsider: true,
 		// A slow read is seldom sent to a second node: that would add to a busy machine or a full link.
 		Patience: fetchSilence,
 		// Probes on all of a wide fleet's links would be as many packets as its deliveries.
-		Unprobed: func() bool { return !l.watched.Load() },
+		Unprobed: func() bool { return l.rank() >= decide.Watchers },
 	})
 	if err != nil {
 		return nil, err
 	}
 	l.client = client
-	l.ctx, l.cancel = context.WithCancel(ctx)
+	l.ctx, l.cancel = context.WithCancel(r.ctx)
 	return l, nil
-}
-
-func (l *link) close() {
-	l.cancel()
-	l.client.Close()
 }
 
 // run keeps a stream open until the link is closed. It logs changes, not attempts.
 func (l *link) run() {
-	defer l.close()
+	defer l.client.Close()
 	log := l.relay.config.Logger.With("ledger", l.name)
-	reported, tried := "", sync.OnceFunc(func() { close(l.tried) })
+	reported, failures := "", 0
 	// refusers are the nodes that have refused the relay since it last reached one. Too few of them may be lying.
 	refusers := map[string]bool{}
 	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
@@ -90,24 +83,23 @@ func (l *link) run() {
 			if reported != "" {
 				log.Info("ledger reached")
 			}
-			reported, reached = "", true
+			reported, reached, failures = "", true, 0
 			clear(refusers)
-			tried()
 		})
-		tried()
 		if l.ctx.Err() != nil {
 			return
 		}
 		if ledger.Refusal(err) {
 			refusers[node] = true
 		}
-		refused := len(refusers) >= l.client.Witnesses() && ledger.Refusal(err)
+		refused := ledger.Refusal(err) && l.client.AreEnough(l.ctx, slices.Collect(maps.Keys(refusers)))
 		kind := "ledger unreachable"
 		if refused {
 			kind = "ledger refuses this relay; its admin must register the relay's name and key"
 		}
-		nodeAnswered := reached || ledger.Refusal(err)
-		if nodeAnswered && len(l.nodes) > 1 && !refused {
+		failures++
+		othersMayAnswer := reached || ledger.Refusal(err) || failures < len(l.nodes)
+		if othersMayAnswer && len(l.nodes) > 1 && !refused {
 			log.Info("moving to another node", "reason", err)
 		} else if kind != reported {
 			log.Warn(kind, "error", err)
@@ -126,13 +118,11 @@ func (l *link) run() {
 func (l *link) serve(reached func()) error {
 	ctx, cancel := context.WithCancelCause(l.ctx)
 	defer cancel(nil)
-	slow := time.AfterFunc(2*doubtSilence, l.doubt) // one for the handshake, and one for the greeting
-	defer slow.Stop()
 	carry, err := l.client.Carry(ctx)
 	if err != nil {
 		return err
 	}
-	s := newStream(ctx, cancel, l.relay.now, l.relay.strained, l.doubt)
+	s := newStream(ctx, cancel, l.relay.now, l.relay.strained)
 	s.moved, s.unsentName = carry.Moved, l.relay.config.Name
 	written := make(chan struct{})
 	go func() {
@@ -169,7 +159,6 @@ func (l *link) serve(reached func()) error {
 		}
 		if l.stream.Load() == nil {
 			greeting.Stop()
-			slow.Stop()
 			reached()
 			l.setStream(s)
 		}
@@ -181,6 +170,7 @@ func (l *link) setStream(s *stream) {
 	if l.stream.Swap(s) == s {
 		return
 	}
+	l.watchHeads()
 	for _, t := range l.relay.allTracks() {
 		if t.source == l || t.destination == l {
 			t.step(nil)
@@ -189,20 +179,19 @@ func (l *link) setStream(s *stream) {
 }
 
 func (l *link) dispatch(response *ledgerv1.CarryResponse) {
-	if response.GetSweep() {
-		select {
-		case l.relay.prompts <- l.name:
-		case <-l.ctx.Done():
-		}
-	}
-	links := l.relay.view.Load().links
+	block := 0
 	for _, head := range response.GetHeads() {
-		if t := l.relay.findTrack(ends{l, links[head.GetPeer()]}); t != nil {
-			t.head(head)
+		block += weight(head)
+	}
+	for _, head := range response.GetHeads() {
+		if w := (way{l.name, head.GetPeer()}); l.isWork(head) {
+			l.relay.open(w, func(t *track, now time.Duration) { t.head(now, head, block) })
+		} else if t := l.relay.findTrack(w); t != nil && t.source == l {
+			t.step(func(now time.Duration) { t.head(now, head, block) })
 		}
 	}
 	for _, cursor := range response.GetCursors() {
-		if t := l.relay.findTrack(ends{links[cursor.GetPeer()], l}); t != nil {
+		if t := l.relay.findTrack(way{cursor.GetPeer(), l.name}); t != nil && t.destination == l {
 			t.cursor(cursor)
 		}
 	}

@@ -31,8 +31,8 @@ type metrics struct {
 	unverified, unqueued, tacit  prometheus.Counter
 	bytes, fetches               prometheus.Counter
 	takeovers                    *prometheus.CounterVec
-	handovers, sweeps, neglected prometheus.Counter
-	comparisons                  prometheus.Counter
+	handovers, visits, neglected prometheus.Counter
+	comparisons, checks          prometheus.Counter
 
 	watched, carried, backlog, up, roundTrip *prometheus.Desc
 }
@@ -67,8 +67,9 @@ func newMetrics(r *relay) *metrics {
 		m.takeovers.WithLabelValues(role)
 	}
 	m.handovers = counter("handovers_total", "Times that this relay left a route to another.")
-	m.sweeps = counter("sweeps_total", "Rounds of the sweep.")
-	m.neglected = counter("neglected_routes_total", "Routes that a sweep found neglected.")
+	m.visits = counter("visits_total", "Visits to ledgers that this relay does not attend.")
+	m.checks = counter("checked_routes_total", "Routes that this relay was summoned to check.")
+	m.neglected = counter("neglected_routes_total", "Routes that it found neglected by the relays on duty.")
 	m.comparisons = counter("node_comparisons_total",
 		"Times that this relay doubted a ledger's node, and compared it with the others.")
 
@@ -76,7 +77,7 @@ func newMetrics(r *relay) *metrics {
 	m.carried = gauge("carried_routes", "Routes on which this relay delivers without waiting.", "role")
 	m.backlog = gauge("backlog_segments",
 		"Segments that a ledger lacks, on the routes into it that this relay carries.", "ledger")
-	m.up = gauge("ledger_up", "Whether the stream to a ledger is open.", "ledger")
+	m.up = gauge("ledger_up", "Whether a ledger that this relay attends or needs is in reach.", "ledger")
 	m.roundTrip = gauge("round_trip_seconds", "The estimated round trip to a ledger.", "ledger")
 	return m
 }
@@ -118,14 +119,32 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(m.watched, watched[role], role)
 		gauge(m.carried, carried[role], role)
 	}
-	for name, l := range m.relay.view.Load().links {
-		// A ledger that is out of reach has no other series, since zeros would pass for health.
-		if l.stream.Load() == nil {
-			gauge(m.up, 0, name)
-			continue
-		}
-		gauge(m.up, 1, name)
-		gauge(m.backlog, backlog[l], name)
-		gauge(m.roundTrip, l.roundTrip().Seconds(), name)
+	links, reached := m.relay.reach()
+	for name, up := range reached {
+		gauge(m.up, up, name)
 	}
+	for _, l := range links {
+		gauge(m.backlog, backlog[l], l.name)
+		gauge(m.roundTrip, l.roundTrip().Seconds(), l.name)
+	}
+}
+
+// reach returns the links that are up, and 1 or 0 for each ledger that is wanted. A post that fails has a link.
+func (r *relay) reach() (up []*link, reached map[string]float64) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	reached = map[string]float64{}
+	for name, p := range r.posts {
+		if p.reached.Load() {
+			reached[name] = 1
+		}
+	}
+	for name, l := range r.links {
+		if l.stream.Load() != nil {
+			up, reached[name] = append(up, l), 1
+		} else if l.users > 0 {
+			reached[name] = 0
+		}
+	}
+	return up, reached
 }

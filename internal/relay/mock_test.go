@@ -12,6 +12,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/host/muster"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -20,7 +21,6 @@ import (
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
 // mockLedger serves the relay's part of the ledger interface with real proofs
@@ -44,6 +44,11 @@ type mockLedger struct {
 	frozen   map[string]bool
 	// infos counts the requests for a node's height.
 	infos int
+	// surveys and announcements count those that it has had.
+	surveys, announcements int
+	musters                []*mockMuster
+	// awaits names a peer that owes it a receipt, whatever that has been brought.
+	awaits string
 	// mute loses every response to a relay, full refuses every delivery, and
 	// forge spoils those that it hands out.
 	mute        map[string]bool
@@ -92,7 +97,7 @@ func (l *mockLedger) newValidator() {
 	l.root = quorum.Root([]ed25519.PublicKey{l.validator.Public().(ed25519.PublicKey)})
 }
 
-// seal adds a segment of one message to a route, and tells nobody.
+// seal adds a segment of one message to a route, and tells no relay.
 func (l *mockLedger) seal(peer string, message []byte) {
 	var start route.Cursor
 	if head := l.head(peer); head.GetSegment() > 0 {
@@ -114,6 +119,9 @@ func (l *mockLedger) seal(peer string, message []byte) {
 	}
 	l.outgoing[peer] = append(l.outgoing[peer],
 		&ledgerv1.Head{Segment: seal.Head.Segment, Link: seal.Head.Link[:], Delivery: delivery})
+	for _, m := range l.musters {
+		l.net.running.Go(func() { m.Sealed([]string{peer}) })
+	}
 }
 
 // rotate seals a new trust root on the route, and signs with it from then on (R14).
@@ -168,6 +176,11 @@ func (l *mockLedger) push(peer string) {
 	full := l.head(peer)
 	full.Delivery = l.delivery(peer, full.GetSegment())
 	l.tell(full, l.head(peer))
+	for _, m := range l.musters {
+		for _, duty := range muster.Duties {
+			l.net.running.Go(func() { m.Call(duty, peer, full.GetSegment()) })
+		}
+	}
 }
 
 func (l *mockLedger) receiver(peer string) route.Receiver {
@@ -253,6 +266,7 @@ func (l *mockLedger) admit(s *mockStream, encoded []byte) {
 
 func (l *mockLedger) handle(s *mockStream, request *ledgerv1.CarryRequest) {
 	response := &ledgerv1.CarryResponse{Echo: request.GetEcho()}
+	l.announcements += len(request.GetAnnouncements())
 	if s.tacit = request.GetTacit(); l.holds {
 		response.CutsInUs, response.HoldIntervalUs = []int64{0}, 1000
 	}
@@ -345,19 +359,15 @@ func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*le
 	brief, node := &ledgerv1.Brief{}, nodeOf(ctx)
 	response := &ledgerv1.SurveyResponse{Brief: brief}
 	return response, l.read(ctx, func() {
-		response.Height = node.height()
+		response.Height, l.surveys = node.height(), l.surveys+1
 		for peer := range l.incoming {
 			head, cursor := &ledgerv1.Head{}, l.cursor(peer)
 			if !node.stuck && node.lie == nil {
 				head = l.head(peer)
 			}
-			var link route.Hash
-			copy(link[:], head.GetLink())
 			brief.Peers += peer + " "
-			brief.Heads, brief.HeadLinks = append(brief.Heads, head.GetSegment()),
-				append(brief.HeadLinks, sweep.ShortLink(link))
+			brief.Heads = append(brief.Heads, head.GetSegment())
 			brief.Cursors = append(brief.Cursors, cursor.GetPending())
-			brief.CursorLinks = append(brief.CursorLinks, sweep.ShortLink(route.Hash(cursor.GetPendingLink())))
 			brief.Open = append(brief.Open, !cursor.GetFull() && !cursor.GetFrozen())
 		}
 	})

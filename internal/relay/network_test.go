@@ -33,6 +33,8 @@ type network struct {
 	roster    []string
 	// nodes is how many each new ledger gets.
 	nodes int
+	// released makes new nodes those of the last release, which summon nobody.
+	released bool
 
 	mu      sync.Mutex
 	ledgers map[string]*mockLedger
@@ -76,10 +78,8 @@ func (n *network) topology() relay.Topology {
 	return topology
 }
 
-// order ranks the relays for the route from a.
-func (n *network) order(destination string) []string {
-	return rank.NewRoster(n.roster).Order(rank.Route("a", destination))
-}
+// order ranks the relays for the routes from a.
+func (n *network) order() []string { return rank.NewRoster(n.roster).Order("a") }
 
 func (n *network) start(name string) *runningRelay {
 	key := identity.NewKey()
@@ -148,9 +148,19 @@ func (n *network) interest(relay string) ledgerv1.Interest {
 	return ledgerv1.Interest_INTEREST_UNSPECIFIED
 }
 
+func (n *network) awaitInterest(relay string, want ledgerv1.Interest) {
+	n.t.Helper()
+	n.await(fmt.Sprint(relay, " has ", want), func() bool { return n.interest(relay) == want })
+}
+
+// awaitCarrying gives the route a segment if it has none, since a relay carries no other.
 func (n *network) awaitCarrying(relay string) {
 	n.t.Helper()
-	n.await(relay+" carries", func() bool { return n.interest(relay) == deliveries })
+	var unused bool
+	if n.do(func() { unused = len(n.ledgers["a"].outgoing["b"]) == 0 }); unused {
+		n.send("a", "b")
+	}
+	n.awaitInterest(relay, deliveries)
 }
 
 // arrive waits until the destination has the whole route, and returns who brought the end of it.

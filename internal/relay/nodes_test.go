@@ -10,6 +10,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/api/ferry/muster/v1/musterv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -69,7 +70,11 @@ func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServi
 		Name: fmt.Sprint(l.name, len(l.nodes)), Address: listener.Addr().String(), Key: identity.Public(key),
 	})
 	ledgerv1connect.RegisterLedgerServiceHandler(server, handler)
-	ctx := context.WithValue(t.Context(), nodeKey{}, &mockNode{})
+	node := new(mockNode)
+	if !l.net.released {
+		musterv1connect.RegisterMusterServiceHandler(server, l.addMuster(t, node))
+	}
+	ctx := context.WithValue(t.Context(), nodeKey{}, node)
 	l.net.running.Go(func() {
 		if err := rpcserver.Serve(ctx, listener, server,
 			rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
@@ -79,14 +84,14 @@ func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServi
 }
 
 // newReplicatedNetwork has the ledgers a and b, of four nodes each, and one relay that has carried a segment.
-func newReplicatedNetwork(t *testing.T) (*network, *runningRelay) {
+func newReplicatedNetwork(t *testing.T, released bool) *network {
 	n := newNetwork(t, 1)
-	n.nodes = 4
+	n.nodes, n.released = 4, released
 	n.addLedger(t, "a")
 	n.addLedger(t, "b")
-	r := n.start("relay-0")
+	n.start("relay-0")
 	n.send("a", "b")
-	return n, r
+	return n
 }
 
 // R16: one relay is enough, even if the node that it chose hangs, falls behind or lies.
@@ -114,48 +119,45 @@ func TestARelayLeavesABadNode(t *testing.T) {
 			lie: ofCursors(func(c *ledgerv1.Cursor) { c.TrustRoot = []byte("false") }),
 		}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			n, _ := newReplicatedNetwork(t)
-			n.do(func() {
-				for s := range n.ledgers[c.ledger].streams {
-					*s.node = c.fault
-				}
+		for _, released := range []bool{false, true} {
+			t.Run(fmt.Sprint(c.name, ", released ", released), func(t *testing.T) {
+				n := newReplicatedNetwork(t, released)
+				n.do(func() {
+					for s := range n.ledgers[c.ledger].streams {
+						*s.node = c.fault
+					}
+				})
+				// The answer to the first may be what misleads the relay.
+				n.send("a", "b")
+				n.send("a", "b")
 			})
-			// The answer to the first may be what misleads the relay.
-			n.send("a", "b")
-			n.send("a", "b")
-		})
+		}
 	}
 }
 
 func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
-	n, r := newReplicatedNetwork(t)
-	askedBySweep := func(sweep float64) (asked int) {
-		n.await("the relay has swept", func() bool {
-			asked = n.ledgers["a"].infos + n.ledgers["b"].infos
-			return n.metric(r, "sweeps_total", "") >= sweep
+	n := newReplicatedNetwork(t, false)
+	askedAfter := func(span time.Duration) (asked int) {
+		time.Sleep(span)
+		n.do(func() {
+			for _, l := range n.ledgers {
+				asked += l.infos + l.surveys
+			}
 		})
 		return asked
 	}
-	// A new stream measures the distance to its node, which takes longer on a busy machine. Its requests are at most
-	// half a second apart and sweeps a second, so it is over when none comes between two sweeps.
-	const mostToMeasure = 2 * 4 * 11 // For each node of each ledger, ten round trips and its height.
-	sweep := 4.0
-	before, settled := askedBySweep(sweep-1), askedBySweep(sweep)
-	for settled != before {
-		sweep++
-		if before, settled = settled, askedBySweep(sweep); settled > mostToMeasure {
-			t.Fatalf("the nodes were asked for their heights %d times in %v sweeps", settled, sweep)
+	// A new stream measures the distance to its node, which takes longer on a busy machine. After that comes a time,
+	// longer than any of the relay's periods, with no question at all.
+	for tries := 0; askedAfter(time.Second) != askedAfter(6*time.Second); tries++ {
+		if tries == 4 {
+			t.Fatal("the nodes keep being asked")
 		}
-	}
-	if later := askedBySweep(sweep + 5); later != settled {
-		t.Errorf("the nodes were asked for their heights %d more times", later-settled)
 	}
 }
 
 // After a failure the relay asks for the cursor before it delivers, so here it has no delivery to be ignored.
 func TestARelayLeavesANodeThatIgnoresItsWatch(t *testing.T) {
-	n, _ := newReplicatedNetwork(t)
+	n := newReplicatedNetwork(t, false)
 	n.do(func() {
 		for s := range n.ledgers["b"].streams {
 			s.node.lie = func(r *ledgerv1.CarryResponse) { r.Cursors = nil }

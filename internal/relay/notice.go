@@ -8,20 +8,23 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// head passes the source's notice to the core.
-func (t *track) head(notice *ledgerv1.Head) {
+// weight counts the write of a delivery as the bytes that take as long.
+func weight(head *ledgerv1.Head) int { return 2<<10 + int(head.GetBytes()) }
+
+// head passes the source's notice to the core, with the weight of its whole block. It needs the lock.
+func (t *track) head(now time.Duration, notice *ledgerv1.Head, block int) {
 	head := decide.Head{
-		Segment: notice.GetSegment(), Size: int(notice.GetBytes()),
+		Segment: notice.GetSegment(), Size: int(notice.GetBytes()), Beside: block - weight(notice),
 		Busy: time.Duration(notice.GetBusyMs()) * time.Millisecond,
 	}
 	copy(head.Link[:], notice.GetLink())
 	if len(notice.GetDelivery()) > 0 {
 		head.Delivery = notice.GetDelivery()
 	}
-	t.step(func(now time.Duration) {
-		t.told.head = head.Segment
-		t.core.Head(now, head)
-	})
+	if head.Segment != t.told.head {
+		t.told.head, t.busyAt = head.Segment, now
+	}
+	t.core.Head(now, head)
 }
 
 // cursor passes the destination's notice to the core.
@@ -44,6 +47,11 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		if cursor.Answer != decide.NoAnswer {
 			t.told.offeredAt = 0
 		}
+		if cursor.Answer == decide.Accepted && t.adopting {
+			t.adopting = false
+			t.relay.metrics.neglected.Inc()
+			t.relay.workers.Go(func() { t.relay.do(func() { t.relay.adopted(t.source.name) }) })
+		}
 		t.told.accepted++
 		if cursor.Answer != decide.Accepted {
 			t.told.accepted = 0
@@ -59,7 +67,7 @@ func (t *track) carrier(name string) decide.Carrier {
 		return decide.Nobody
 	case name == self:
 		return decide.Self
-	case t.relay.view.Load().roster.Above(t.unit, name, self):
+	case t.relay.view.Load().roster.Above(t.source.name, name, self):
 		return decide.Higher
 	}
 	return decide.Lower

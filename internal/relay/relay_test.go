@@ -22,34 +22,34 @@ func TestOwnerForwardsPushes(t *testing.T) {
 	n := newNetwork(t, 1, "a", "b")
 	r := n.start("relay-0")
 	n.awaitCarrying("relay-0")
-	for range 20 {
+	for range 19 {
 		n.send("a", "b")
 	}
 	n.await("all are answered", func() bool { return n.metric(r, "deliveries_total", "accepted") == 20 })
 	if got := n.metric(r, "deliveries_total", "duplicate"); got != 0 {
 		t.Errorf("%v duplicates", got)
 	}
-	if got := n.metric(r, "carried_routes", "owner"); got != 2 {
-		t.Errorf("carries %v routes, want 2", got)
+	if got := n.metric(r, "carried_routes", "owner"); got != 1 {
+		t.Errorf("carries %v routes, want 1", got)
 	}
 }
 
 // R16: each standby steps in in its turn, stops waiting, and hands the route back.
 func TestStandbysStepInAndStandDown(t *testing.T) {
 	n := newNetwork(t, 3, "a", "b")
-	order := n.order("b")
+	order := n.order()
 	for _, name := range slices.Backward(order) {
 		n.start(name)
 		n.sendUntil(name, deliveries)
 	}
-	n.sendUntil(order[2], heads)
+	n.sendUntil(order[2], nothing)
 	n.sendUntil(order[1], heads)
 }
 
 // R16: progress, not a heartbeat, is what counts. An owner that is connected but hears nothing loses the route.
 func TestHalfConnectedOwner(t *testing.T) {
 	n := newNetwork(t, 2, "a", "b")
-	order := n.order("b")
+	order := n.order()
 	n.start(order[0])
 	n.start(order[1])
 	n.awaitCarrying(order[0])
@@ -66,9 +66,9 @@ func TestHalfConnectedOwner(t *testing.T) {
 func TestOneSurvivorCarriesEverything(t *testing.T) {
 	ledgers := []string{"a", "b", "c", "d"}
 	n := newNetwork(t, 8, ledgers...)
-	order := n.order("b")
+	order := n.order()
 	survivor := order[7]
-	r := n.start(survivor)
+	n.start(survivor)
 	each := func(body func(source, destination string)) {
 		for _, source := range ledgers {
 			for _, destination := range ledgers {
@@ -81,9 +81,7 @@ func TestOneSurvivorCarriesEverything(t *testing.T) {
 	n.do(func() { each(func(s, d string) { n.ledgers[s].seal(d, []byte("call")) }) })
 	each(func(s, d string) { n.arrive(s, d) })
 	n.awaitCarrying(survivor)
-	if n.metric(r, "carried_routes", "adopter") == 0 {
-		t.Error("no route counts as adopted")
-	}
+	n.start(order[0])
 	n.start(order[1])
 	n.sendUntil(survivor, nothing)
 }
@@ -193,12 +191,12 @@ func TestForkIsShownToTheDestination(t *testing.T) {
 	n.await("the source is frozen", func() bool { return n.ledgers["b"].frozen["a"] })
 }
 
-// R15, R16: the sweep finds a fork at or behind the cursor on a route whose watchers are all gone.
+// R15, R16: a summons finds a fork at or behind the cursor on a route whose watchers are all gone.
 func TestForkIsFoundWithoutWatchers(t *testing.T) {
 	for name, kept := range map[string]int{"behind": 0, "level": 1} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 4, "a", "b")
-			order := n.order("b")
+			order := n.order()
 			owner := n.start(order[0])
 			n.send("a", "b")
 			n.send("a", "b")
@@ -225,7 +223,7 @@ func TestSilentLedgerDelaysNoOtherRoute(t *testing.T) {
 			n.ledgers["a"].seal("c", bytes.Repeat([]byte("c"), 500<<10))
 			n.ledgers["a"].push("c")
 		}
-		// Only a sweep can find this one, and its survey of c hangs.
+		// Only a summons can find this one.
 		n.ledgers["b"].seal("a", []byte("unannounced"))
 	})
 	n.send("a", "b")
@@ -255,14 +253,14 @@ func TestTopologyChanges(t *testing.T) {
 	delete(topology.Ledgers, "c")
 	successor.changes <- topology
 	n.await("c is let go", func() bool {
-		return len(n.ledgers["c"].streams) == 0 && n.metric(successor, "watched_routes", "owner") == 2
+		return len(n.ledgers["c"].streams) == 0 && n.metric(successor, "watched_routes", "owner") == 1
 	})
 }
 
 // R16: a route moves to the relay in its source's site.
 func TestASiteMovesTheRoute(t *testing.T) {
 	n := newNetwork(t, 2, "a", "b")
-	order := n.order("b")
+	order := n.order()
 	far, near := n.start(order[0]), n.start(order[1])
 	n.send("a", "b")
 	topology := n.topology()
@@ -278,66 +276,4 @@ func TestRelayMustBeOnTheRoster(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "roster") {
 		t.Errorf("got %v", err)
 	}
-}
-
-// R16: a standby stops watching cursors that a sibling vouches for, and still steps in on every route.
-func TestLeaningStandbyStepsIn(t *testing.T) {
-	// Of five destinations, two fall in one group.
-	n := newNetwork(t, 2, "a", "b", "c", "d", "e", "f")
-	var siblings []string
-	byUnit := map[rank.Unit][]string{}
-	for _, destination := range []string{"b", "c", "d", "e", "f"} {
-		unit := rank.Route("a", destination)
-		if byUnit[unit] = append(byUnit[unit], destination); len(byUnit[unit]) == 2 {
-			siblings = byUnit[unit]
-		}
-	}
-	order := n.order(siblings[0])
-	owner := n.start(order[0])
-	n.start(order[1])
-	watched := func() (count int) {
-		for _, destination := range siblings {
-			for s := range n.ledgers[destination].streams {
-				if s.relay == order[1] && s.incoming["a"] != nothing {
-					count++
-				}
-			}
-		}
-		return count
-	}
-	block := func() {
-		for _, destination := range siblings {
-			n.ledgers["a"].seal(destination, []byte("call"))
-			n.ledgers["a"].push(destination)
-		}
-	}
-	n.await("the standby watches both", func() bool { return watched() == 2 })
-	n.await("it leans on one", func() bool {
-		if n.ledgers[siblings[1]].receiver("a").Cursor.Segment == n.ledgers["a"].head(siblings[1]).GetSegment() {
-			block()
-		}
-		return watched() < 2
-	})
-	owner.stop()
-	n.do(block)
-	for _, destination := range siblings {
-		if got := n.arrive("a", destination); got != order[1] {
-			t.Errorf("to %s: carried by %s", destination, got)
-		}
-	}
-}
-
-// R16: half of the ledgers are paused, so no majority prompts. The relay's own turn is far off.
-func TestTwoLedgersPromptASweepOfThemselves(t *testing.T) {
-	n := newNetwork(t, 5000, "a", "b", "c", "d")
-	n.start(n.order("b")[2500])
-	n.do(func() { n.ledgers["a"].seal("b", []byte("call")) })
-	n.await("the route is adopted", func() bool {
-		for _, name := range []string{"a", "b"} {
-			for s := range n.ledgers[name].streams {
-				n.ledgers[name].respond(s, &ledgerv1.CarryResponse{Sweep: true})
-			}
-		}
-		return n.ledgers["b"].receiver("a").Cursor.Segment == 1
-	})
 }

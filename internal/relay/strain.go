@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -15,8 +14,8 @@ const (
 	// A late answer is half forgotten in strainHalfLife, and wholly when the link gives a prompt one.
 	strainHalfLife = 30 * time.Second
 	strainEvery    = 200 * time.Millisecond
-	// A silent stream gets this many strains more, and a relay rests this many between sweeps.
-	silenceStrains, sweepStrains = 8, 16
+	// A silent stream gets this many strains more, and a relay rests this many between audits.
+	silenceStrains, restStrains = 8, 16
 )
 
 // strain is how late most ledgers are answering this relay. When machines are starved everything is late, and
@@ -41,14 +40,13 @@ func (r *relay) strained(now time.Duration) time.Duration {
 	if at := r.strain.measuredAt.Load(); now-time.Duration(at) >= strainEvery &&
 		r.strain.measuredAt.CompareAndSwap(at, int64(now)) {
 		var delays []time.Duration
-		if v := r.view.Load(); v != nil {
-			for _, l := range v.links {
-				if l.delay.by.Load() >= int64(leastStrain) {
-					delays = append(delays, l.delay.faded(now))
-				}
+		links := r.allLinks()
+		for _, l := range links {
+			if l.delay.by.Load() >= int64(leastStrain) {
+				delays = append(delays, l.delay.faded(now))
 			}
-			r.strain.value.Store(int64(strainOf(delays, len(v.links))))
 		}
+		r.strain.value.Store(int64(strainOf(delays, len(links))))
 	}
 	return time.Duration(r.strain.value.Load())
 }
@@ -64,17 +62,6 @@ func (r *relay) strainOn(now time.Duration, e ends) time.Duration {
 
 func (e ends) delay(now time.Duration) time.Duration {
 	return max(e.source.delay.faded(now), e.destination.delay.faded(now))
-}
-
-// prompt returns the view without its late links.
-func (v *view) prompt(now time.Duration) *view {
-	return v.only(func(l *link) bool { return l.delay.faded(now) < leastStrain })
-}
-
-func (v *view) only(keep func(*link) bool) *view {
-	links := maps.Clone(v.links)
-	maps.DeleteFunc(links, func(_ string, l *link) bool { return !keep(l) })
-	return &view{v.roster, v.place, links}
 }
 
 // strainOf takes the delays of those links that have been late.

@@ -12,14 +12,13 @@ func TestOnlyManyLateLedgersStrainARelay(t *testing.T) {
 		links, late int
 		want        time.Duration
 	}{{2, 1, 0}, {2, 2, late}, {60, 15, 0}, {60, 16, late}} {
-		r, v := new(relay), &view{links: map[string]*link{}}
+		r := &relay{links: map[string]*link{}}
 		for i := range c.links {
 			l := new(link)
-			if v.links[fmt.Sprint(i)] = l; i < c.late {
+			if r.links[fmt.Sprint(i)] = l; i < c.late {
 				l.delay.set(now, late)
 			}
 		}
-		r.view.Store(v)
 		if got := r.strained(now); got != c.want {
 			t.Errorf("%d late ledgers of %d make a strain of %v, want %v", c.late, c.links, got, c.want)
 		}

@@ -19,7 +19,8 @@ const (
 	// greetingTimeout covers a handshake made while a whole fleet starts.
 	greetingTimeout = 15 * time.Second
 	// A stream is given up when a request has had no response for silenceTimeout,
-	// plus silencePerKiB for what was sent, unless its connection is moving.
+	// plus silencePerKiB for what was sent, unless its connection is moving. The
+	// transport leaves a node that answers no ping either, and does so far sooner.
 	silenceTimeout = 5 * time.Second
 	silencePerKiB  = 2 * time.Millisecond
 	// Small responses do not keep it past echoTimeout with no echo, which an audit waits for.
@@ -59,8 +60,6 @@ type stream struct {
 	abort  context.CancelCauseFunc
 	now    func() time.Duration
 	strain func(now time.Duration) time.Duration
-	// doubt is called when an answer is overdue.
-	doubt func()
 	// moved counts the bytes that have crossed the connection.
 	moved func() int64
 	wake  chan struct{}
@@ -73,8 +72,11 @@ type stream struct {
 	unsentName string
 	// Only the last interest in each peer matters, which bounds these.
 	outgoing, incoming map[string]ledgerv1.Interest
-	offers             []offer
-	queuedBytes        int
+	// standing are the peers whose heads are wanted anyway, and tracked those whose heads a track has asked for.
+	standing    []string
+	tracked     map[string]bool
+	offers      []offer
+	queuedBytes int
 	// asking says that the next request is to have an echo.
 	asking bool
 	// giveUpAt is zero unless a request awaits a response.
@@ -90,30 +92,12 @@ type stream struct {
 
 func newStream(
 	ctx context.Context, abort context.CancelCauseFunc, now func() time.Duration,
-	strain func(time.Duration) time.Duration, doubt func(),
+	strain func(time.Duration) time.Duration,
 ) *stream {
 	return &stream{
-		ctx: ctx, abort: abort, now: now, strain: strain, doubt: doubt, wake: make(chan struct{}, 1),
+		ctx: ctx, abort: abort, now: now, strain: strain, tracked: map[string]bool{}, wake: make(chan struct{}, 1),
 		outgoing: map[string]ledgerv1.Interest{}, incoming: map[string]ledgerv1.Interest{},
 		moved: func() int64 { return 0 },
-	}
-}
-
-func (s *stream) watchOutgoing(peer string, interest ledgerv1.Interest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.outgoing[peer] = interest
-	s.queued(0)
-}
-
-func (s *stream) watchIncoming(peer string, interest ledgerv1.Interest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.incoming[peer] = interest
-	if interest == ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		wake.Raise(s.wake) // the end of a watch has no answer
-	} else {
-		s.queued(0)
 	}
 }
 
@@ -160,10 +144,8 @@ func (s *stream) queued(bytes int) {
 	}
 	if s.giveUpAt == 0 {
 		s.giveUpAt = now + silenceTimeout
-	} else if giveUpAt := s.giveUpAt + silenceStrains*s.strain(now); now > giveUpAt {
+	} else if now > s.giveUpAt+silenceStrains*s.strain(now) {
 		s.abort(errSilent)
-	} else if now > giveUpAt-silenceTimeout+doubtSilence {
-		s.doubt()
 	}
 	s.giveUpAt += silencePerKiB * time.Duration(bytes>>10)
 	wake.Raise(s.wake)
@@ -234,7 +216,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	asking := s.asking || slices.ContainsFunc(s.offers, func(o offer) bool { return !o.tacit })
-	if !asking && len(s.offers)+len(s.incoming) == 0 {
+	if !asking && len(s.offers)+len(s.incoming)+len(s.outgoing) == 0 {
 		return nil
 	}
 	request := &ledgerv1.CarryRequest{
@@ -242,7 +224,7 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 		// After one tacit request the link pads all others, which only a node that holds has a use for.
 		Tacit: !asking && s.timetable().Interval > 0,
 	}
-	request.Relay, s.unsentName = s.unsentName, ""
+	request.Relay, request.Attends, s.unsentName = s.unsentName, s.unsentName != "", ""
 	if asking {
 		s.asking, s.asked = false, s.now()
 		s.firstAsked, request.Echo = cmp.Or(s.firstAsked, s.asked), uint64(s.asked)
@@ -262,13 +244,4 @@ func (s *stream) take() *ledgerv1.CarryRequest {
 	s.offers = slices.Delete(s.offers, 0, count)
 	s.queuedBytes -= bytes
 	return request
-}
-
-func takeWatches(interests map[string]ledgerv1.Interest) []*ledgerv1.Watch {
-	var watches []*ledgerv1.Watch
-	for peer, interest := range interests {
-		watches = append(watches, &ledgerv1.Watch{Peer: peer, Interest: interest})
-	}
-	clear(interests)
-	return watches
 }

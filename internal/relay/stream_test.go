@@ -13,7 +13,7 @@ func idleStream(t *testing.T) *stream {
 	ctx, abort := context.WithCancelCause(t.Context())
 	t.Cleanup(func() { abort(nil) })
 	return newStream(ctx, abort, func() time.Duration { return 1 },
-		func(time.Duration) time.Duration { return 0 }, func() {})
+		func(time.Duration) time.Duration { return 0 })
 }
 
 // R9: a destination that does not read fills a bounded queue, and a backlog leaves room for live routes.

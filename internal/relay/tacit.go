@@ -13,7 +13,7 @@ import (
 const (
 	// acceptedToTrust is how many answers in a row show that.
 	acceptedToTrust = 2
-	// trustFor is how long after an echo a node is taken to be at work. If it is not, the standbys find out first.
+	// trustFor is how long after an echo a node is taken to be at work. If it is not, the standby finds out first.
 	trustFor = 20 * time.Second
 )
 

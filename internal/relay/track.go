@@ -8,7 +8,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -26,7 +25,6 @@ const (
 type track struct {
 	relay *relay
 	ends
-	unit rank.Unit
 	// changes counts the nodes left since the cursor came to failedAt. These three are for suspectForEver alone.
 	changes     int
 	failedAt    uint64
@@ -40,16 +38,18 @@ type track struct {
 	told     told
 	// root is the destination's trust root for the source.
 	root route.TrustRoot
-	// announced is the destination's announcement that was last offered on from.
-	announced *[]byte
+	// These are the other end's announcements that were last offered on from and on to.
+	offeredFrom, offeredTo *[]byte
 	// fetching is the read that is running, if one is.
 	fetching *fetch
 	carrying bool
+	// adopting says that the relay has stepped in while off duty, and has yet to be the first to deliver.
+	adopting bool
 	// offeredAt is when a delivery last went into to's queue, and moved is to's count at the last progress.
 	offeredAt time.Duration
 	moved     int64
-	// vouch is owed to the siblings, once the lock is released.
-	vouch time.Duration
+	// busyAt is when the head last moved, or zero before the first event.
+	busyAt, mayCheckAt time.Duration
 	// The timer rings at ringAt, or not at all if that is zero.
 	timer      *time.Timer
 	ringAt     time.Duration
@@ -57,8 +57,7 @@ type track struct {
 }
 
 func newTrack(r *relay, e ends) *track {
-	unit := rank.Route(e.source.name, e.destination.name)
-	t := &track{relay: r, ends: e, unit: unit, core: decide.New(r.rank(r.view.Load(), unit))}
+	t := &track{relay: r, ends: e, core: decide.New(e.source.rank())}
 	t.core.SetSpread(e.source.spread() + e.destination.spread())
 	t.carrying = t.core.Status().Carrying
 	return t
@@ -68,34 +67,27 @@ func newTrack(r *relay, e ends) *track {
 // reports whether the track was still open.
 func (t *track) step(event func(now time.Duration)) bool {
 	t.mu.Lock()
-	open := !t.closed
-	if open {
+	defer t.mu.Unlock()
+	if !t.closed && (t.source.ctx.Err() != nil || t.destination.ctx.Err() != nil) {
+		t.retire()
+	}
+	if t.closed {
+		return false
+	}
+	// An adopter would be done before it had heard why it was made.
+	if event != nil || t.busyAt != 0 {
 		t.advance(event)
 	}
-	vouch := t.vouch
-	t.vouch = 0
-	t.mu.Unlock()
-	if vouch != 0 {
-		for _, sibling := range t.relay.siblings(t.unit) {
-			if sibling != t {
-				sibling.step(func(time.Duration) { sibling.core.Vouched(vouch) })
-			}
-		}
-	}
-	return open
+	return true
 }
 
 func (t *track) advance(event func(now time.Duration)) {
-	if t.source.ctx.Err() != nil || t.destination.ctx.Err() != nil {
-		t.retire()
-		return
-	}
 	if s := t.source.stream.Load(); s != t.from {
-		t.from, t.announced, t.told.head = s, nil, 0
+		t.from, t.offeredFrom, t.told.head = s, nil, 0
 		t.core.SourceConnected(s != nil)
 	}
 	if s := t.destination.stream.Load(); s != t.to {
-		t.to, t.told = s, told{head: t.told.head}
+		t.to, t.offeredTo, t.told = s, nil, told{head: t.told.head}
 		t.core.DestinationConnected(s != nil)
 	}
 	t.announce()
@@ -104,9 +96,8 @@ func (t *track) advance(event func(now time.Duration)) {
 	now := t.relay.now()
 	t.core.SetAllowance(t.relay.allowance(now))
 	t.core.SetStrain(t.relay.strainOn(now, t.ends))
-	if t.core.Status().Leaning {
-		t.told.unevenAt = 0 // it is told no cursor
-	}
+	t.core.SetRank(t.source.rank())
+	t.busyAt = cmp.Or(t.busyAt, now)
 	if event != nil {
 		event(now)
 	}
@@ -145,9 +136,6 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 		t.told.watchedAt = cmp.Or(t.told.watchedAt, now)
 		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
 	}
-	if fx.UnwatchDestination {
-		t.to.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_UNSPECIFIED)
-	}
 	// A route whose own links are slow says nothing of the machines that carry the others.
 	if fx.Late > 0 && t.delay(now) < leastStrain {
 		t.relay.observe(now, fx.Late)
@@ -155,7 +143,6 @@ func (t *track) perform(now time.Duration, fx decide.Effects) bool {
 	if fx.DoubtSource {
 		t.source.doubt()
 	}
-	t.vouch = max(t.vouch, fx.Vouch)
 	if fx.Fetch {
 		t.startFetch(fx.FetchAfter)
 	}
@@ -250,6 +237,7 @@ func (t *track) noteRole(carrying bool) {
 	}
 	t.carrying = carrying
 	rank := t.core.Status().Rank
+	t.adopting = carrying && rank >= decide.Watchers
 	t.relay.config.Logger.Debug("role changed", "source", t.source.name, "destination", t.destination.name,
 		"rank", rank, "carrying", carrying)
 	if !carrying {
@@ -257,13 +245,6 @@ func (t *track) noteRole(carrying bool) {
 		return
 	}
 	t.relay.metrics.takeovers.WithLabelValues(roleOf(rank)).Inc()
-	if rank == decide.Watchers-1 {
-		// Where two relays of three are out, other routes have likely lost all three.
-		select {
-		case t.relay.hurry <- struct{}{}:
-		default:
-		}
-	}
 }
 
 func (t *track) complain(now time.Duration, message, detail string) {
@@ -277,14 +258,6 @@ func (t *track) status() decide.Status {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.core.Status()
-}
-
-func (t *track) close() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.closed {
-		t.retire()
-	}
 }
 
 // retire ends the watches before it leaves the map, so it cannot end a successor's.

@@ -321,9 +321,15 @@ type Call struct {
 	// 10 minutes if zero, and 7 days at most.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The payload, in at most one of three forms. JSON is stored compact, with sorted keys.
-	Payload       []byte          `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
-	Text          string          `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
-	Json          *structpb.Value `protobuf:"bytes,9,opt,name=json,proto3" json:"json,omitempty"`
+	Payload []byte          `protobuf:"bytes,7,opt,name=payload,proto3" json:"payload,omitempty"`
+	Text    string          `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	Json    *structpb.Value `protobuf:"bytes,9,opt,name=json,proto3" json:"json,omitempty"`
+	// If set, `after` is met only by a call that was saved with the same series. Give one random name to the calls that
+	// are sent one behind another. It needs rules 5, which `series` in Info shows.
+	Series string `protobuf:"bytes,10,opt,name=series,proto3" json:"series,omitempty"`
+	// Lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out of
+	// index order. Both ledgers need rules 5.
+	Long          bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +427,20 @@ func (x *Call) GetJson() *structpb.Value {
 	return nil
 }
 
+func (x *Call) GetSeries() string {
+	if x != nil {
+		return x.Series
+	}
+	return ""
+}
+
+func (x *Call) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
 // Failure explains a refusal, an unknown fate or an error.
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -512,7 +532,9 @@ type Answer struct {
 	// An earlier attempt saved the call.
 	Duplicate bool `protobuf:"varint,5,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	// Set unless the call is saved.
-	Failure       *Failure `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure *Failure `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The stream will send a Settled for the call. Otherwise an app that asked for one must use Lookup.
+	Waits         bool `protobuf:"varint,7,opt,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +609,13 @@ func (x *Answer) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Answer) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
 }
 
 // Outcome is the end of a call, final on both ledgers.
@@ -1051,7 +1080,9 @@ type CallStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Ask for a response with the plan, at once.
-	WantPlan      bool `protobuf:"varint,2,opt,name=want_plan,json=wantPlan,proto3" json:"want_plan,omitempty"`
+	WantPlan bool `protobuf:"varint,2,opt,name=want_plan,json=wantPlan,proto3" json:"want_plan,omitempty"`
+	// The places in `calls`, from 0 and rising, of those whose records the stream is to send once they are settled.
+	WaitFor       []uint32 `protobuf:"varint,3,rep,packed,name=wait_for,json=waitFor,proto3" json:"wait_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,12 +1131,20 @@ func (x *CallStreamRequest) GetWantPlan() bool {
 	return false
 }
 
+func (x *CallStreamRequest) GetWaitFor() []uint32 {
+	if x != nil {
+		return x.WaitFor
+	}
+	return nil
+}
+
 // CallStreamResponse answers calls. The first comes at once, empty, to say that the stream is accepted.
 type CallStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For any calls sent so far. The gateway's own refusals overtake earlier calls' answers.
-	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	Plan          *Plan     `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Answers       []*Answer  `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	Plan          *Plan      `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Settled       []*Settled `protobuf:"bytes,3,rep,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1193,68 @@ func (x *CallStreamResponse) GetPlan() *Plan {
 	return nil
 }
 
+func (x *CallStreamResponse) GetSettled() []*Settled {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+// Settled ends a stream's wait for one call.
+type Settled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the call's Answer, which came before.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Unset if the gateway has given up the wait. Use Lookup then.
+	Call          *CallStatus `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settled) Reset() {
+	*x = Settled{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settled) ProtoMessage() {}
+
+func (x *Settled) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settled.ProtoReflect.Descriptor instead.
+func (*Settled) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Settled) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Settled) GetCall() *CallStatus {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 // LookupRequest names a call by its service and key, or by its pair and index.
 type LookupRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1172,7 +1273,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1285,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1298,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetService() string {
@@ -1262,7 +1363,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1375,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1388,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1328,7 +1429,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1441,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1454,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WithdrawRequest) GetService() string {
@@ -1381,7 +1482,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1494,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1507,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WithdrawResponse) GetHeight() uint64 {
@@ -1433,7 +1534,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1546,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1559,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CancelRequest) GetService() string {
@@ -1486,7 +1587,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1599,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1612,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelResponse) GetHeight() uint64 {
@@ -1543,7 +1644,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1656,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1669,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -1607,7 +1708,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1720,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1733,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesRequest) GetServices() []string {
@@ -1665,7 +1766,7 @@ func (x *OutcomesRequest) GetEncoding() Encoding {
 
 // OutcomesResponse holds one block's outcomes, or a part of them. The first response comes at once,
 // with only the starting cursor. New blocks without outcomes are reported too, so that cursors advance, and a few
-// of the old ones.
+// of the old ones. After 10 s with no outcome, only the latest block is reported, within 5 s.
 type OutcomesResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Height     uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1679,7 +1780,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1792,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1805,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesResponse) GetHeight() uint64 {
@@ -1744,7 +1845,7 @@ type ListCallsRequest struct {
 	Incoming bool `protobuf:"varint,2,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// The other end, as `ledger` or `ledger/service`. Any if empty.
 	Peer string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
-	// Either if unspecified.
+	// Executed or rolled back if unspecified. PENDING lists the incoming calls that were deferred, ended or not.
 	Verdict Verdict `protobuf:"varint,4,opt,name=verdict,proto3,enum=ferry.v1.Verdict" json:"verdict,omitempty"`
 	// Only calls that ended at or after one block time, and before another. Zero sets no bound.
 	SinceUnixMs int64 `protobuf:"varint,5,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
@@ -1759,7 +1860,7 @@ type ListCallsRequest struct {
 
 func (x *ListCallsRequest) Reset() {
 	*x = ListCallsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1872,7 @@ func (x *ListCallsRequest) String() string {
 func (*ListCallsRequest) ProtoMessage() {}
 
 func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1885,7 @@ func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsRequest.ProtoReflect.Descriptor instead.
 func (*ListCallsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListCallsRequest) GetService() string {
@@ -1857,7 +1958,7 @@ type ListCallsResponse struct {
 
 func (x *ListCallsResponse) Reset() {
 	*x = ListCallsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1970,7 @@ func (x *ListCallsResponse) String() string {
 func (*ListCallsResponse) ProtoMessage() {}
 
 func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1983,7 @@ func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsResponse.ProtoReflect.Descriptor instead.
 func (*ListCallsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCallsResponse) GetCalls() []*EndedCall {
@@ -1933,7 +2034,7 @@ type EndedCall struct {
 
 func (x *EndedCall) Reset() {
 	*x = EndedCall{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2046,7 @@ func (x *EndedCall) String() string {
 func (*EndedCall) ProtoMessage() {}
 
 func (x *EndedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2059,7 @@ func (x *EndedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCall.ProtoReflect.Descriptor instead.
 func (*EndedCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndedCall) GetPair() *Pair {
@@ -2024,6 +2125,120 @@ func (x *EndedCall) GetParent() *Parent {
 	return nil
 }
 
+type ListPendingRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingRequest) Reset() {
+	*x = ListPendingRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingRequest) ProtoMessage() {}
+
+func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
+func (*ListPendingRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListPendingRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ListPendingRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type ListPendingResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Calls  []*PendingCall         `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Zero on the last page. A page before the last may be short, or empty.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPendingResponse) Reset() {
+	*x = ListPendingResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPendingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPendingResponse) ProtoMessage() {}
+
+func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
+func (*ListPendingResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListPendingResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListPendingResponse) GetCalls() []*PendingCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *ListPendingResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // ProveRequest names an outcome at its source by service and key, or else a verdict at its destination
 // by pair, index and height.
 type ProveRequest struct {
@@ -2042,7 +2257,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2269,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2282,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -2122,7 +2337,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2349,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2362,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -2170,7 +2385,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2397,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2410,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2238,7 +2453,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2465,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2478,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2294,6 +2509,339 @@ func (x *QueryResponse) GetJson() *structpb.Value {
 	return nil
 }
 
+type InvokeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Required, and of the same forms as a call's. A call may have the same key. It cannot be withdrawn or looked up.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The payload, in at most one of three forms.
+	Payload       []byte          `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Text          string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Json          *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvokeRequest) Reset() {
+	*x = InvokeRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvokeRequest) ProtoMessage() {}
+
+func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvokeRequest.ProtoReflect.Descriptor instead.
+func (*InvokeRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *InvokeRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *InvokeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *InvokeRequest) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *InvokeRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *InvokeRequest) GetJson() *structpb.Value {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+type InvokeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The finalized block in which the handler succeeded.
+	Height uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// That was for an earlier attempt.
+	Duplicate     bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvokeResponse) Reset() {
+	*x = InvokeResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvokeResponse) ProtoMessage() {}
+
+func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvokeResponse.ProtoReflect.Descriptor instead.
+func (*InvokeResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *InvokeResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *InvokeResponse) GetDuplicate() bool {
+	if x != nil {
+		return x.Duplicate
+	}
+	return false
+}
+
+type LogsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The start of the ledger's history if unset.
+	Cursor        *Cursor  `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Encoding      Encoding `protobuf:"varint,3,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsRequest) Reset() {
+	*x = LogsRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsRequest) ProtoMessage() {}
+
+func (x *LogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
+func (*LogsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LogsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *LogsRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *LogsRequest) GetEncoding() Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return Encoding_ENCODING_UNSPECIFIED
+}
+
+// LogsResponse is framed like OutcomesResponse.
+type LogsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	TimeUnixMs    int64                  `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Logs          []*Log                 `protobuf:"bytes,3,rep,name=logs,proto3" json:"logs,omitempty"`
+	Cursor        *Cursor                `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogsResponse) Reset() {
+	*x = LogsResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogsResponse) ProtoMessage() {}
+
+func (x *LogsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
+func (*LogsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *LogsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LogsResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *LogsResponse) GetLogs() []*Log {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+func (x *LogsResponse) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+// Log is what a handler that succeeded gave to its context.
+type Log struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most one of three forms.
+	Data []byte          `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Text string          `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Json *structpb.Value `protobuf:"bytes,3,opt,name=json,proto3" json:"json,omitempty"`
+	// Its place in the block: resume after it at position + 1.
+	Position      uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Log) Reset() {
+	*x = Log{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Log) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Log) ProtoMessage() {}
+
+func (x *Log) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Log.ProtoReflect.Descriptor instead.
+func (*Log) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Log) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Log) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Log) GetJson() *structpb.Value {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+func (x *Log) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type PairsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One end of each must be a service of the token.
@@ -2304,7 +2852,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2864,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2877,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -2349,7 +2897,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2909,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2922,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -2399,7 +2947,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2959,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2972,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 type InfoResponse struct {
@@ -2436,14 +2984,16 @@ type InfoResponse struct {
 	// About the time on the ledger's clock, from which a dated key takes its date.
 	TimeUnixMs int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// The ledger's rules know the strict form of a call's `after`. Otherwise that is never met.
-	StrictAfter   bool `protobuf:"varint,5,opt,name=strict_after,json=strictAfter,proto3" json:"strict_after,omitempty"`
+	StrictAfter bool `protobuf:"varint,5,opt,name=strict_after,json=strictAfter,proto3" json:"strict_after,omitempty"`
+	// The gateway and the ledger's rules know a call's `series`.
+	Series        bool `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +3005,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +3018,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -2506,19 +3056,42 @@ func (x *InfoResponse) GetStrictAfter() bool {
 	return false
 }
 
+func (x *InfoResponse) GetSeries() bool {
+	if x != nil {
+		return x.Series
+	}
+	return false
+}
+
 type OffersRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Service  string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Encoding Encoding               `protobuf:"varint,2,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
 	// Offer nothing that was decided in this block or before it.
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// How many runs the worker has in progress at once, up to 4,096. It must begin them in the order in which they come,
+	// and vote on every offer. The gateway then takes callers in turns, sends a pair's next run once its last is
+	// answered, and times each call from when the worker can have begun it. If zero, the worker gets every waiting
+	// pair's calls at once, and must come back to each pair within the stall limit.
+	Concurrency uint32 `protobuf:"varint,4,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	// With `concurrency`: the most offers in a run, up to 4,096. If zero, a run has what its pair answers in about a
+	// second, up to 64.
+	MaxRun uint32 `protobuf:"varint,5,opt,name=max_run,json=maxRun,proto3" json:"max_run,omitempty"`
+	// With `concurrency`: this copy shares the service's pairs with the others that say so.
+	Shared bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The last `round` that this copy's earlier stream sent. This stream then takes that one's pairs at once, even if
+	// its gateway hangs.
+	Replaces uint64 `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// With no `max_run`: the worker sends its votes after each 64 offers at most. A pair that answers more than that in
+	// 50 ms then gets longer runs, up to 512, and so waits for fewer round trips.
+	InParts       bool `protobuf:"varint,8,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +3103,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +3116,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -2567,17 +3140,56 @@ func (x *OffersRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *OffersRequest) GetConcurrency() uint32 {
+	if x != nil {
+		return x.Concurrency
+	}
+	return 0
+}
+
+func (x *OffersRequest) GetMaxRun() uint32 {
+	if x != nil {
+		return x.MaxRun
+	}
+	return 0
+}
+
+func (x *OffersRequest) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
+}
+
+func (x *OffersRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *OffersRequest) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
+}
+
 // OffersResponse holds undecided calls. The first response comes at once, and may be empty.
 type OffersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// For a shared stream: a large response follows. On a slow link, send this ballot as a heartbeat until that has come.
+	Coming *Ballot `protobuf:"bytes,2,opt,name=coming,proto3" json:"coming,omitempty"`
+	// For a shared stream, once it has its pairs: a round for `replaces`, in case no run follows.
+	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +3201,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +3214,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -2610,6 +3222,20 @@ func (x *OffersResponse) GetRuns() []*Run {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *OffersResponse) GetComing() *Ballot {
+	if x != nil {
+		return x.Coming
+	}
+	return nil
+}
+
+func (x *OffersResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 // Run is the next undecided calls of one pair. It passes over any that are sure to be rolled back.
@@ -2622,15 +3248,17 @@ type Run struct {
 	// drop the pair's reservations.
 	Restart bool `protobuf:"varint,3,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The finalized block that the run was read at. It never falls within a stream.
-	Height        uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	Offers        []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
+	Height uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	Offers []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
+	// With `restart`: Verdicts may be this many blocks short of `height`, since those have none that the run depends on.
+	SpareBlocks   uint64 `protobuf:"varint,6,opt,name=spare_blocks,json=spareBlocks,proto3" json:"spare_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +3270,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +3283,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -2693,6 +3321,13 @@ func (x *Run) GetOffers() []*Offer {
 	return nil
 }
 
+func (x *Run) GetSpareBlocks() uint64 {
+	if x != nil {
+		return x.SpareBlocks
+	}
+	return 0
+}
+
 // Offer is a call that waits for a vote.
 type Offer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2701,13 +3336,15 @@ type Offer struct {
 	Payload        []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	Text           string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	Json           *structpb.Value        `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The vote may defer the call.
+	Long          bool `protobuf:"varint,6,opt,name=long,proto3" json:"long,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +3356,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +3369,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -2770,6 +3407,13 @@ func (x *Offer) GetJson() *structpb.Value {
 	return nil
 }
 
+func (x *Offer) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
 // Vote is a worker's answer to one offer.
 type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2778,16 +3422,18 @@ type Vote struct {
 	Refuse bool `protobuf:"varint,2,opt,name=refuse,proto3" json:"refuse,omitempty"`
 	// The result, or the reason for refusing, in at most one of three forms. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
-	Result        []byte          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	Text          string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
-	Json          *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
+	Result []byte          `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Text   string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Json   *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
+	// Leave a long call pending, for Complete to end. It overrides the other fields. Any other call fails.
+	Defer         bool `protobuf:"varint,6,opt,name=defer,proto3" json:"defer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +3445,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3458,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -2850,19 +3496,28 @@ func (x *Vote) GetJson() *structpb.Value {
 	return nil
 }
 
+func (x *Vote) GetDefer() bool {
+	if x != nil {
+		return x.Defer
+	}
+	return false
+}
+
 // Ballot is a worker's votes on one run. With none, it says that the worker is still busy with the pair's call.
 type Ballot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	Votes         []*Vote                `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Votes []*Vote                `protobuf:"bytes,3,rep,name=votes,proto3" json:"votes,omitempty"`
+	// The rest of the run gets no votes, because Verdicts or a `restart` has shown that none could count.
+	Dropped       bool `protobuf:"varint,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +3529,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +3542,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -2911,6 +3566,13 @@ func (x *Ballot) GetVotes() []*Vote {
 	return nil
 }
 
+func (x *Ballot) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
 type VoteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ballots       []*Ballot              `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
@@ -2920,7 +3582,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3594,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3607,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -2956,6 +3618,9 @@ func (x *VoteRequest) GetBallots() []*Ballot {
 }
 
 // VoteResponse comes once the votes are in finalized blocks. Only Verdicts tells what was decided.
+//
+// For the runs of a stream that states its `concurrency` it comes, with no height, as soon as that stream's gateway has
+// the votes. The stream ends if they cannot be submitted.
 type VoteResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -2967,7 +3632,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3644,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3657,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -3009,6 +3674,245 @@ func (x *VoteResponse) GetVoid() uint32 {
 	return 0
 }
 
+// CompleteRequest is for a call whose pending verdict the worker has seen in Verdicts.
+type CompleteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Roll the call back. Otherwise it is executed.
+	Refuse bool `protobuf:"varint,3,opt,name=refuse,proto3" json:"refuse,omitempty"`
+	// The result, or the reason for refusing, in at most one of three forms.
+	Result        []byte          `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Text          string          `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Json          *structpb.Value `protobuf:"bytes,6,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteRequest) Reset() {
+	*x = CompleteRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteRequest) ProtoMessage() {}
+
+func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
+func (*CompleteRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *CompleteRequest) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CompleteRequest) GetRefuse() bool {
+	if x != nil {
+		return x.Refuse
+	}
+	return false
+}
+
+func (x *CompleteRequest) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *CompleteRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *CompleteRequest) GetJson() *structpb.Value {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+// CompleteResponse says that the call is not pending as of a block. Only Verdicts tells how it ended.
+type CompleteResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// This attempt had no effect. An earlier one, a cancel or the deadline came first, or the call was never deferred.
+	Void          bool `protobuf:"varint,2,opt,name=void,proto3" json:"void,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompleteResponse) Reset() {
+	*x = CompleteResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteResponse) ProtoMessage() {}
+
+func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
+func (*CompleteResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *CompleteResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *CompleteResponse) GetVoid() bool {
+	if x != nil {
+		return x.Void
+	}
+	return false
+}
+
+type AppliedRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The cursor of Verdicts that the worker has stored.
+	Cursor *Cursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The worker will report no more, so its silence is no sign of trouble.
+	Stop          bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedRequest) Reset() {
+	*x = AppliedRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedRequest) ProtoMessage() {}
+
+func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
+func (*AppliedRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *AppliedRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *AppliedRequest) GetCursor() *Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *AppliedRequest) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+type AppliedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppliedResponse) Reset() {
+	*x = AppliedResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppliedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppliedResponse) ProtoMessage() {}
+
+func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
+func (*AppliedResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+}
+
 type VerdictsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -3021,7 +3925,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3937,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3950,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -3083,7 +3987,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3999,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +4012,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -3146,7 +4050,7 @@ type Decision struct {
 	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Verdict Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=ferry.v1.Verdict" json:"verdict,omitempty"`
 	Reason  Reason                 `protobuf:"varint,4,opt,name=reason,proto3,enum=ferry.v1.Reason" json:"reason,omitempty"`
-	// The payload of an executed call, in at most one of three forms.
+	// The payload of an executed or pending call, in at most one of three forms.
 	Payload []byte          `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
 	Text    string          `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
 	Json    *structpb.Value `protobuf:"bytes,7,opt,name=json,proto3" json:"json,omitempty"`
@@ -3157,14 +4061,16 @@ type Decision struct {
 	// Its place in the block: resume after it at position + 1.
 	Position uint32 `protobuf:"varint,11,opt,name=position,proto3" json:"position,omitempty"`
 	// The block that decided it.
-	Height        uint64 `protobuf:"varint,12,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,12,opt,name=height,proto3" json:"height,omitempty"`
+	// This is the second verdict of a long call. It comes out of index order, and only the first has the payload.
+	WasPending    bool `protobuf:"varint,13,opt,name=was_pending,json=wasPending,proto3" json:"was_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +4082,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +4095,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -3276,11 +4182,18 @@ func (x *Decision) GetHeight() uint64 {
 	return 0
 }
 
+func (x *Decision) GetWasPending() bool {
+	if x != nil {
+		return x.WasPending
+	}
+	return false
+}
+
 var File_ferry_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xdf\x01\n" +
+	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x8b\x02\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
@@ -3291,20 +4204,24 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x18\n" +
 	"\apayload\x18\a \x01(\fR\apayload\x12\x12\n" +
 	"\x04text\x18\b \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\t \x01(\v2\x16.google.protobuf.ValueR\x04json\"\xa9\x01\n" +
+	"\x04json\x18\t \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x16\n" +
+	"\x06series\x18\n" +
+	" \x01(\tR\x06series\x12\x12\n" +
+	"\x04long\x18\v \x01(\bR\x04long\"\xa9\x01\n" +
 	"\aFailure\x12%\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x0f.ferry.v1.CauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x05retry\x18\x03 \x01(\x0e2\x0f.ferry.v1.RetryR\x05retry\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\tR\x03key\"\xc1\x01\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"\xd7\x01\n" +
 	"\x06Answer\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\"\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x0e.ferry.v1.FateR\x04fate\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
-	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\"\x85\x03\n" +
+	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\x12\x14\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\"\x85\x03\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -3336,13 +4253,18 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04cuts\x18\x01 \x03(\v2\r.ferry.v1.CutR\x04cuts\"9\n" +
 	"\x03Cut\x12\x19\n" +
 	"\bearly_us\x18\x01 \x01(\x03R\aearlyUs\x12\x17\n" +
-	"\alate_us\x18\x02 \x01(\x03R\x06lateUs\"V\n" +
+	"\alate_us\x18\x02 \x01(\x03R\x06lateUs\"q\n" +
 	"\x11CallStreamRequest\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\x12\x1b\n" +
-	"\twant_plan\x18\x02 \x01(\bR\bwantPlan\"d\n" +
+	"\twant_plan\x18\x02 \x01(\bR\bwantPlan\x12\x19\n" +
+	"\bwait_for\x18\x03 \x03(\rR\awaitFor\"\x91\x01\n" +
 	"\x12CallStreamResponse\x12*\n" +
 	"\aanswers\x18\x01 \x03(\v2\x10.ferry.v1.AnswerR\aanswers\x12\"\n" +
-	"\x04plan\x18\x02 \x01(\v2\x0e.ferry.v1.PlanR\x04plan\"\xd8\x01\n" +
+	"\x04plan\x18\x02 \x01(\v2\x0e.ferry.v1.PlanR\x04plan\x12+\n" +
+	"\asettled\x18\x03 \x03(\v2\x11.ferry.v1.SettledR\asettled\"O\n" +
+	"\aSettled\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
+	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\"\xd8\x01\n" +
 	"\rLookupRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
@@ -3409,7 +4331,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
 	"\x06waived\x18\b \x01(\bR\x06waived\x12(\n" +
-	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\"\xad\x01\n" +
+	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\"B\n" +
+	"\x12ListPendingRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"n\n" +
+	"\x13ListPendingResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
+	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.PendingCallR\x05calls\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"\xad\x01\n" +
 	"\fProveRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -3429,54 +4358,105 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\fR\x06output\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x04 \x01(\v2\x16.google.protobuf.ValueR\x04json\"4\n" +
+	"\x04json\x18\x04 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\x95\x01\n" +
+	"\rInvokeRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"F\n" +
+	"\x0eInvokeResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1c\n" +
+	"\tduplicate\x18\x02 \x01(\bR\tduplicate\"\x81\x01\n" +
+	"\vLogsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12.\n" +
+	"\bencoding\x18\x03 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\"\x95\x01\n" +
+	"\fLogsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
+	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
+	"timeUnixMs\x12!\n" +
+	"\x04logs\x18\x03 \x03(\v2\r.ferry.v1.LogR\x04logs\x12(\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"u\n" +
+	"\x03Log\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
+	"\x04json\x18\x03 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\"4\n" +
 	"\fPairsRequest\x12$\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x0e.ferry.v1.PairR\x05pairs\"S\n" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"\r\n" +
-	"\vInfoRequest\"\x9f\x01\n" +
+	"\vInfoRequest\"\xb7\x01\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bservices\x18\x03 \x03(\tR\bservices\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
 	"timeUnixMs\x12!\n" +
-	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\"x\n" +
+	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
+	"\x06series\x18\x06 \x01(\bR\x06series\"\x82\x02\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"3\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12 \n" +
+	"\vconcurrency\x18\x04 \x01(\rR\vconcurrency\x12\x17\n" +
+	"\amax_run\x18\x05 \x01(\rR\x06maxRun\x12\x16\n" +
+	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\x04R\breplaces\x12\x19\n" +
+	"\bin_parts\x18\b \x01(\bR\ainParts\"s\n" +
 	"\x0eOffersResponse\x12!\n" +
-	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\"\x9a\x01\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\x12(\n" +
+	"\x06coming\x18\x02 \x01(\v2\x10.ferry.v1.BallotR\x06coming\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"\xbd\x01\n" +
 	"\x03Run\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
-	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\"\xa1\x01\n" +
+	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\x12!\n" +
+	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xb5\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\x8c\x01\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x12\n" +
+	"\x04long\x18\x06 \x01(\bR\x04long\"\xa2\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"h\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x14\n" +
+	"\x05defer\x18\x06 \x01(\bR\x05defer\"\x82\x01\n" +
 	"\x06Ballot\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
-	"\x05votes\x18\x03 \x03(\v2\x0e.ferry.v1.VoteR\x05votes\"9\n" +
+	"\x05votes\x18\x03 \x03(\v2\x0e.ferry.v1.VoteR\x05votes\x12\x18\n" +
+	"\adropped\x18\x04 \x01(\bR\adropped\"9\n" +
 	"\vVoteRequest\x12*\n" +
 	"\aballots\x18\x01 \x03(\v2\x10.ferry.v1.BallotR\aballots\":\n" +
 	"\fVoteResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
-	"\x04void\x18\x02 \x01(\rR\x04void\"\x85\x01\n" +
+	"\x04void\x18\x02 \x01(\rR\x04void\"\xbb\x01\n" +
+	"\x0fCompleteRequest\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06refuse\x18\x03 \x01(\bR\x06refuse\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\fR\x06result\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x12*\n" +
+	"\x04json\x18\x06 \x01(\v2\x16.google.protobuf.ValueR\x04json\">\n" +
+	"\x10CompleteResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
+	"\x04void\x18\x02 \x01(\bR\x04void\"h\n" +
+	"\x0eAppliedRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12\x12\n" +
+	"\x04stop\x18\x03 \x01(\bR\x04stop\"\x11\n" +
+	"\x0fAppliedResponse\"\x85\x01\n" +
 	"\x0fVerdictsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12.\n" +
@@ -3486,7 +4466,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x9b\x03\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xbc\x03\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -3502,7 +4482,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	" \x01(\v2\x16.google.protobuf.ValueR\n" +
 	"resultJson\x12\x1a\n" +
 	"\bposition\x18\v \x01(\rR\bposition\x12\x16\n" +
-	"\x06height\x18\f \x01(\x04R\x06height*J\n" +
+	"\x06height\x18\f \x01(\x04R\x06height\x12\x1f\n" +
+	"\vwas_pending\x18\r \x01(\bR\n" +
+	"wasPending*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
@@ -3537,7 +4519,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xc2\a\n" +
+	"\fFATE_UNKNOWN\x10\x032\x87\n" +
+	"\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -3547,14 +4530,19 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bWithdraw\x12\x19.ferry.v1.WithdrawRequest\x1a\x1a.ferry.v1.WithdrawResponse\x12;\n" +
 	"\x06Cancel\x12\x17.ferry.v1.CancelRequest\x1a\x18.ferry.v1.CancelResponse\x12C\n" +
 	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x12D\n" +
-	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x128\n" +
+	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x12J\n" +
+	"\vListPending\x12\x1c.ferry.v1.ListPendingRequest\x1a\x1d.ferry.v1.ListPendingResponse\x128\n" +
 	"\x05Prove\x12\x16.ferry.v1.ProveRequest\x1a\x17.ferry.v1.ProveResponse\x128\n" +
-	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x128\n" +
+	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x12;\n" +
+	"\x06Invoke\x12\x17.ferry.v1.InvokeRequest\x1a\x18.ferry.v1.InvokeResponse\x127\n" +
+	"\x04Logs\x12\x15.ferry.v1.LogsRequest\x1a\x16.ferry.v1.LogsResponse0\x01\x128\n" +
 	"\x05Pairs\x12\x16.ferry.v1.PairsRequest\x1a\x17.ferry.v1.PairsResponse\x125\n" +
 	"\x04Info\x12\x15.ferry.v1.InfoRequest\x1a\x16.ferry.v1.InfoResponse\x12=\n" +
 	"\x06Offers\x12\x17.ferry.v1.OffersRequest\x1a\x18.ferry.v1.OffersResponse0\x01\x125\n" +
-	"\x04Vote\x12\x15.ferry.v1.VoteRequest\x1a\x16.ferry.v1.VoteResponse\x12C\n" +
-	"\bVerdicts\x12\x19.ferry.v1.VerdictsRequest\x1a\x1a.ferry.v1.VerdictsResponse0\x01B.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\x04Vote\x12\x15.ferry.v1.VoteRequest\x1a\x16.ferry.v1.VoteResponse\x12A\n" +
+	"\bComplete\x12\x19.ferry.v1.CompleteRequest\x1a\x1a.ferry.v1.CompleteResponse\x12C\n" +
+	"\bVerdicts\x12\x19.ferry.v1.VerdictsRequest\x1a\x1a.ferry.v1.VerdictsResponse0\x01\x12>\n" +
+	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_ferry_v1_gateway_proto_rawDescOnce sync.Once
@@ -3569,76 +4557,89 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_ferry_v1_gateway_proto_goTypes = []any{
-	(Encoding)(0),              // 0: ferry.v1.Encoding
-	(Cause)(0),                 // 1: ferry.v1.Cause
-	(Retry)(0),                 // 2: ferry.v1.Retry
-	(Fate)(0),                  // 3: ferry.v1.Fate
-	(*Call)(nil),               // 4: ferry.v1.Call
-	(*Failure)(nil),            // 5: ferry.v1.Failure
-	(*Answer)(nil),             // 6: ferry.v1.Answer
-	(*Outcome)(nil),            // 7: ferry.v1.Outcome
-	(*CallRequest)(nil),        // 8: ferry.v1.CallRequest
-	(*CallResponse)(nil),       // 9: ferry.v1.CallResponse
-	(*CallBatchRequest)(nil),   // 10: ferry.v1.CallBatchRequest
-	(*CallBatchResponse)(nil),  // 11: ferry.v1.CallBatchResponse
-	(*Plan)(nil),               // 12: ferry.v1.Plan
-	(*Cut)(nil),                // 13: ferry.v1.Cut
-	(*CallStreamRequest)(nil),  // 14: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil), // 15: ferry.v1.CallStreamResponse
-	(*LookupRequest)(nil),      // 16: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),     // 17: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),    // 18: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),   // 19: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),      // 20: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),     // 21: ferry.v1.CancelResponse
-	(*Cursor)(nil),             // 22: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),    // 23: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),   // 24: ferry.v1.OutcomesResponse
-	(*ListCallsRequest)(nil),   // 25: ferry.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),  // 26: ferry.v1.ListCallsResponse
-	(*EndedCall)(nil),          // 27: ferry.v1.EndedCall
-	(*ProveRequest)(nil),       // 28: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),      // 29: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),       // 30: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),      // 31: ferry.v1.QueryResponse
-	(*PairsRequest)(nil),       // 32: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),      // 33: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),        // 34: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),       // 35: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),      // 36: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),     // 37: ferry.v1.OffersResponse
-	(*Run)(nil),                // 38: ferry.v1.Run
-	(*Offer)(nil),              // 39: ferry.v1.Offer
-	(*Vote)(nil),               // 40: ferry.v1.Vote
-	(*Ballot)(nil),             // 41: ferry.v1.Ballot
-	(*VoteRequest)(nil),        // 42: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),       // 43: ferry.v1.VoteResponse
-	(*VerdictsRequest)(nil),    // 44: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),   // 45: ferry.v1.VerdictsResponse
-	(*Decision)(nil),           // 46: ferry.v1.Decision
-	(*structpb.Value)(nil),     // 47: google.protobuf.Value
-	(*Pair)(nil),               // 48: ferry.v1.Pair
-	(Verdict)(0),               // 49: ferry.v1.Verdict
-	(Reason)(0),                // 50: ferry.v1.Reason
-	(*Parent)(nil),             // 51: ferry.v1.Parent
-	(*CallStatus)(nil),         // 52: ferry.v1.CallStatus
-	(*PairStatus)(nil),         // 53: ferry.v1.PairStatus
+	(Encoding)(0),               // 0: ferry.v1.Encoding
+	(Cause)(0),                  // 1: ferry.v1.Cause
+	(Retry)(0),                  // 2: ferry.v1.Retry
+	(Fate)(0),                   // 3: ferry.v1.Fate
+	(*Call)(nil),                // 4: ferry.v1.Call
+	(*Failure)(nil),             // 5: ferry.v1.Failure
+	(*Answer)(nil),              // 6: ferry.v1.Answer
+	(*Outcome)(nil),             // 7: ferry.v1.Outcome
+	(*CallRequest)(nil),         // 8: ferry.v1.CallRequest
+	(*CallResponse)(nil),        // 9: ferry.v1.CallResponse
+	(*CallBatchRequest)(nil),    // 10: ferry.v1.CallBatchRequest
+	(*CallBatchResponse)(nil),   // 11: ferry.v1.CallBatchResponse
+	(*Plan)(nil),                // 12: ferry.v1.Plan
+	(*Cut)(nil),                 // 13: ferry.v1.Cut
+	(*CallStreamRequest)(nil),   // 14: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil),  // 15: ferry.v1.CallStreamResponse
+	(*Settled)(nil),             // 16: ferry.v1.Settled
+	(*LookupRequest)(nil),       // 17: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),      // 18: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),     // 19: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),    // 20: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),       // 21: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),      // 22: ferry.v1.CancelResponse
+	(*Cursor)(nil),              // 23: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),     // 24: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),    // 25: ferry.v1.OutcomesResponse
+	(*ListCallsRequest)(nil),    // 26: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),   // 27: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),           // 28: ferry.v1.EndedCall
+	(*ListPendingRequest)(nil),  // 29: ferry.v1.ListPendingRequest
+	(*ListPendingResponse)(nil), // 30: ferry.v1.ListPendingResponse
+	(*ProveRequest)(nil),        // 31: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),       // 32: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),        // 33: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),       // 34: ferry.v1.QueryResponse
+	(*InvokeRequest)(nil),       // 35: ferry.v1.InvokeRequest
+	(*InvokeResponse)(nil),      // 36: ferry.v1.InvokeResponse
+	(*LogsRequest)(nil),         // 37: ferry.v1.LogsRequest
+	(*LogsResponse)(nil),        // 38: ferry.v1.LogsResponse
+	(*Log)(nil),                 // 39: ferry.v1.Log
+	(*PairsRequest)(nil),        // 40: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),       // 41: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),         // 42: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),        // 43: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),       // 44: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),      // 45: ferry.v1.OffersResponse
+	(*Run)(nil),                 // 46: ferry.v1.Run
+	(*Offer)(nil),               // 47: ferry.v1.Offer
+	(*Vote)(nil),                // 48: ferry.v1.Vote
+	(*Ballot)(nil),              // 49: ferry.v1.Ballot
+	(*VoteRequest)(nil),         // 50: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),        // 51: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),     // 52: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),    // 53: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),      // 54: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),     // 55: ferry.v1.AppliedResponse
+	(*VerdictsRequest)(nil),     // 56: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),    // 57: ferry.v1.VerdictsResponse
+	(*Decision)(nil),            // 58: ferry.v1.Decision
+	(*structpb.Value)(nil),      // 59: google.protobuf.Value
+	(*Pair)(nil),                // 60: ferry.v1.Pair
+	(Verdict)(0),                // 61: ferry.v1.Verdict
+	(Reason)(0),                 // 62: ferry.v1.Reason
+	(*Parent)(nil),              // 63: ferry.v1.Parent
+	(*CallStatus)(nil),          // 64: ferry.v1.CallStatus
+	(*PendingCall)(nil),         // 65: ferry.v1.PendingCall
+	(*PairStatus)(nil),          // 66: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	47, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	59, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	48, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	49, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	50, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	47, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	51, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	60, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	61, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	62, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	59, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	63, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
 	4,  // 10: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	48, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	60, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 12: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 13: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 14: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -3646,82 +4647,105 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	4,  // 16: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
 	6,  // 17: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	12, // 18: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	48, // 19: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,  // 20: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	52, // 21: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	47, // 22: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	52, // 23: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	52, // 24: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	22, // 25: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 26: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	7,  // 27: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	22, // 28: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	49, // 29: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	22, // 30: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	27, // 31: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	22, // 32: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	48, // 33: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	49, // 34: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	50, // 35: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	51, // 36: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	48, // 37: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	47, // 38: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	47, // 39: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	48, // 40: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	53, // 41: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 42: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	38, // 43: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	48, // 44: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	39, // 45: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	47, // 46: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	47, // 47: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	48, // 48: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	40, // 49: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	41, // 50: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	22, // 51: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 52: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	46, // 53: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	22, // 54: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	48, // 55: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	49, // 56: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	50, // 57: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	47, // 58: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	47, // 59: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 60: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 61: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	14, // 62: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	16, // 63: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	18, // 64: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	20, // 65: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	23, // 66: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	25, // 67: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	28, // 68: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	30, // 69: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	32, // 70: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	34, // 71: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	36, // 72: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	42, // 73: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	44, // 74: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	9,  // 75: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 76: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	15, // 77: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	17, // 78: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	19, // 79: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	21, // 80: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	24, // 81: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	26, // 82: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	29, // 83: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	31, // 84: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	33, // 85: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	35, // 86: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	37, // 87: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	43, // 88: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	45, // 89: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	75, // [75:90] is the sub-list for method output_type
-	60, // [60:75] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	16, // 19: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
+	64, // 20: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	60, // 21: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,  // 22: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	64, // 23: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	59, // 24: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	64, // 25: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	64, // 26: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	23, // 27: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 28: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	7,  // 29: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	23, // 30: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	61, // 31: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	23, // 32: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	28, // 33: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	23, // 34: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	60, // 35: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	61, // 36: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	62, // 37: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	63, // 38: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	65, // 39: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	60, // 40: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	59, // 41: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	59, // 42: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	59, // 43: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	23, // 44: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 45: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	39, // 46: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	23, // 47: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	59, // 48: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	60, // 49: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	66, // 50: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 51: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	46, // 52: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	49, // 53: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	60, // 54: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	47, // 55: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	59, // 56: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	59, // 57: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	60, // 58: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	48, // 59: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	49, // 60: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	60, // 61: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	59, // 62: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	23, // 63: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	23, // 64: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 65: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	58, // 66: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	23, // 67: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	60, // 68: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	61, // 69: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	62, // 70: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	59, // 71: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	59, // 72: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	8,  // 73: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	10, // 74: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	14, // 75: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	17, // 76: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	19, // 77: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	21, // 78: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	24, // 79: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	26, // 80: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	29, // 81: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	31, // 82: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	33, // 83: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	35, // 84: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	37, // 85: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	40, // 86: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	42, // 87: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	44, // 88: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	50, // 89: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	52, // 90: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	56, // 91: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	54, // 92: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	9,  // 93: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 94: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	15, // 95: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	18, // 96: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	20, // 97: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	22, // 98: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	25, // 99: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	27, // 100: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	30, // 101: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	32, // 102: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	34, // 103: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	36, // 104: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	38, // 105: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	41, // 106: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	43, // 107: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	45, // 108: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	51, // 109: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	53, // 110: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	57, // 111: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	55, // 112: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	93, // [93:113] is the sub-list for method output_type
+	73, // [73:93] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -3736,7 +4760,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

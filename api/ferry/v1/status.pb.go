@@ -30,6 +30,8 @@ const (
 	Verdict_VERDICT_UNSPECIFIED Verdict = 0
 	Verdict_VERDICT_EXECUTED    Verdict = 1
 	Verdict_VERDICT_ROLLED_BACK Verdict = 2
+	// The service has deferred a long call, which will get a second verdict. No outcome has this.
+	Verdict_VERDICT_PENDING Verdict = 3
 )
 
 // Enum value maps for Verdict.
@@ -38,11 +40,13 @@ var (
 		0: "VERDICT_UNSPECIFIED",
 		1: "VERDICT_EXECUTED",
 		2: "VERDICT_ROLLED_BACK",
+		3: "VERDICT_PENDING",
 	}
 	Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
 		"VERDICT_EXECUTED":    1,
 		"VERDICT_ROLLED_BACK": 2,
+		"VERDICT_PENDING":     3,
 	}
 )
 
@@ -151,7 +155,7 @@ const (
 	Stage_STAGE_NOT_FOUND Stage = 1
 	// The key is barred for ever.
 	Stage_STAGE_WITHDRAWN Stage = 2
-	// Saved; its receipt has not arrived.
+	// Saved; the destination has not said how it ends.
 	Stage_STAGE_SAVED Stage = 3
 	// The verdict is known and stands; its handler has not succeeded yet.
 	Stage_STAGE_DECIDED Stage = 4
@@ -354,7 +358,9 @@ type CallStatus struct {
 	// The digest of the call's destination, lane and payload, which tells a resend from a reused key.
 	ContentDigest []byte `protobuf:"bytes,15,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
 	// Set if a handler made the call.
-	Parent        *Parent `protobuf:"bytes,16,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent *Parent `protobuf:"bytes,16,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The destination has deferred the call. Its stage is still SAVED.
+	Pending       bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +505,13 @@ func (x *CallStatus) GetParent() *Parent {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *CallStatus) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // Parent is the call whose handler made another. If the pair ends at this ledger, that was its Execute
@@ -650,7 +663,13 @@ type PairStatus struct {
 	// Destination: how often a worker's votes on the pair have become void.
 	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
 	// Destination: nothing is decided until the source acks results, whatever hold came first.
-	AwaitsAck     bool `protobuf:"varint,14,opt,name=awaits_ack,json=awaitsAck,proto3" json:"awaits_ack,omitempty"`
+	AwaitsAck bool `protobuf:"varint,14,opt,name=awaits_ack,json=awaitsAck,proto3" json:"awaits_ack,omitempty"`
+	// Destination: a worker has had the first call in hand, so its stall limit runs however busy the worker is.
+	HandedOver bool `protobuf:"varint,15,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	// Source: no pending call has a lower index. It is 0 if none is pending.
+	FirstPending uint64 `protobuf:"varint,16,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
+	// Source: if set, the hold is that of this long call's outcome. It holds up only other calls that were pending.
+	HeldIndex     uint64 `protobuf:"varint,17,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +802,27 @@ func (x *PairStatus) GetAwaitsAck() bool {
 	return false
 }
 
+func (x *PairStatus) GetHandedOver() bool {
+	if x != nil {
+		return x.HandedOver
+	}
+	return false
+}
+
+func (x *PairStatus) GetFirstPending() uint64 {
+	if x != nil {
+		return x.FirstPending
+	}
+	return 0
+}
+
+func (x *PairStatus) GetHeldIndex() uint64 {
+	if x != nil {
+		return x.HeldIndex
+	}
+	return 0
+}
+
 // RouteStatus is one ledger's view of its two routes with a peer.
 type RouteStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -815,7 +855,14 @@ type RouteStatus struct {
 	// Those of the unsettled calls whose receipts have arrived.
 	Answered uint64 `protobuf:"varint,17,opt,name=answered,proto3" json:"answered,omitempty"`
 	// This ledger's admin has stopped new calls to and from the peer.
-	Suspended     bool `protobuf:"varint,18,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,18,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Long calls to the peer that have no outcome, and those of them that are pending there.
+	LongCalls uint64 `protobuf:"varint,19,opt,name=long_calls,json=longCalls,proto3" json:"long_calls,omitempty"`
+	Pending   uint64 `protobuf:"varint,20,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Calls from the peer that are pending here.
+	Deferred uint64 `protobuf:"varint,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	// Those of them whose Abandon handlers failed at their deadlines.
+	Overdue       uint64 `protobuf:"varint,22,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,12 +1023,41 @@ func (x *RouteStatus) GetSuspended() bool {
 	return false
 }
 
+func (x *RouteStatus) GetLongCalls() uint64 {
+	if x != nil {
+		return x.LongCalls
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetPending() uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetDeferred() uint64 {
+	if x != nil {
+		return x.Deferred
+	}
+	return 0
+}
+
+func (x *RouteStatus) GetOverdue() uint64 {
+	if x != nil {
+		return x.Overdue
+	}
+	return 0
+}
+
 // WaitingCall is an undecided call in a pair's inbox.
 type WaitingCall struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	DeadlineUnixMs int64                  `protobuf:"varint,2,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
 	Payload        []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Long           bool                   `protobuf:"varint,4,opt,name=long,proto3" json:"long,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1037,6 +1113,83 @@ func (x *WaitingCall) GetPayload() []byte {
 	return nil
 }
 
+func (x *WaitingCall) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
+// PendingCall is a long call that its destination has deferred, and not ended.
+type PendingCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The block that deferred it. For a worker, that block of Verdicts has the payload.
+	Height         uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	DeadlineUnixMs int64  `protobuf:"varint,4,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PendingCall) Reset() {
+	*x = PendingCall{}
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingCall) ProtoMessage() {}
+
+func (x *PendingCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
+func (*PendingCall) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PendingCall) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *PendingCall) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingCall) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PendingCall) GetDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
 var File_ferry_v1_status_proto protoreflect.FileDescriptor
 
 const file_ferry_v1_status_proto_rawDesc = "" +
@@ -1045,7 +1198,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xb8\x04\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xd2\x04\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1065,7 +1218,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x0fsettled_unix_ms\x18\r \x01(\x03R\rsettledUnixMs\x12\x16\n" +
 	"\x06waived\x18\x0e \x01(\bR\x06waived\x12%\n" +
 	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
-	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\"B\n" +
+	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
+	"\apending\x18\x11 \x01(\bR\apending\"B\n" +
 	"\x06Parent\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
@@ -1073,7 +1227,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_calls\x18\x03 \x01(\x04R\bmaxCalls\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xbf\x03\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xa4\x04\n" +
 	"\n" +
 	"PairStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x16\n" +
@@ -1092,7 +1246,12 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"holdDetail\x12\x14\n" +
 	"\x05round\x18\r \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
-	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\"\xb0\x04\n" +
+	"awaits_ack\x18\x0e \x01(\bR\tawaitsAck\x12\x1f\n" +
+	"\vhanded_over\x18\x0f \x01(\bR\n" +
+	"handedOver\x12#\n" +
+	"\rfirst_pending\x18\x10 \x01(\x04R\ffirstPending\x12\x1d\n" +
+	"\n" +
+	"held_index\x18\x11 \x01(\x04R\theldIndex\"\x9f\x05\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1113,15 +1272,27 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\vcursor_link\x18\x10 \x01(\fR\n" +
 	"cursorLink\x12\x1a\n" +
 	"\banswered\x18\x11 \x01(\x04R\banswered\x12\x1c\n" +
-	"\tsuspended\x18\x12 \x01(\bR\tsuspended\"g\n" +
+	"\tsuspended\x18\x12 \x01(\bR\tsuspended\x12\x1d\n" +
+	"\n" +
+	"long_calls\x18\x13 \x01(\x04R\tlongCalls\x12\x18\n" +
+	"\apending\x18\x14 \x01(\x04R\apending\x12\x1a\n" +
+	"\bdeferred\x18\x15 \x01(\x04R\bdeferred\x12\x18\n" +
+	"\aoverdue\x18\x16 \x01(\x04R\aoverdue\"{\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload*Q\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
+	"\x04long\x18\x04 \x01(\bR\x04long\"\x89\x01\n" +
+	"\vPendingCall\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06height\x18\x03 \x01(\x04R\x06height\x12(\n" +
+	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs*f\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_EXECUTED\x10\x01\x12\x17\n" +
-	"\x13VERDICT_ROLLED_BACK\x10\x02*\xb9\x01\n" +
+	"\x13VERDICT_ROLLED_BACK\x10\x02\x12\x13\n" +
+	"\x0fVERDICT_PENDING\x10\x03*\xb9\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_REFUSED\x10\x01\x12\x12\n" +
@@ -1159,7 +1330,7 @@ func file_ferry_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ferry_v1_status_proto_goTypes = []any{
 	(Verdict)(0),        // 0: ferry.v1.Verdict
 	(Reason)(0),         // 1: ferry.v1.Reason
@@ -1172,6 +1343,7 @@ var file_ferry_v1_status_proto_goTypes = []any{
 	(*PairStatus)(nil),  // 8: ferry.v1.PairStatus
 	(*RouteStatus)(nil), // 9: ferry.v1.RouteStatus
 	(*WaitingCall)(nil), // 10: ferry.v1.WaitingCall
+	(*PendingCall)(nil), // 11: ferry.v1.PendingCall
 }
 var file_ferry_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ferry.v1.CallStatus.stage:type_name -> ferry.v1.Stage
@@ -1185,11 +1357,12 @@ var file_ferry_v1_status_proto_depIdxs = []int32{
 	3,  // 8: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
 	7,  // 9: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
 	7,  // 10: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 11: ferry.v1.PendingCall.pair:type_name -> ferry.v1.Pair
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_status_proto_init() }
@@ -1203,7 +1376,7 @@ func file_ferry_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_status_proto_rawDesc), len(file_ferry_v1_status_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	attestation "tidewater.example/ferry/chain/cosmos"
+	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/cosmos/example/local"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -41,4 +45,68 @@ func TestAProofFromAcrossARestartNeedsTheLedgerOrAFlag(t *testing.T) {
 			t.Errorf("%s says %q", args, said)
 		}
 	}
+}
+
+// R22. The same validator starts two chains from one export. The second lacks a call that the adapter has shown.
+func TestANewChainIDIsFollowedOnlyWithEveryBlockOrOnceItIsNamed(t *testing.T) {
+	n := generateEchoes(t, 1)
+	bank := n.Ledger("bank")
+	full := bank.Nodes[0]
+	bank.EmptyBlocks = new(true)
+	first, stop := n.apart(full, "bank", nil)
+	bank.Nodes[0].Chain = maps.Clone(full.Chain)
+	delete(bank.Nodes[0].Chain, local.SettingP2P)
+	n.start()
+	save := func(key string) {
+		n.await("the call "+key, func() bool {
+			return n.complaint("call", "bank/echo", "port/echo", "--key", key, "--detach") == ""
+		})
+	}
+	save("before")
+
+	n.group.Process("bank.node0").Kill()
+	last, err := first.App.CreateQueryContext(0, false)
+	must(t, err)
+	modules, err := first.App.Modules.ExportGenesis(last, first.App.Codec)
+	must(t, err)
+	exported, err := json.Marshal(modules)
+	must(t, err)
+	restartAs := func(chainID string) {
+		stop()
+		_, stop = n.apart(full, chainID, exported)
+		n.restart("bank.node0")
+	}
+	restartAs("bank-2")
+	save("after")
+	if said := n.notice("cosmos", "root", "bank"); said != "" {
+		t.Errorf("beside an adapter that has followed the restart, it says %q", said)
+	}
+	if said := n.complaint("cosmos", "root", "bank", "--keys", t.TempDir()); !strings.Contains(said, "--chain-id") {
+		t.Errorf("on a machine that has seen no block, it says %q", said)
+	}
+
+	height := func() uint64 {
+		status, err := n.fullNode("bank", 0).Module.Status(n.ctx, &modulev1.StatusRequest{})
+		must(t, err)
+		return status.Height
+	}
+	n.group.Process("bank.node0").Kill()
+	// A gateway rightly ends when its ledger goes back.
+	n.group.Process("bank.gateway0").Kill()
+	seen := height()
+	restartAs("bank-3")
+	n.await("a longer log", func() bool { return height() > seen+2 })
+	following := func() int { return strings.Count(n.log("bank.node0"), "following the chain") }
+	n.await("the adapter to name the command", func() bool {
+		return strings.Contains(n.log("bank.node0"), "`ferry cosmos trust bank`")
+	})
+	if said := n.complaint("cosmos", "root", "bank"); !strings.Contains(said, "--chain-id") {
+		t.Errorf("with no ID named, it says %q", said)
+	}
+	if said := n.complaint("cosmos", "root", "bank", "--chain-id", "bank-4"); !strings.Contains(said, `"bank-3"`) {
+		t.Errorf("with another ID named, it says %q", said)
+	}
+	before := following()
+	n.ferry("cosmos", "trust", "bank", n.ferry("cosmos", "root", "bank", "--chain-id", "bank-3"))
+	n.await("the adapter to follow", func() bool { return following() > before })
 }

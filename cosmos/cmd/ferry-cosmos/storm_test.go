@@ -42,7 +42,7 @@ type storm struct {
 // until calls have expired, every validator has been replaced, and the nodes have pruned that block.
 func TestStorm(t *testing.T) { runStorm(t, broker.NewestRules, 1) }
 
-// Under these rules a Sender saves only two calls on a pair in each wait for finality, so the same load needs lanes.
+// This one spreads the load over lanes.
 func TestStormUnderTheOldestRules(t *testing.T) { runStorm(t, broker.OldestRules, 32) }
 
 func runStorm(t *testing.T, rules uint32, lanes int) {

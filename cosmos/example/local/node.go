@@ -3,6 +3,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	sdkslog "cosmossdk.io/log/v2/slog"
@@ -55,10 +57,14 @@ type Node struct {
 	App       *app.App
 	consensus *cmtnode.Node
 	queries   *grpc.Server
+	stopped   atomic.Bool
 }
 
 // Start starts the node at config.Index.
-func Start(config chain.Config) (n *Node, err error) {
+func Start(config chain.Config) (*Node, error) { return StartFrom(config, nil) }
+
+// StartFrom is Start for a chain whose genesis has an app's exported state, unless that is nil.
+func StartFrom(config chain.Config, exported json.RawMessage) (n *Node, err error) {
 	settings := config.Nodes[config.Index].Settings
 	unbonding, errUnbonding := unbondingOf(config.Nodes[config.Index])
 	keep, errKeep := strconv.ParseUint(cmp.Or(settings[SettingKeep], "0"), 10, 32)
@@ -79,7 +85,7 @@ func Start(config chain.Config) (n *Node, err error) {
 	}()
 	contracts := maps.Clone(config.Contracts)
 	delete(contracts, payment.Name) // The program lists it for its adapter, and the app has its handlers.
-	logger := sdkslog.NewCustomLogger(slog.New(warnings{config.Logger.Handler()}))
+	logger := sdkslog.NewCustomLogger(slog.New(warnings{config.Logger.Handler(), &n.stopped}))
 	n.App, err = app.New(app.Config{Authority: link.AddressOf(config.Genesis.Admin[:]), Contracts: contracts}, logger,
 		db,
 		baseapp.SetChainID(root.ChainID), baseapp.SetMinGasPrices(GasPrice), baseapp.SetMinRetainBlocks(keep),
@@ -91,6 +97,9 @@ func Start(config chain.Config) (n *Node, err error) {
 	genesis, err := Genesis(n.App, config.Spec, config.Nodes, unbonding)
 	if err != nil {
 		return n, err
+	}
+	if exported != nil {
+		genesis.AppState = exported
 	}
 	if keep > 0 {
 		// The SDK keeps every block for as long as evidence against it counts.
@@ -117,6 +126,7 @@ func Start(config chain.Config) (n *Node, err error) {
 	if err := n.consensus.Start(); err != nil {
 		return n, errors.Join(err, listener.Close())
 	}
+	go keepResending(n.consensus.Switch().(*p2p.Switch))
 	n.serve(listener)
 	return n, nil
 }
@@ -139,6 +149,7 @@ func (n *Node) Stop() error {
 	n.queries.Stop()
 	err := n.consensus.Stop()
 	n.consensus.Wait()
+	n.stopped.Store(true)
 	return errors.Join(err, n.App.Close())
 }
 
@@ -180,13 +191,16 @@ func openSigner(config chain.Config, height int64) (*privval.FilePV, error) {
 	return signer, nil
 }
 
-// warnings drops the chain's lines about each block.
-type warnings struct{ slog.Handler }
+// warnings drops the chain's lines about each block, and those of goroutines that outlive their node.
+type warnings struct {
+	slog.Handler
+	stopped *atomic.Bool
+}
 
 func (w warnings) Enabled(ctx context.Context, level slog.Level) bool {
-	return level >= slog.LevelWarn && w.Handler.Enabled(ctx, level)
+	return level >= slog.LevelWarn && !w.stopped.Load() && w.Handler.Enabled(ctx, level)
 }
 
 func (w warnings) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return warnings{w.Handler.WithAttrs(attrs)}
+	return warnings{w.Handler.WithAttrs(attrs), w.stopped}
 }

@@ -119,6 +119,10 @@ func (a *admission) charge(gas uint64) error {
 
 func (a *admission) submit(raw []byte) error {
 	tx, err := a.keeper.parse(a.params, raw)
+	// A build without later rules fails to parse their forms, and every build must charge the same gas (R17).
+	if err == nil {
+		err = tx.CheckRules(a.view.Registry().InForce().Rules)
+	}
 	if err != nil {
 		return ErrInvalid.Wrap(err.Error())
 	}
@@ -160,9 +164,6 @@ func (a *admission) screen(tx *broker.Tx) error {
 	return a.keeper.broker(a.params).MayAccept(tx)
 }
 
-// restartRules is the first version of the rules under which a rotation's anchor may be of a later chain ID.
-const restartRules = 4
-
 // keepAnchor compares the anchor with the log, since the former validators could sign another.
 func (a *admission) keepAnchor(msg *modulev1.MsgKeepAnchor) error {
 	handover := a.state.handover(msg.Height)
@@ -178,12 +179,11 @@ func (a *admission) keepAnchor(msg *modulev1.MsgKeepAnchor) error {
 	if err != nil {
 		return err
 	}
-	rules := a.view.Registry().Versions.Rules
-	head, err := former.Check(msg.Anchor, rules)
+	head, err := former.Check(msg.Anchor)
 	// After a restart under another ID, only the present chain has a header for the rotation.
-	if err != nil && former.ChainID != a.ctx.ChainID() && rules >= restartRules {
+	if err != nil && former.ChainID != a.ctx.ChainID() {
 		former.ChainID = a.ctx.ChainID()
-		head, err = former.Check(msg.Anchor, rules)
+		head, err = former.Check(msg.Anchor)
 	}
 	if err != nil {
 		return ErrInvalid.Wrap(err.Error())

@@ -13,6 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -41,7 +42,7 @@ func withDesk(t *testing.T, desk contract.Contract) *fixture {
 	world.Contracts["desk"] = desk
 	world.Genesis.Services = append(world.Genesis.Services,
 		registry.Service{Name: "desk", Contract: "desk", Callers: []string{"*"}})
-	world.Genesis.Versions.Rules = registry.FirstRules
+	world.Genesis.Versions.Rules = broker.OldestRules
 	return fixtureOf(t, world)
 }
 

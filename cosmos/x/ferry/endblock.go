@@ -3,6 +3,7 @@ package ferry
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -37,8 +38,12 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	store, height := newBrokerStore(s), s.head().Blocks
 	view := k.broker(params).View(store)
 	ledger := k.brokerOfBlocks(params, view.Registry())
-	if err := ledger.MayRun(store, height); err != nil {
+	switch err := ledger.MayRun(store, height); {
+	case err != nil && !errors.Is(err, broker.ErrMustLift):
 		return nil, err
+	case err != nil && !q.Has([]byte(liftKey)):
+		return nil, fmt.Errorf("%w: call Keeper.Lift in the handler of the chain's upgrade, or go back to the former "+
+			"program and run `ferry admin upgrade` first", err)
 	}
 	root, rotated := view.Registry().Root, slices.Contains(view.Registry().Rotations, height-1)
 	rotation, err := k.nextRoot(ctx, root, height)
@@ -48,7 +53,9 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 		rotation = nil
 	}
 	queued := q.number(bytesKey) > 0 || q.Has([]byte(proposalKey))
-	if !params.EmptyBlocks && height > 1 && !queued && !view.Due() && !rotated && rotation == nil {
+	alarmMs := view.AlarmMs()
+	due := view.Due() || alarmMs != 0 && alarmMs <= ctx.BlockTime().UnixMilli()
+	if !params.EmptyBlocks && height > 1 && !queued && !due && !rotated && rotation == nil {
 		return nil, nil
 	}
 
@@ -57,7 +64,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	block := ledger.Begin(store, broker.Env{
 		Height: height, Time: ctx.BlockTime(), Interval: interval(params),
 		Steps: int(params.BlockSteps), Bytes: int(params.BlockBytes), Proposal: proposal(s, q, height),
-		Allow: k.running.allow, AfterRun: k.running.finish, PlacelessErrors: true,
+		Allow: k.running.allow, AfterRun: k.running.finish,
 		CheckRotation: func(broker.TrustRoot) error { return errRotate },
 	})
 	if rotated {
@@ -73,10 +80,9 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 		return nil, err
 	}
 	k.apply(block, q, batchList)
-	registered := ledger.View(store).Registry()
-	k.running.noteServices(registered)
+	k.running.noteServices(ledger.View(store).Registry())
 	record := chain.Record(height, ctx.BlockTime(), block.End())
-	return store.flush(), s.appendBlock(ctx, record, registered.Versions.Rules)
+	return store.flush(), s.appendBlock(ctx, record)
 }
 
 // apply drops a transaction that the broker turns down after all, as it may after an admin's change or past

@@ -42,6 +42,21 @@ func (m metered) Send(request contract.Request) (contract.Call, error) {
 	return m.inner.Send(request)
 }
 
+func (m metered) Defer() error {
+	m.charge(0)
+	return m.inner.Defer()
+}
+
+func (m metered) Complete(completion contract.Completion) error {
+	m.charge(len(completion.Result))
+	return m.inner.Complete(completion)
+}
+
+func (m metered) After(delay time.Duration, payload []byte) error {
+	m.charge(len(payload))
+	return m.inner.After(delay, payload)
+}
+
 func (m metered) Log(data []byte) {
 	m.charge(len(data))
 	m.inner.Log(data)
@@ -73,11 +88,7 @@ func (r *runner) limit(inner contract.Context, used *uint64, handler func(metere
 // limited puts every version of a contract that was written for any ledger under the gas limits.
 func (k *Keeper) limited(free contract.Contract) contract.Contract {
 	limited := free
-	if free.Send != nil {
-		limited.Send = func(inner contract.Context, call contract.Call) error {
-			return k.running.limit(inner, &k.running.sendGas, func(m metered) error { return free.Send(m, call) })
-		}
-	}
+	limited.Send, limited.Invoke = limitedBy(k, forApps, free.Send), limitedBy(k, forApps, free.Invoke)
 	if free.Execute != nil {
 		limited.Execute = func(inner contract.Context, call contract.Call) (result []byte, err error) {
 			err = k.running.limit(inner, &k.running.queuedGas, func(m metered) (err error) {
@@ -87,20 +98,27 @@ func (k *Keeper) limited(free contract.Contract) contract.Contract {
 			return result, err
 		}
 	}
-	limited.Callback, limited.Rollback = k.limitedOutcome(free.Callback), k.limitedOutcome(free.Rollback)
+	limited.Callback, limited.Rollback = limitedBy(k, forQueues, free.Callback), limitedBy(k, forQueues, free.Rollback)
+	limited.Abandon, limited.Timer = limitedBy(k, forQueues, free.Abandon), limitedBy(k, forQueues, free.Timer)
 	if free.Previous != nil {
 		limited.Previous = new(k.limited(*free.Previous))
 	}
 	return limited
 }
 
-type outcomeHandler = func(contract.Context, contract.Outcome) error
+// forApps and forQueues choose the total that a handler's gas counts against.
+func forApps(r *runner) *uint64 { return &r.sendGas }
 
-func (k *Keeper) limitedOutcome(free outcomeHandler) outcomeHandler {
+func forQueues(r *runner) *uint64 { return &r.queuedGas }
+
+// A brokerHandler is any that has no result.
+type brokerHandler[Input any] = func(contract.Context, Input) error
+
+func limitedBy[Input any](k *Keeper, total func(*runner) *uint64, free brokerHandler[Input]) brokerHandler[Input] {
 	if free == nil {
 		return nil
 	}
-	return func(inner contract.Context, outcome contract.Outcome) error {
-		return k.running.limit(inner, &k.running.queuedGas, func(m metered) error { return free(m, outcome) })
+	return func(inner contract.Context, input Input) error {
+		return k.running.limit(inner, total(k.running), func(m metered) error { return free(m, input) })
 	}
 }

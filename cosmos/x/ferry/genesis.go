@@ -33,7 +33,7 @@ func (k *Keeper) Join(ctx sdk.Context, params *modulev1.Params, encodedRegistry 
 	}
 	store.flush()
 	s.save([]byte(paramsKey), params)
-	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()}, genesis.Versions.Rules)
+	return s.appendBlock(ctx, &ledgerv1.Block{TimeUnixMs: ctx.BlockTime().UnixMilli()})
 }
 
 func checkJoin(params *modulev1.Params, encodedRegistry []byte) (*broker.Genesis, error) {
@@ -77,8 +77,14 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis *modulev1.GenesisState) er
 	for _, entry := range genesis.Entries {
 		s.Set(entry.Key, entry.Value)
 	}
+	k.Lift(ctx)
 	return nil
 }
+
+// Lift lets this block take a ledger whose rules are older than broker.OldestRules to those. It is for the handler of
+// the chain's upgrade that brings this version of the module, since every validator then runs it. It does nothing to
+// any other ledger.
+func (k *Keeper) Lift(ctx sdk.Context) { k.queue(ctx).Set([]byte(liftKey), []byte{1}) }
 
 // ExportGenesis returns the whole ledger, with its open calls and its history.
 func (k *Keeper) ExportGenesis(ctx sdk.Context) *modulev1.GenesisState {

@@ -25,6 +25,10 @@ type Handlers struct {
 	Execute    func(sdk.Context, contract.Call) (result []byte, err error)
 	Callback   func(sdk.Context, contract.Outcome) error
 	Rollback   func(sdk.Context, contract.Outcome) error
+	Abandon    func(sdk.Context, contract.Outcome) error
+	Timer      func(sdk.Context, contract.Timer) error
+	// Invoke comes through a gateway, so no account has signed it either.
+	Invoke func(sdk.Context, contract.Invocation) error
 }
 
 // The texts that callers see. They are in receipts and in the state, so they must not change.
@@ -50,7 +54,9 @@ func (k *Keeper) Register(name string, handlers Handlers) Caller {
 		Send: func(inner contract.Context, call contract.Call) error {
 			return k.running.send(inner, &handlers, call)
 		},
-		Callback: k.wrapOutcome(handlers.Callback), Rollback: k.wrapOutcome(handlers.Rollback),
+		Callback: wrap(k, forQueues, handlers.Callback), Rollback: wrap(k, forQueues, handlers.Rollback),
+		Abandon: wrap(k, forQueues, handlers.Abandon), Timer: wrap(k, forQueues, handlers.Timer),
+		Invoke: wrap(k, forApps, handlers.Invoke),
 	}
 	if handlers.Execute != nil {
 		wrapped.Execute = func(inner contract.Context, call contract.Call) (result []byte, err error) {
@@ -65,12 +71,14 @@ func (k *Keeper) Register(name string, handlers Handlers) Caller {
 	return Caller{k, name}
 }
 
-func (k *Keeper) wrapOutcome(handler func(sdk.Context, contract.Outcome) error) outcomeHandler {
+func wrap[Input any](
+	k *Keeper, total func(*runner) *uint64, handler func(sdk.Context, Input) error,
+) brokerHandler[Input] {
 	if handler == nil {
 		return nil
 	}
-	return func(inner contract.Context, outcome contract.Outcome) error {
-		return k.running.run(inner, &k.running.queuedGas, func(ctx sdk.Context) error { return handler(ctx, outcome) })
+	return func(inner contract.Context, input Input) error {
+		return k.running.run(inner, total(k.running), func(ctx sdk.Context) error { return handler(ctx, input) })
 	}
 }
 
@@ -82,7 +90,7 @@ type runner struct {
 	fromModule bool
 	// sendGas is what Send handlers have used, and queuedGas what the others have.
 	sendGas, queuedGas uint64
-	// usesGas is by service. It is nil before broker.RetryRules, under which Limited work would starve healthy pairs.
+	// usesGas is by service.
 	usesGas map[string]bool
 	// keep makes the last run take effect.
 	keep func()
@@ -120,9 +128,6 @@ func (r *runner) finish(kept bool) {
 
 // noteServices comes after the block's transactions, which may change the registry, and before its queued work.
 func (r *runner) noteServices(registered *broker.Registry) {
-	if registered.Versions.Rules < broker.RetryRules {
-		return
-	}
 	r.usesGas = map[string]bool{}
 	for _, service := range registered.Services {
 		r.usesGas[service.Name] = service.Contract != broker.Echo && service.Contract != broker.Worker
@@ -132,7 +137,7 @@ func (r *runner) noteServices(registered *broker.Registry) {
 // allow leaves queued work for the next block, and refuses new calls, once this block's gas for them is spent.
 // Queued work that uses gas is Limited until then, so that the retries of held pairs cannot take it all (R5).
 func (r *runner) allow(work broker.Work) broker.Allowance {
-	used, sharesGas := r.queuedGas, r.usesGas != nil
+	used, sharesGas := r.queuedGas, true
 	if work.Send {
 		used, sharesGas = r.sendGas, false
 	}

@@ -11,13 +11,9 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
-const (
-	// replaceKeyEvery is how often one of several adapters may call the ledger's key lost, from turnRules on.
-	replaceKeyEvery = time.Minute
-	turnRules       = 3
-	// From standingRules on, an adapter that has done so within two turns lets the next key stand for half of one.
-	standingRules = 4
-)
+// replaceKeyEvery is how often one of several adapters may call the ledger's key lost. One that has
+// done so within two turns lets the next key stand for half of one.
+const replaceKeyEvery = time.Minute
 
 func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
 	switch {
@@ -37,9 +33,9 @@ func (a *admission) proposeKey(msg *modulev1.MsgProposeKey) error {
 
 // takeTurn lets the other adapters have the last word on one that proposes keys and never shares them (R19).
 func (a *admission) takeTurn(adapter string) error {
-	key, rules := a.view.OwnKey(), a.view.Registry().Versions.Rules
+	key := a.view.OwnKey()
 	calledLost := !key.Public.IsZero() && !key.Retired
-	if !calledLost || len(a.params.Adapters) == 1 || rules < turnRules {
+	if !calledLost || len(a.params.Adapters) == 1 {
 		return nil
 	}
 	place, nowMs := []byte(replacedPrefix+adapter), uint64(a.ctx.BlockTime().UnixMilli())
@@ -48,7 +44,7 @@ func (a *admission) takeTurn(adapter string) error {
 		return ErrDuplicate.Wrap("this adapter has replaced the key within the last minute")
 	}
 	// A key's number is the time at which it was stated.
-	if rules >= standingRules && nowMs < lastMs+2*turnMs && nowMs < key.Number+turnMs/2 {
+	if nowMs < lastMs+2*turnMs && nowMs < key.Number+turnMs/2 {
 		return ErrDuplicate.Wrap("this adapter has replaced the key lately, and the present one is new")
 	}
 	a.state.Set(place, sdk.Uint64ToBigEndian(nowMs))

@@ -32,11 +32,8 @@ func Attested(record *ledgerv1.Block) chain.Attested {
 	return chain.Attested{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitment}
 }
 
-// From splitRules on, a record is kept in pieces, since the SDK's state sync refuses a leaf of over 64 MB.
-const (
-	splitRules = 4
-	pieceBytes = 16 << 20
-)
+// A record is kept in pieces, since the SDK's state sync refuses a leaf of over 64 MB.
+const pieceBytes = 16 << 20
 
 func pieceKey(height uint64, offset int) []byte {
 	return numbered(string(numbered(piecePrefix, height)), uint64(offset))
@@ -48,29 +45,29 @@ func (s state) block(height uint64) *modulev1.Block {
 	if !s.load(numbered(blockPrefix, height), block) {
 		return nil
 	}
-	for {
+	// A proof that a piece is absent would carry its neighbour, which is another record.
+	for len(block.Record)%pieceBytes == 0 {
 		piece := s.Get(pieceKey(height, len(block.Record)))
 		if piece == nil {
-			return block
+			break
 		}
 		block.Record = append(block.Record, piece...)
 	}
+	return block
 }
 
 // appendBlock keeps the next block's record, and moves the head of the log.
-func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block, rules uint32) error {
+func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block) error {
 	// The record has only numbers and bytes, which every version of the library writes alike.
 	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
 	if err != nil {
 		return err
 	}
 	height := record.GetHeight()
-	if rules >= splitRules {
-		for offset := pieceBytes; offset < len(encoded); offset += pieceBytes {
-			s.Set(pieceKey(height, offset), encoded[offset:min(offset+pieceBytes, len(encoded))])
-		}
-		encoded = encoded[:min(len(encoded), pieceBytes)]
+	for offset := pieceBytes; offset < len(encoded); offset += pieceBytes {
+		s.Set(pieceKey(height, offset), encoded[offset:min(offset+pieceBytes, len(encoded))])
 	}
+	encoded = encoded[:min(len(encoded), pieceBytes)]
 	s.save(numbered(blockPrefix, height), &modulev1.Block{ChainHeight: ctx.BlockHeight(), Record: encoded})
 
 	hashes, err := tlog.StoredHashes(int64(height), attestation.Entry(Attested(record)), s)

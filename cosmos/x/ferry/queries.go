@@ -34,7 +34,7 @@ func (q queries) Status(ctx context.Context, _ *modulev1.StatusRequest) (*module
 		Params: params, Height: s.head().Blocks - 1, ChainHeight: sdk.UnwrapSDKContext(ctx).BlockHeight(),
 		Root: registered.Root.Data,
 	}
-	for _, height := range registered.Rotations[max(0, len(registered.Rotations)-recentRotations):] {
+	for _, height := range registered.Rotations[max(0, len(registered.Rotations)-RecentRotations):] {
 		if handover := s.handover(height); handover.Anchor == nil {
 			response.Unkept = append(response.Unkept, handover)
 		}
@@ -42,8 +42,8 @@ func (q queries) Status(ctx context.Context, _ *modulev1.StatusRequest) (*module
 	return response, nil
 }
 
-// recentRotations bounds the rotations for which adapters go on seeking an anchor.
-const recentRotations = 16
+// RecentRotations bounds the rotations for which adapters go on seeking an anchor.
+const RecentRotations = 16
 
 func (q queries) Value(ctx context.Context, request *modulev1.ValueRequest) (*modulev1.ValueResponse, error) {
 	sdkCtx := sdk.UnwrapSDKContext(ctx)

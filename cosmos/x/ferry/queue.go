@@ -17,6 +17,7 @@ const (
 
 	admittedPrefix = "m/" // hash of a message that the ante handler took
 	proposalKey    = "proposal"
+	liftKey        = "lift"
 	endedKey       = "ended"
 	lastTimeKey    = "time" // of the ledger's last block
 	stepsKey       = "steps"

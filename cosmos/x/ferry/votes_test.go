@@ -1,14 +1,12 @@
 package ferry_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/example/local"
-	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -18,48 +16,36 @@ import (
 // R17, R22: CometBFT takes a precommit of any time from the year 1, and a commit may have no quorum without it.
 func TestAPrecommitFromBefore1970SpoilsNoProof(t *testing.T) {
 	yearOne, lastEve := time.Unix(-62135596800, 1).UTC(), time.Unix(-1, 0).UTC()
-	for _, rules := range []uint32{3, 4} {
-		for name, c := range map[string]struct {
-			voteTimes map[int]time.Time
-			passes    bool
-		}{
-			"can be left out": {map[int]time.Time{0: lastEve}, true},
-			// Earlier builds refuse it, and may be among a ledger's validators until rules 4.
-			"is needed": {map[int]time.Time{0: yearOne, 2: lastEve}, rules >= 4},
-		} {
-			world := ledgertest.NewWorld("peer")
-			world.Genesis.Versions = registry.Versions{Rules: rules}
-			f := fixtureOf(t, world)
-			f.voteTimes = c.voteTimes
-			f.want(f.block(f.pay(5, "peer/echo")), nil)
-			delivery, err := route.DecodeDelivery(f.delivery(1))
-			must(t, err)
-			peer, state := broker.New(broker.Config{
-				Network: world.Network, Ledger: "peer", Contracts: world.Contracts, Verifier: world.Verifiers,
-			}), kv.Memory{}
-			genesis := world.Genesis
-			genesis.Root = genesis.Peers[0].Root
-			genesis.Peers = []registry.Peer{genesis.Peers[0]}
-			genesis.Peers[0].Name, genesis.Peers[0].Root = world.Ledger, f.peer.Receiver().Root
-			must(t, peer.Genesis(state, genesis))
-			receiver, _, _ := peer.View(state).Receiver(world.Ledger)
-			if _, err := receiver.Check(world.Verifiers, delivery); (err == nil) != c.passes ||
-				err != nil && !errors.Is(err, route.ErrProof) {
-				t.Errorf("under rules %d, a delivery with a precommit that %s gives %v", rules, name, err)
-			}
-			if _, err := world.Verifiers.Check(receiver.Root, delivery.Proof); err != nil {
-				t.Errorf("a relay refuses a precommit that %s: %v", name, err)
-			}
-
-			f.now, f.nonce = time.Now().Add(local.DefaultUnbonding/2), local.DefaultUnbonding/2
-			f.block()
-			keep := &modulev1.MsgKeepAnchor{
-				Sender: f.admin.String(), Height: f.status().Height, Anchor: f.anchor(chainID, f.validators...),
-			}
-			result := f.block(f.sign(ampleGas, keep)).TxResults[0]
-			if (result.Code == 0) != c.passes || result.Code != 0 && result.Code != ferry.ErrInvalid.ABCICode() {
-				t.Errorf("under rules %d, an anchor with a precommit that %s gives %q", rules, name, result.Log)
-			}
+	for name, voteTimes := range map[string]map[int]time.Time{
+		"can be left out": {0: lastEve}, "is needed": {0: yearOne, 2: lastEve},
+	} {
+		world := ledgertest.NewWorld("peer")
+		f := fixtureOf(t, world)
+		f.voteTimes = voteTimes
+		f.want(f.block(f.pay(5, "peer/echo")), nil)
+		delivery, err := route.DecodeDelivery(f.delivery(1))
+		must(t, err)
+		peer, state := broker.New(broker.Config{
+			Network: world.Network, Ledger: "peer", Contracts: world.Contracts, Verifier: world.Verifiers,
+		}), kv.Memory{}
+		genesis := world.Genesis
+		genesis.Root = genesis.Peers[0].Root
+		genesis.Peers = []registry.Peer{genesis.Peers[0]}
+		genesis.Peers[0].Name, genesis.Peers[0].Root = world.Ledger, f.peer.Receiver().Root
+		must(t, peer.Genesis(state, genesis))
+		receiver, _, _ := peer.View(state).Receiver(world.Ledger)
+		if _, err := receiver.Check(world.Verifiers, delivery); err != nil {
+			t.Errorf("a delivery with a precommit that %s gives %v", name, err)
 		}
+		if _, err := world.Verifiers.Check(receiver.Root, delivery.Proof); err != nil {
+			t.Errorf("a relay refuses a precommit that %s: %v", name, err)
+		}
+
+		f.now, f.nonce = time.Now().Add(local.DefaultUnbonding/2), local.DefaultUnbonding/2
+		f.block()
+		keep := &modulev1.MsgKeepAnchor{
+			Sender: f.admin.String(), Height: f.status().Height, Anchor: f.anchor(chainID, f.validators...),
+		}
+		f.want(f.block(f.sign(ampleGas, keep)), nil)
 	}
 }

@@ -6,7 +6,6 @@ import { type Value, ValueSchema } from "@bufbuild/protobuf/wkt";
 import { connect, persist } from "./gateway.js";
 import { Encoding, type Offer } from "./gen/ferry/v1/gateway_pb.js";
 import { type Pair, Verdict } from "./gen/ferry/v1/status_pb.js";
-import { nameOf, type Turn, voteInTurns } from "./voting.js";
 
 if (process.argv.length !== 6) {
   console.error("usage: worker.js ADDRESS CERTIFICATE TOKEN STATE");
@@ -34,7 +33,7 @@ const callers = new Map<string, Caller>();
 let reservedTonnes = 0;
 
 function callerOf(pair?: Pair): Caller {
-  const name = nameOf(pair);
+  const name = `${pair?.from} ${pair?.lane}`;
   if (!callers.has(name)) callers.set(name, { reserved: new Map(), decided: 0n });
   return callers.get(name)!;
 }
@@ -51,6 +50,7 @@ function declaration(payload?: Value): { shipment: string; tonnes: number } | un
 
 // A vote only reserves: the call may still expire, or be offered again.
 function vote(caller: Caller, { index, json }: Offer) {
+  if (index <= caller.decided) return { index, refuse: true }; // It cannot count.
   const declared = declaration(json);
   if (!declared || declared.tonnes > maxTonnes) {
     return { index, refuse: true, text: `declare a shipment of at most ${maxTonnes} tonnes` };
@@ -63,19 +63,23 @@ function vote(caller: Caller, { index, json }: Offer) {
   return { index, json: fromJson(ValueSchema, { cleared: declared.shipment }) };
 }
 
-async function answer({ pair, restart, height, offer }: Turn) {
-  const caller = callerOf(pair);
-  if (restart) {
-    while (BigInt(books.height) <= height) await once(progress, "moved");
-    for (const index of caller.reserved.keys()) release(caller, index);
+// The gateway takes the pairs in turns, so the worker only answers each run as it comes.
+async function answerOffers() {
+  const request = { service, encoding: Encoding.JSON, minHeight: lastHeight(), concurrency: 1, maxRun: 1024 };
+  for await (const { runs } of gateway.offers(request)) {
+    for (const { pair, round, restart, height, offers } of runs) {
+      const caller = callerOf(pair);
+      if (restart) {
+        while (BigInt(books.height) <= height) await once(progress, "moved");
+        for (const index of caller.reserved.keys()) release(caller, index);
+      }
+      const votes = offers.map((offer) => vote(caller, offer));
+      void persist(() => gateway.vote({ ballots: [{ pair, round, votes }] }));
+    }
   }
-  return offer.index > caller.decided ? vote(caller, offer) : undefined;
 }
 
-// No call that the books hold as decided may be offered.
-const answerOffers = () => voteInTurns(gateway, { service, encoding: Encoding.JSON, minHeight: lastHeight() }, answer);
-
-// The last block that the books hold anything of.
+// The last block that the books hold anything of. No call that it decided may be offered.
 function lastHeight(): bigint {
   const next = BigInt(books.height);
   return books.position > 0 || next === 0n ? next : next - 1n;

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 
@@ -58,14 +59,40 @@ func (a *amnesiac) start(ctx context.Context, hidden bool) error {
 		}
 		a.running = append(a.running, cmd)
 	}
-	return insist(ctx, func() error {
+	err := insist(ctx, func() error {
 		g := a.pick()
 		info, err := ask(ctx, g, g.Info, &ferryv1.InfoRequest{})
 		if err == nil && info.Height == 0 {
 			return errors.New("the amnesiac has no block")
 		}
-		return err
+		if err != nil {
+			return errors.Join(err, a.nameAbsentGuests(ctx, file))
+		}
+		return nil
 	})
+	if err != nil {
+		log, _ := os.ReadFile(a.path("ledger.log", ""))
+		return fmt.Errorf("%w; its node's log ends: %s", err, log[max(0, len(log)-1000):])
+	}
+	return nil
+}
+
+var guestName = regexp.MustCompile(`guest\d+`)
+
+// nameAbsentGuests does as the manual says for a cold start, since a guest may have left without retiring. It names no
+// audited ledger, and no guest deals with the amnesiac.
+func (a *amnesiac) nameAbsentGuests(ctx context.Context, file string) error {
+	log, err := os.ReadFile(a.path("ledger.log", ""))
+	var guests []string
+	for line := range strings.Lines(string(log)) {
+		if strings.Contains(line, "msg=starting") || strings.Contains(line, "its start is cold") {
+			guests = guestName.FindAllString(line, -1)
+		}
+	}
+	if len(guests) == 0 {
+		return err
+	}
+	return a.network.Own().Ferry(ctx, "proceed", a.Name, "--network", file, "--without", strings.Join(guests, ","))
 }
 
 func (a *amnesiac) stop() {

@@ -49,8 +49,14 @@ func (l *ledger) watch(ctx context.Context, group *sync.WaitGroup) {
 // rereadAll reads the ledger again, as far as its live readers came.
 func (l *ledger) rereadAll(ctx context.Context) {
 	live := &l.record.Live
-	l.reread(ctx, &l.record.Final, func() uint64 {
-		return max(live.Outcomes.Next.Height, live.Verdicts.Next.Height, live.Sales.Next.Height)
+	l.reread(ctx, &l.record.Final, func() (through uint64) {
+		for _, next := range []history.Place{live.Outcomes.Next, live.Verdicts.Next, live.Sales.Next} {
+			if next.Position == 0 && next.Height > 0 {
+				next.Height-- // Nothing of that block was read, and an idle ledger has yet to make it.
+			}
+			through = max(through, next.Height)
+		}
+		return through
 	})
 }
 
@@ -181,7 +187,8 @@ func (l *ledger) readCounters(ctx context.Context, pairs []escrow.Pair, final bo
 	for _, s := range response.Pairs {
 		note(l.driver, &l.history.Counters, history.Counters{Exchange: exchange, Pair: pairOf(s.Pair), Source: s.Source,
 			Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound, Rollback: s.Rollback, Final: final,
-			Waiting: !s.Source && s.Received > s.Inbound && s.Hold != ferryv1.Hold_HOLD_UNACKED})
+			HandedOver: s.HandedOver,
+			Waiting:    !s.Source && s.Received > s.Inbound && s.Hold != ferryv1.Hold_HOLD_UNACKED})
 	}
 	return nil
 }

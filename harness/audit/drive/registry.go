@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -97,11 +98,14 @@ type auditor struct {
 	want *registry
 }
 
+// raisedTerm is the one that admins raise, and their peers follow (R26).
+const raisedTerm = "pair_calls"
+
 // raise is a change that is built on a peer's whole entry, its trust root included.
 func (a auditor) raise(ctx context.Context, peer string) error {
 	accept := a.want.peer(peer).Accept
-	accept["pair_calls"]++
-	return a.administer(ctx, "peer", "raise", a.Name, peer, "--accept", fmt.Sprint("pair_calls=", accept["pair_calls"]))
+	accept[raisedTerm]++
+	return a.administer(ctx, "peer", "raise", a.Name, peer, "--accept", fmt.Sprint(raisedTerm, "=", accept[raisedTerm]))
 }
 
 // check follows a round of rotate's commands. It wants them all to have taken effect, and nothing else.
@@ -137,12 +141,19 @@ func (a auditor) check(ctx context.Context, validators, caller string) error {
 			}
 			isTrue := bytes.Equal(root.Data, a.want.peer(peer.Name).Root.Data) || slices.ContainsFunc(sets, root.is)
 			a.found("admins", name+" has a true root for "+peer.Name, "true", fmt.Sprint(isTrue))
+			theirs, err := peer.trueRegistry(ctx)
+			if err != nil {
+				return err
+			}
+			first, sends := a.want.peer(peer.Name).Send[raisedTerm], got.peer(peer.Name).Send[raisedTerm]
+			follows := first <= sends && sends <= theirs.peer(a.Name).Accept[raisedTerm]
+			a.found("admins", name+" sends by terms that "+peer.Name+" accepts", "true", fmt.Sprint(follows))
 		}
 	}
 	return nil
 }
 
-// describe leaves out what changes by other hands: trust roots, and the guests.
+// describe leaves out what changes by other hands: trust roots, raisedTerm, and the guests.
 func (a auditor) describe(r *registry) string {
 	text := fmt.Sprint(r.Admin, r.Gateways, r.Tokens, r.Window)
 	for _, s := range r.Services {
@@ -150,7 +161,9 @@ func (a auditor) describe(r *registry) string {
 	}
 	for _, peer := range a.peers() {
 		p := r.peer(peer.Name)
-		text += fmt.Sprint(p.Name, p.Send, p.Accept, p.Suspended)
+		send := maps.Clone(p.Send)
+		delete(send, raisedTerm)
+		text += fmt.Sprint(p.Name, send, p.Accept, p.Suspended)
 	}
 	return text
 }

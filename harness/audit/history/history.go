@@ -254,6 +254,8 @@ type Counters struct {
 	Outbound, Callback, Inbound, Rollback uint64
 	// Waiting is set at a destination that has the next call, and does not hold it for an ack.
 	Waiting bool `json:",omitempty"`
+	// HandedOver says that a worker has had that call in hand (W6).
+	HandedOver bool `json:",omitempty"`
 	// Final is set on those read after every call had settled.
 	Final bool `json:",omitempty"`
 }

@@ -103,9 +103,14 @@ func (s sample) errand(fate ferryv1.Fate) *history.Errand {
 	return find(s, s.Errands, func(e *history.Errand) bool { return e.Fate == fate })
 }
 
+func isTimed(c *history.Counters) bool {
+	_, service := history.Split(c.Pair.To)
+	return c.Waiting && service != history.Shop
+}
+
 // holdThroughFullBlocks has a waiting call still wait so many blocks later, on a ledger whose blocks are all full.
 func (s sample) holdThroughFullBlocks(blocks uint64) {
-	later := *find(s, s.Counters, func(c *history.Counters) bool { return c.Waiting })
+	later := *find(s, s.Counters, isTimed)
 	later.Height += blocks
 	s.Counters = append(s.Counters, later)
 	to, _ := history.Split(later.Pair.To)
@@ -285,7 +290,7 @@ func TestBrokenHistories(t *testing.T) {
 			}
 		}},
 		{"a stall outlasts its limit", "R5", "still held", func(s sample) {
-			later := *find(s, s.Counters, func(c *history.Counters) bool { return c.Waiting })
+			later := *find(s, s.Counters, isTimed)
 			later.Height += 8
 			s.Counters = append(s.Counters, later)
 		}},

@@ -52,16 +52,27 @@ func (j *court) checkLongStalls() {
 			times[name][b.Height] = b.Time
 		}
 	}
-	first := map[slot]uint64{} // the least height at which a call was seen at the head
+	// These are the least heights at which a call was seen at the head, and with its stall limit running.
+	first, timed := map[slot]uint64{}, map[slot]uint64{}
 	for _, seen := range j.Counters {
-		if s := (slot{seen.Pair, seen.Inbound + 1}); seen.Waiting && (first[s] == 0 || seen.Height < first[s]) {
+		s := slot{seen.Pair, seen.Inbound + 1}
+		if seen.Waiting && (first[s] == 0 || seen.Height < first[s]) {
 			first[s] = seen.Height
+		}
+		// Only the shop's worker states its concurrency, so only its calls may wait their turn (W6).
+		_, service := history.Split(seen.Pair.To)
+		if seen.Waiting && (service != history.Shop || seen.HandedOver) && (timed[s] == 0 || seen.Height < timed[s]) {
+			timed[s] = seen.Height
 		}
 	}
 	for _, seen := range j.Counters {
 		to, _ := history.Split(seen.Pair.To)
 		c := j.at(seen.Pair, seen.Inbound+1)
-		tried, retried := first[slot{seen.Pair, seen.Inbound + 1}]+1, seen.Height-1
+		s := slot{seen.Pair, seen.Inbound + 1}
+		tried, retried, isTimed := first[s]+1, seen.Height-1, timed[s] > 0 && timed[s] < seen.Height
+		if isTimed {
+			tried = timed[s] + 1
+		}
 		for n := 0; n < mostPassedOver && full[block{to, tried}]; n++ {
 			tried++
 		}
@@ -74,7 +85,7 @@ func (j *court) checkLongStalls() {
 			continue
 		}
 		overdue, _ := j.overdue(c, retried, last)
-		if j.Seen["stalls watched"]++; last-began > history.StallLimitMs || overdue {
+		if j.Seen["stalls watched"]++; isTimed && last-began > history.StallLimitMs || overdue {
 			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
 				c, seen.Height, last-began, c.locked.Deadline-last)
 		}

@@ -2,10 +2,11 @@
 # Runs a small network with a released binary, stops it in the middle of its work, and packs its directory
 # together with what its gateways answered. The keys in the archive are made here and guard nothing.
 #
-# Usage: make.sh FERRY sim|comet ARCHIVE.tar.xz
-# It needs curl, jq, tar and xz, and takes about a minute.
+# Usage: make.sh FERRY RULES sim|comet ARCHIVE.tar.xz
+# FERRY is a release's build of examples/trade/ferry-trade, and RULES is the newest version of the rules that it has.
+# It needs curl, jq, tar and xz, and takes up to five minutes.
 set -euo pipefail
-ferry=$1 engine=$2 archive=$(realpath "$3")
+ferry=$1 rules=$2 engine=$3 archive=$(realpath "$4")
 FERRY_DIR=$(mktemp -d)
 export FERRY_DIR
 cd "$FERRY_DIR"
@@ -13,7 +14,7 @@ declare -A pids
 trap 'kill -KILL $(jobs -pr) 2>/dev/null || true; rm -rf "$FERRY_DIR"' EXIT
 
 start() {
-	"$ferry" "$1" "$2" >>"logs/$2.log" 2>&1 &
+	"$ferry" "$@" >>"logs/$2.log" 2>&1 &
 	pids[$2]=$!
 }
 
@@ -71,13 +72,27 @@ vote() {
 		"votes": [{"index": '"$2"', "text": "stamped"}]}]}' >/dev/null
 }
 
+# await_span returns once bank's archive has every block that bank has made so far. A span has 64 blocks.
+await_span() {
+	local height
+	height=$(rpc bank Info '{}' | jq --raw-output .height)
+	until (($(find archive -path 'archive/bank/*.manifest' | wc --lines) * 64 >= height)); do sleep 0.5; done
+}
+
 member() { "$ferry" member init "$@" --engine "$engine" --block-ms 400 >/dev/null; }
 member bank --relays 1 --service payments=bank
 member carrier --relays 0 --service cargo=carrier --service desk=worker
 member port --relays 0 --validators 1 --service gate=echo
 sed -i 's/^payload_bytes = .*/payload_bytes = 262000/' bank.member.toml
 "$ferry" member assemble ./*.member.toml >/dev/null
-mkdir logs proofs
+mkdir logs proofs archive
+if ((rules >= 2)); then sed -i "s/^\[\[ledgers\]\]$/&\narchive = 'archive'/" network.toml; fi
+if ((rules >= 4)); then sed -i 's/^\[\[ledgers\]\]$/&\narchive_versioned = true/' network.toml; fi
+# port founds its ledger on a file that has bank accept more than it does.
+sed 's/^payload_bytes = .*/payload_bytes = 262144/' network.toml >mistaken.toml
+start ledger port.node0 --network mistaken.toml
+await gate "$ferry" admin show port
+stop TERM port.node0
 for node in $(grep -o '[a-z]*\.node[0-9]' network.toml); do start ledger "$node"; done
 for ledger in bank carrier port; do start gateway "$ledger.gateway0"; done
 start relay bank.relay-0
@@ -93,11 +108,12 @@ settle paid bank/payments carrier/cargo "$(payment s1 100)"
 settle refused bank/payments carrier/cargo "$(payment s1 50)"
 "$ferry" withdraw bank/echo withdrawn >/dev/null
 "$ferry" proof bank/payments paid --out proofs/paid.json
+if ((rules >= 2)); then await_span; fi
 "$ferry" admin rotate bank --replace 1
 settle echoed bank/echo carrier/echo hello --lane 3
 "$ferry" proof bank/echo echoed --out proofs/echoed.json
 
-if [[ $engine == sim ]]; then
+if ((rules >= 2)) || [[ $engine == sim ]]; then
 	echo "Enough bytes for a checkpoint, so that the state is partly in tables and partly in the log."
 	head -c 250000 /dev/zero >filler
 	for batch in $(seq 11); do
@@ -109,7 +125,20 @@ if [[ $engine == sim ]]; then
 		wait "${fillers[@]}"
 	done
 	rm filler
-	await .sst ls data/bank.node0/state
+	await .sst find data/bank.node0
+fi
+
+if ((rules >= 2)); then await_span; fi
+if ((rules >= 2)) && [[ $engine == comet ]]; then
+	echo "New disks for bank, which leave the blocks so far to the archive."
+	for node in bank.node{0..3}; do
+		stop TERM "$node"
+		rm --recursive "data/$node"
+		start ledger "$node"
+		sleep 8
+	done
+	# Each has the blocks from before its copy in one file, which it deletes once they have all been archived for a while.
+	while compgen -G 'data/bank.node?/ledger/history' >/dev/null; do sleep 1; done
 fi
 
 echo "Open calls: one that a contract holds, and a worker's, with a vote that waits behind an unanswered call."
@@ -121,12 +150,9 @@ vote 0 1
 vote 0 3
 await STAGE_SETTLED lookup bank/echo desk-1
 
-echo "A frozen peer: port sends more than bank accepts. Its admin's command cannot check that without bank's key."
-mv keys/ledgers/bank/admin.key .
-"$ferry" admin peer raise port bank --send payload_bytes=262144
-mv admin.key keys/ledgers/bank/
+echo "A frozen peer: port sends more than bank accepts."
 head -c 262144 /dev/zero | "$ferry" call port/echo bank/echo --payload-file - --key oversized --timeout 168h --detach >/dev/null
-await delivery "$ferry" admin evidence bank port
+await "frozen route" "$ferry" doctor
 
 echo "In flight: a receipt, calls and a cancel."
 stop KILL bank.relay-0
@@ -161,7 +187,7 @@ mapfile -t crashed < <(printf '%s\n' "${!pids[@]}" | grep ^bank)
 stop KILL "${crashed[@]}"
 stop TERM "${!pids[@]}"
 
-if [[ $engine == comet ]]; then
+if ((rules == 1)) && [[ $engine == comet ]]; then
 	# The file has eight bytes for each block.
 	heights=$(stat --format %s data/bank.node*/ledger/offsets | awk '{printf "%d ", $1 / 8}')
 	last=$(tail -1 records.jsonl | jq --raw-output .savedHeight)
@@ -170,4 +196,4 @@ if [[ $engine == comet ]]; then
 		exit 1
 	fi
 fi
-tar --create --xz --file "$archive" --owner 0 --group 0 network.toml certs keys data proofs ./*.json ./*.jsonl
+tar --create --xz --file "$archive" --owner 0 --group 0 network.toml certs keys data archive proofs ./*.json ./*.jsonl

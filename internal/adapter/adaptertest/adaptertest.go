@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
@@ -64,7 +65,7 @@ func (a *Adapters) Start() {
 		a.configs[i].Listener, a.Nodes[i].Address = listener, listener.Addr().String()
 	}
 	for i, config := range a.configs {
-		config.Keyring.Siblings = slices.Delete(slices.Clone(a.Nodes), i, i+1)
+		config.Keyring.Siblings = live.Of(slices.Delete(slices.Clone(a.Nodes), i, i+1))
 		a.running.Go(func() {
 			if err := adapter.Run(ctx, config); err != nil {
 				a.t.Error(err)

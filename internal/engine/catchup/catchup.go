@@ -2,17 +2,18 @@
 // Nothing is executed again. A node that is a little behind takes the writes of the blocks that it lacks.
 // One that is far behind or empty copies the state, and then the older history while it already votes.
 //
-// Up to f of a ledger's validators may lie, and as many spares. Retired validator keys may be in anyone's hands.
-// Below, f+1 stands for Witnesses.
+// Up to f of a ledger's validators may lie, and so may its spares. Below, f+1 peers are the holders of so many keys of
+// the set in office, as package light finds it.
 //
 // Invariants:
 //   - A block's writes and events are taken only if they match its state statement. A block of rules version 1
 //     has none, so f+1 peers must agree on them, or all that have the block.
-//   - An attestation is enough for a block only while no peer reports another trust root. Anything
+//   - An attestation is enough for a block only while no witness reports another trust root. Anything
 //     else, which includes all state and older history, needs f+1 peers that give the same answer.
 //   - Every attestation is verified before it is stored.
+//   - After a recovery, only a chain that passes through the generation's base and first block is taken.
 //   - After a copy of the state, the history is not whole until the peers bear out the node's earlier blocks.
-//   - Only the ledger's own nodes are answered, and nothing runs while none of them is catching up.
+//   - Only the ledger's own nodes may copy it, and nothing runs while none of them is catching up.
 //
 // docs/storage.md is the operator's view. See journal/catching-up.md.
 package catchup
@@ -26,8 +27,11 @@ import (
 	"log/slog"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -50,16 +54,20 @@ type Config struct {
 	Store           *store.Store
 	Key             ed25519.PrivateKey
 	// Peers are the nodes that are pinned now, less this one.
-	Peers []Peer
-	// Validators is the size of the largest validator set that this node knows of. If zero, every node is one.
-	Validators int
-	// Seats, if set, says what the node knows of the validators.
-	Seats     func() Seats
+	Peers *live.Value[[]Peer]
+	// Trust knows the validators in office. Proofs returns those of a node's validator keys that this one has.
+	Trust     *light.Client
+	Proofs    func(holder identity.PublicKey) [][]byte
 	Verifiers *route.Verifiers
 	// GenesisRoot attests the first block.
 	GenesisRoot route.TrustRoot
+	// Generation is this node's. Kin, if set, is false for a peer that is not known to share it.
+	Generation generation.Generation
+	Kin        func(peer identity.PublicKey) bool
 	// RegistryOf reads the registry in the state after a block.
 	RegistryOf func(kv.Reader) *registry.Registry
+	// Past, if set, proves and mends old blocks of which too few peers have a copy.
+	Past Past
 	// Kept, if set, returns the statements of a block with a rotation, which the store may have forgotten.
 	Kept func(height uint64) (*ledgerv1.Block, error)
 	// Vouched, if set, returns the archive's block that the peers vouch for, whatever the store has at that height.
@@ -77,6 +85,9 @@ type Node struct {
 	config Config
 	store  *store.Store
 	pins   pins
+	prover light.Prover
+
+	unwatch func()
 }
 
 // New does no I/O.
@@ -87,11 +98,20 @@ func New(config Config) (*Node, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.batchBytes = cmp.Or(config.batchBytes, batchBytes)
-	if len(config.Peers) > 0 {
-		config.Store.Share()
+	n := &Node{config: config, store: config.Store, pins: pins{held: map[identity.PublicKey]*pin{}}}
+	n.unwatch = config.Peers.Watch(n.relist)
+	return n, nil
+}
+
+func (n *Node) relist(peers []Peer) {
+	for _, peer := range peers {
+		n.store.Share()
+		n.config.Trust.Expect(light.Node{Name: peer.Name, Key: peer.Key})
 	}
-	return &Node{config: config, store: config.Store, pins: pins{held: map[identity.PublicKey]*pin{}}}, nil
 }
 
 // Close lets go of what peers have pinned. It comes after the server has returned, and before the store is closed.
-func (n *Node) Close() { n.pins.close() }
+func (n *Node) Close() {
+	n.unwatch()
+	n.pins.close()
+}

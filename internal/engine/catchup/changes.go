@@ -17,20 +17,20 @@ import (
 // errGone means that a peer cannot give the next block in a form that can be checked.
 var errGone = errors.New("the writes of the next block are not to be had")
 
-// pull takes the blocks that one peer has and the store lacks. It takes none without an attestation beyond atLeast.
+// pull takes the blocks that one peer has and the store lacks. It takes none without an attestation beyond both atLeast
+// and the generation's base.
 func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast uint64) error {
 	if err := s.attestOwn(ctx, source, found.tips[source].GetAttested()); err != nil {
 		return err
 	}
+	proved, err := s.readAncestry(ctx, source)
+	if err != nil {
+		return err
+	}
+	atLeast = max(atLeast, s.config.Generation.Height)
 	for more := s.store.Height() < found.tips[source].GetCommitted(); more; {
 		first := s.store.Height() + 1
-		response, err := ask(ctx, source,
-			func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
-				return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
-			})
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			return fmt.Errorf("%w: %w", errGone, err)
-		}
+		response, err := readChanges(ctx, source, first)
 		if err != nil {
 			return err
 		}
@@ -45,12 +45,22 @@ func (s *session) pull(ctx context.Context, source *link, found *survey, atLeast
 		if taken == 0 {
 			return nil
 		}
-		if err := s.take(ctx, source, found, changes[:taken], attested); err != nil {
+		if err := s.take(ctx, source, found, proved, changes[:taken], attested); err != nil {
 			return fmt.Errorf("node %s: %w", source.name, err)
 		}
 		more = taken == len(changes) && s.store.Height() < response.GetCommitted()
 	}
 	return nil
+}
+
+func readChanges(ctx context.Context, source *link, first uint64) (*catchupv1.ReadChangesResponse, error) {
+	response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
+		return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		err = fmt.Errorf("%w: %w", errGone, err)
+	}
+	return response, err
 }
 
 // attestOwn gets the attestations of blocks that this node committed itself.
@@ -90,7 +100,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 
 // take checks and commits the blocks after the store's last. The first few come with attestations.
 func (s *session) take(
-	ctx context.Context, source *link, found *survey, changes []*catchupv1.Change, attested int,
+	ctx context.Context, source *link, found *survey, proved ancestry, changes []*catchupv1.Change, attested int,
 ) error {
 	first := s.store.Height() + 1
 	if attested > 0 && s.store.Attested()+1 < first {
@@ -102,6 +112,12 @@ func (s *session) take(
 		if !chained(records[i]) {
 			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
 		}
+		if commitment, known := proved[first+uint64(i)]; known && commitment != commitmentOf(records[i]) {
+			return fmt.Errorf("it has given two blocks %d", first+uint64(i))
+		}
+		if err := s.config.Generation.Check(s.config.Network, s.config.Ledger, records[i]); err != nil {
+			return err
+		}
 	}
 	root, err := s.RootAt(first)
 	if err != nil {
@@ -110,22 +126,37 @@ func (s *session) take(
 	if err := s.verify(root, first, records[:attested]); err != nil {
 		return err
 	}
+	before, err := s.lastRecord()
+	if err != nil {
+		return err
+	}
 	previous, err := s.commitmentAt(first - 1)
 	if err != nil {
 		return err
 	}
-	if attested < len(records) || found.rotated {
+	if _, allProved := proved[first+uint64(len(records))-1]; !allProved && (attested < len(records) || found.rotated) {
 		if err := s.confirmChain(ctx, source, first, previous, records); err != nil {
 			return err
 		}
 	}
 	for i, change := range changes {
-		if err := s.commit(previous, change, i < attested); err != nil {
+		if err := s.commit(previous, change, Note(root, before), i < attested); err != nil {
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}
-		previous = commitmentOf(change.GetRecord())
+		before, previous = records[i], commitmentOf(records[i])
+		if root, err = rootAfter(before, root); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// lastRecord is nil for an empty store.
+func (s *session) lastRecord() (record *ledgerv1.Block, err error) {
+	if height := s.store.Height(); height > 0 {
+		record, err = s.record(height)
+	}
+	return record, err
 }
 
 func (s *session) commitmentAt(height uint64) (route.Hash, error) {
@@ -153,7 +184,7 @@ func (s *session) confirmChain(
 	}})
 }
 
-func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested bool) error {
+func (s *session) commit(previous route.Hash, change *catchupv1.Change, note []byte, attested bool) error {
 	record, draft := change.GetRecord(), s.store.Begin()
 	defer draft.Abandon()
 	if err := draft.Apply(change.GetWrites()); err != nil {
@@ -162,14 +193,17 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, attested
 	if record.GetHeight() != draft.Height() || !states(previous, record, draft) {
 		return errors.New("its writes or events are not those of its state statement")
 	}
-	return s.keep(draft, record, attested)
+	return s.keep(draft, record, note, attested)
 }
 
-// keep commits a block that has been checked.
-func (s *session) keep(draft *store.Draft, record *ledgerv1.Block, attested bool) error {
+// keep commits a block that has been checked. The log gets the note in place of its attestation.
+func (s *session) keep(draft *store.Draft, record *ledgerv1.Block, note []byte, attested bool) error {
 	draft.Seal()
+	attestation := record.GetAttestation()
+	record.Attestation = note
 	if err := s.store.Commit(record); err != nil || !attested {
 		return err
 	}
+	record.Attestation = attestation
 	return s.store.Attest(record)
 }

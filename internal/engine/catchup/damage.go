@@ -3,12 +3,12 @@ package catchup
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/attest"
 )
@@ -16,7 +16,7 @@ import (
 // pastDamage follows the failure of a batch. If enough peers have its first block damaged, and the rest are too few
 // ever to supply it, this node takes it as damaged too, and reads it from wherever they do.
 func (s *session) pastDamage(ctx context.Context, height uint64, failure error) ([]*ledgerv1.Block, error) {
-	enough := max(s.witnesses, len(s.links)-s.sparesAmong(s.links)-s.witnesses+1)
+	enough := max(s.witnesses, len(s.links)-s.witnesses+1)
 	answers, _ := askAll(ctx, s.links, enough, func(ctx context.Context, peer *link) (unread, err error) {
 		_, err = peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height, DigestOnly: true})
 		if code := connect.CodeOf(err); code == connect.CodeDataLoss || code == connect.CodeNotFound {
@@ -24,35 +24,23 @@ func (s *session) pastDamage(ctx context.Context, height uint64, failure error) 
 		}
 		return nil, err
 	})
-	var silent []*link
-	damaged, holding := 0, 0
-	for _, peer := range s.links {
-		switch unread, answered := answers[peer]; {
-		case !answered:
-			silent = append(silent, peer)
-		case unread == nil:
-			holding++
-		case connect.CodeOf(unread) == connect.CodeDataLoss:
+	damaged, lacking := 0, 0
+	for _, unread := range answers {
+		if unread != nil {
+			lacking++
+		}
+		if connect.CodeOf(unread) == connect.CodeDataLoss {
 			damaged++
 		}
 	}
-	// A spare may be off for good.
-	if damaged < s.witnesses || holding+len(silent)-s.sparesAmong(silent) >= s.witnesses {
+	if s.set.Holds(light.Self) {
+		lacking++
+	}
+	if damaged < s.witnesses || lacking < s.set.Quorum() {
 		return nil, failure
 	}
 	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
 	return []*ledgerv1.Block{store.Hole(height)}, nil
-}
-
-// sparesAmong is how many of some peers must be spares, since too few seats are left for them.
-func (s *session) sparesAmong(peers []*link) int {
-	seats := s.seats()
-	if !seats.Level {
-		return 0
-	}
-	isSeated := func(peer *link) bool { return slices.Contains(seats.Peers, peer.name) }
-	unseated, seatsLeft := len(slices.DeleteFunc(slices.Clone(peers), isSeated)), seats.validators()-len(seats.Peers)
-	return max(0, unseated-seatsLeft)
 }
 
 // withoutRoot returns one or more of the confirmed records of validators whose rotation is lost. Nobody can check their

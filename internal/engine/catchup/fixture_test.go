@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +22,9 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -52,10 +55,15 @@ type chain struct {
 	load func(kv.Store, *ledgerv1.Block)
 }
 
-func newChain() *chain {
+func newChain() *chain { return newChainOf(4, 4) }
+
+// newChainOf takes the number of validators before the rotation, and after it.
+func newChainOf(sizes ...int) *chain {
 	c := new(chain)
-	for i := range 8 {
-		c.validators[i/4] = append(c.validators[i/4], identity.NewKey())
+	for set, size := range sizes {
+		for range size {
+			c.validators[set] = append(c.validators[set], identity.NewKey())
+		}
 	}
 	return c
 }
@@ -132,13 +140,24 @@ type member struct {
 	config  Config
 	options store.Options
 	path    string
+	// keys are its validator keys. At first they are those at its own place in each set.
+	keys   atomic.Pointer[[]ed25519.PrivateKey]
+	origin light.Origin
 	// lie, if set before start, stands between the node and its callers.
-	lie  func(service) catchupv1connect.CatchUpServiceHandler
-	stop func()
+	lie func(service) catchupv1connect.CatchUpServiceHandler
+	// registers, if set, takes the place of Register.
+	registers func(*connect.Server)
+	stop      func()
 }
 
-// newLedger starts nodes with empty stores, which checkpoint about every ten blocks.
+// newLedger starts nodes with empty stores, which checkpoint about every ten blocks. A ledger of two or three
+// nodes gets as few validators.
 func newLedger(t testing.TB, c *chain, size int) []*member {
+	for set, keys := range c.validators {
+		if size > 1 {
+			c.validators[set] = keys[:min(size, len(keys))]
+		}
+	}
 	var members []*member
 	var peers []Peer
 	var listeners []net.Listener
@@ -154,10 +173,24 @@ func newLedger(t testing.TB, c *chain, size int) []*member {
 				Logger:     slog.New(slog.DiscardHandler),
 			}}
 		m.peer = Peer{Name: fmt.Sprint("node", i), Address: listener.Addr().String(), Key: identity.Public(key)}
+		var keys []ed25519.PrivateKey
+		for _, set := range c.validators {
+			keys = append(keys, set[min(i, len(set)):min(i+1, len(set))]...)
+		}
+		m.keys.Store(&keys)
+		m.origin = light.Origin{Network: "net", Ledger: "bank", Roots: []route.TrustRoot{c.root(0)}}
 		members, peers, listeners = append(members, m), append(peers, m.peer), append(listeners, listener)
 	}
+	proofs := func(holder identity.PublicKey) (proofs [][]byte) {
+		at := slices.IndexFunc(peers, func(p Peer) bool { return p.Key == holder })
+		for _, key := range *members[at].keys.Load() {
+			proofs = append(proofs, identity.ProvePossession(key, holder))
+		}
+		return proofs
+	}
 	for i, m := range members {
-		m.config.Peers = slices.Delete(slices.Clone(peers), i, i+1)
+		m.config.Proofs = proofs
+		m.config.Peers = live.Of(slices.Delete(slices.Clone(peers), i, i+1))
 		m.serve(listeners[i])
 		t.Cleanup(func() { m.stop() })
 	}
@@ -168,11 +201,14 @@ func (m *member) serve(listener net.Listener) {
 	var err error
 	m.config.Store, err = store.Open(m.path, m.options)
 	must(m.t, err)
+	m.config.Trust = light.New(light.Config{Origin: m.origin, Verifiers: m.config.Verifiers})
 	m.Node, err = New(m.config)
 	must(m.t, err)
 	services := connect.NewServer()
 	if m.lie != nil {
 		m.register(services, m.lie(service{m.Node}))
+	} else if m.registers != nil {
+		m.registers(services)
 	} else {
 		m.Register(services)
 	}
@@ -223,9 +259,9 @@ func (m *member) attest(record *ledgerv1.Block) {
 	set := m.chain.set(record.GetHeight())
 	// Nodes hear from different quorums.
 	signers := slices.Clone(m.chain.validators[set])
-	absent := rand.IntN(len(signers))
+	rand.Shuffle(len(signers), func(i, j int) { signers[i], signers[j] = signers[j], signers[i] })
 	var err error
-	record.Attestation, err = quorum.Attest(m.chain.root(set), slices.Delete(signers, absent, absent+1),
+	record.Attestation, err = quorum.Attest(m.chain.root(set), signers[:quorum.Threshold(len(signers))],
 		quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)})
 	must(m.t, err)
 	must(m.t, m.store.Attest(record))
@@ -249,13 +285,12 @@ func (m *member) catchUp(atLeast uint64) {
 }
 
 // attempt is one try of Level's, for a node that must not succeed.
-func (m *member) attempt(atLeast uint64) (err error) {
+func (m *member) attempt(atLeast uint64) error {
 	ctx := context.Background()
-	must(m.t, m.persist(ctx, "test", func(s *session) error {
-		err = s.try(ctx, func(s *session) error { return s.level(ctx, atLeast) })
-		return nil
-	}))
-	return err
+	s, err := m.dial()
+	must(m.t, err)
+	defer s.close()
+	return s.try(ctx, func(s *session) error { return s.level(ctx, atLeast) })
 }
 
 // check compares the state and every record with the chain's.
@@ -292,17 +327,17 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// withSparesOff returns a ledger of which only the first few nodes run. Node 0 knows of four validators, and of the
-// seats, in which so many of the next nodes have proved keys of a set.
-func withSparesOff(t *testing.T, c *chain, size, running, set, proved int) ([]*member, *Seats) {
-	nodes, seats := newLedger(t, c, size), &Seats{Root: c.root(set)}
+// withSparesOff returns a ledger of which only the first few nodes run.
+func withSparesOff(t *testing.T, c *chain, size, running int) []*member {
+	nodes := newLedger(t, c, size)
 	for _, spare := range nodes[running:] {
 		spare.stop()
 	}
-	for _, validator := range nodes[1 : 1+proved] {
-		seats.Peers = append(seats.Peers, validator.peer.Name)
-	}
-	nodes[0].config.Validators, nodes[0].config.Seats = 4, func() Seats { return *seats }
-	nodes[0].restart()
-	return nodes, seats
+	return nodes
+}
+
+// hold restarts the node with other validator keys.
+func (m *member) hold(keys ...ed25519.PrivateKey) {
+	m.keys.Store(&keys)
+	m.restart()
 }

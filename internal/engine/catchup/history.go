@@ -4,14 +4,24 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 const historyDomain = "ferry/history/v1"
+
+// Past is the node's history.History.
+type Past interface {
+	Leaf(ctx context.Context, height uint64) (route.Hash, error)
+	Proved(ctx context.Context, first, last uint64) []*ledgerv1.Block
+	ExpectHole(height uint64) error
+	Mend(ctx context.Context, height uint64) error
+}
 
 // Backfill copies the history that Level has skipped, and checks that the node's earlier blocks belong to it. It
 // returns at once if Level has skipped none. It may run while the ledger makes blocks, and goes on after a crash from
@@ -28,17 +38,18 @@ func (n *Node) closeGaps(ctx context.Context) error {
 	if !found {
 		return nil
 	}
-	if len(n.config.Peers) == 0 {
+	if len(n.config.Peers.Get()) == 0 {
 		return fmt.Errorf("%w: it lacks blocks %d to %d, and has no other node to copy them from",
 			ErrBehind, first, last)
 	}
 	n.config.Logger.Info("copying the history from the other nodes", "from", first, "to", last)
 	var foreign uint64
+	var holes []uint64
 	err := n.persist(ctx, "copy the history", func(s *session) error {
 		for first, last, found := n.store.Gap(); found; first, last, found = n.store.Gap() {
 			records, err := s.history(ctx, first, min(last, first+batchBlocks-1))
 			if err != nil {
-				records, err = s.pastDamage(ctx, first, err)
+				records, err = s.scarceHistory(ctx, first, last, err)
 			}
 			if err != nil {
 				return err
@@ -50,6 +61,15 @@ func (n *Node) closeGaps(ctx context.Context) error {
 			if err := n.store.Backfill(records); err != nil {
 				return err
 			}
+			if store.IsHole(records[0]) && n.config.Past != nil {
+				holes = append(holes, first)
+			}
+		}
+		// A lone copy of a block that the catalog does not list is proved by the next block.
+		for _, height := range slices.Backward(holes) {
+			if err := n.config.Past.Mend(ctx, height); err != nil {
+				return err
+			}
 		}
 		n.config.Logger.Info("copied the history")
 		return nil
@@ -58,6 +78,22 @@ func (n *Node) closeGaps(ctx context.Context) error {
 		return foreignError(foreign)
 	}
 	return err
+}
+
+// scarceHistory follows the failure of a batch. It returns blocks that the catalog proves, or else a hole.
+func (s *session) scarceHistory(ctx context.Context, first, last uint64, failure error) ([]*ledgerv1.Block, error) {
+	past := s.config.Past
+	if past == nil {
+		return s.pastDamage(ctx, first, failure)
+	}
+	if proved := past.Proved(ctx, first, last); len(proved) > 0 {
+		return proved, nil
+	}
+	hole, err := s.pastDamage(ctx, first, failure)
+	if err != nil {
+		return nil, err
+	}
+	return hole, past.ExpectHole(first)
 }
 
 const startAfresh = "move its data directory and its watermark aside, keep them, and start it again"
@@ -116,6 +152,7 @@ func newHistoryDigest(root []byte) historyDigest {
 }
 
 func (d *historyDigest) add(record *ledgerv1.Block) {
-	report := event.Report(commitmentOf(record), record)
-	*d = sha256.Sum256(append(d[:], report[:]...))
+	d.addLeaf(catalog.Leaf(record))
 }
+
+func (d *historyDigest) addLeaf(leaf route.Hash) { *d = sha256.Sum256(append(d[:], leaf[:]...)) }

@@ -56,12 +56,15 @@ func TestAnEmptyNodeCopiesTheHistoryPastDamagedBlocks(t *testing.T) {
 
 func TestAnEmptyNodeWaitsForAPeerThatMayHaveADamagedBlock(t *testing.T) {
 	const damaged = 12
-	nodes := newLedger(t, newChain(), 3)
+	nodes := newLedger(t, newChainOf(7, 7), 7)
 	advance(100, nodes[1:]...)
-	nodes[1].scratch(damaged)
+	for _, peer := range nodes[4:] {
+		peer.scratch(damaged)
+	}
 	nodes[2].stop()
 	must(t, nodes[0].Level(t.Context(), 100))
 	must(t, nodes[0].persist(t.Context(), "test", func(s *session) error {
+		must(t, s.seat(t.Context()))
 		if hole, err := s.pastDamage(t.Context(), damaged, errors.New("the batch failed")); err == nil {
 			t.Errorf("it takes %v while a peer is away", hole)
 		}
@@ -131,13 +134,12 @@ func TestALiarGetsNoBadAttestationStoredAfterALostRotation(t *testing.T) {
 func TestSparesThatAreOffAreNotAwaitedForADamagedBlock(t *testing.T) {
 	const damaged = 12
 	for _, size := range []int{6, 7, 10} {
-		nodes, seats := withSparesOff(t, newChain(), size, 4, 1, 3)
+		nodes := withSparesOff(t, newChain(), size, 4)
 		advance(100, nodes[1:4]...)
 		for _, peer := range nodes[1:4] {
 			peer.scratch(damaged)
 		}
 		must(t, nodes[0].Level(t.Context(), 100))
-		seats.Level = true
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		must(t, nodes[0].Backfill(ctx))

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 )
@@ -21,7 +23,7 @@ var errFewCopies = errors.New("too few nodes have later blocks than this one to 
 // Afterwards every block is attested, but for the last few if no peer has their attestations either.
 // The history may have a gap, for Backfill.
 func (n *Node) Level(ctx context.Context, atLeast uint64) error {
-	if len(n.config.Peers) == 0 {
+	if len(n.config.Peers.Get()) == 0 {
 		if height := n.store.Height(); height < atLeast {
 			return fmt.Errorf("%w: it had block %d, ends at block %d, and has no other node to catch up from",
 				ErrBehind, atLeast, height)
@@ -58,7 +60,7 @@ type survey struct {
 	tips map[*link]*catchupv1.TipResponse
 	// agreed is attested on enough peers for one to be honest, and is the height to be level with.
 	agreed uint64
-	// rotated means that some peer has another trust root, so this node's may be retired.
+	// rotated means that another trust root is in office or on some witness, so this node's may be retired.
 	rotated bool
 }
 
@@ -67,19 +69,32 @@ func (s *session) survey(ctx context.Context) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	var spares map[*link]*catchupv1.TipResponse
+	var asking sync.WaitGroup
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asking.Go(func() { spares, _ = askAll(waiting, s.spares(), 0, askTip) })
 	tips, err := askAll(ctx, s.links, s.witnesses, askTip)
+	defer time.AfterFunc(stragglerWait, cancel).Stop()
+	asking.Wait()
 	if err != nil {
 		return nil, err
 	}
-	found := &survey{tips: tips}
-	highest := slices.SortedFunc(maps.Values(found.tips), func(a, b *catchupv1.TipResponse) int {
+	highest := slices.SortedFunc(maps.Values(tips), func(a, b *catchupv1.TipResponse) int {
 		return cmp.Compare(b.GetAttested(), a.GetAttested())
 	})
-	found.agreed = highest[s.witnesses-1].GetAttested()
-	found.rotated = slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool {
-		return !bytes.Equal(tip.GetRoot(), own.GetRoot())
-	})
+	found := &survey{tips: tips, agreed: highest[s.witnesses-1].GetAttested()}
+	maps.Copy(found.tips, spares)
+	found.rotated = !bytes.Equal(s.set.Root.Encode(), own.GetRoot()) ||
+		slices.ContainsFunc(highest, func(tip *catchupv1.TipResponse) bool {
+			return !bytes.Equal(tip.GetRoot(), own.GetRoot())
+		})
 	return found, nil
+}
+
+// spares are the peers whose word counts for nothing. They can still carry blocks that prove themselves.
+func (s *session) spares() []*link {
+	return slices.DeleteFunc(slices.Clone(s.all), func(peer *link) bool { return slices.Contains(s.links, peer) })
 }
 
 func askTip(ctx context.Context, peer *link) (*catchupv1.TipResponse, error) {
@@ -112,7 +127,7 @@ func (s *session) follow(ctx context.Context, found *survey, atLeast uint64) err
 		return err
 	}
 	var failures error
-	for _, peer := range slices.Clone(s.links) {
+	for _, peer := range slices.Clone(s.all) {
 		tip := found.tips[peer]
 		if tip.GetAttested() <= s.store.Attested() && min(tip.GetCommitted(), atLeast) <= s.store.Height() {
 			continue

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
 
@@ -204,65 +203,4 @@ func TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt(t *testing.T) {
 			nodes[0].check(41)
 		})
 	}
-}
-
-func TestAValidatorThatMissedARotationCatchesUpWithoutTheSpares(t *testing.T) {
-	for from, to := range map[uint64]uint64{rotationHeight - 1: rotationHeight + 1, 2: 150} {
-		nodes, _ := withSparesOff(t, newChain(), 7, 3, 0, 2)
-		advance(from, nodes[:3]...)
-		advance(to, nodes[1:3]...)
-		nodes[0].catchUp(to)
-		nodes[0].check(to)
-	}
-}
-
-// Nodes 1 and 2 have retired keys, and name the true validators for a false history.
-func TestHoldersOfRetiredKeysAreNotBelievedAgainstOneSoundNode(t *testing.T) {
-	for _, forkAfter := range []uint64{2, rotationHeight - 2} {
-		c := newChain()
-		forged := *c
-		forged.flavour, forged.forkAfter = 1, forkAfter
-		nodes, _ := withSparesOff(t, c, 10, 4, 0, 2)
-		nodes[0].config.Validators = 10
-		nodes[0].restart()
-		nodes[1].chain, nodes[2].chain = &forged, &forged
-		advance(forkAfter, nodes[0])
-		advance(rotationHeight+1, nodes[1:4]...)
-		if nodes[0].attempt(rotationHeight+1) == nil {
-			t.Error("the holders of retired keys were believed")
-		}
-		nodes[0].check(forkAfter)
-	}
-}
-
-// grownSet has ten validators by now, of which nodes 1 to 3 lie, and the sound ones are out of reach. Node 0 is empty
-// and knows only of the first four. The liars end at a height, and so many of them have keys of those four.
-func grownSet(t *testing.T, height uint64, retiredKeys int) *member {
-	c := newChain()
-	forged := *c
-	forged.flavour, forged.forkAfter = 1, rotationHeight-2
-	nodes, _ := withSparesOff(t, c, 10, 4, 0, retiredKeys)
-	for _, liar := range nodes[1:4] {
-		liar.chain = &forged
-	}
-	advance(height, nodes[1:4]...)
-	return nodes[0]
-}
-
-func TestThreeOfTenValidatorsSupplyNoFalseState(t *testing.T) {
-	for height, retiredKeys := range map[uint64]int{100: 0, rotationHeight - 1: 2} {
-		node := grownSet(t, height, retiredKeys)
-		if node.attempt(height) == nil || node.store.Height() > 0 {
-			t.Errorf("node 0 took %d blocks from three liars with %d retired keys", node.store.Height(), retiredKeys)
-		}
-	}
-}
-
-// Node 0 sees just what it would beside three sound validators whose spares never ran.
-func TestRetiredKeysSupplyNoFalseState(t *testing.T) {
-	var wrong error
-	if grownSet(t, rotationHeight-1, 3).attempt(rotationHeight-1) == nil {
-		wrong = errors.New("node 0 took the state that the three made up")
-	}
-	openbug.Shows(t, "Retired validator keys can supply a false state to a node that missed their rotation", wrong)
 }

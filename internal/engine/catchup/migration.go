@@ -21,7 +21,7 @@ func (s *session) migrate(ctx context.Context, tips map[*link]*catchupv1.TipResp
 	if err != nil || !s.migrating(own, tips) {
 		return err
 	}
-	if tips, err = askAll(ctx, s.links, len(s.links), askTip); err != nil {
+	if tips, err = askAll(ctx, s.all, len(s.all), askTip); err != nil {
 		return fmt.Errorf("the first start after this upgrade needs every node: %w", err)
 	}
 	if !s.migrating(own, tips) {
@@ -29,7 +29,7 @@ func (s *session) migrate(ctx context.Context, tips map[*link]*catchupv1.TipResp
 	}
 	var failures error
 	var failedBelow uint64
-	for _, peer := range s.links {
+	for _, peer := range s.all {
 		if err := s.pullUnchained(ctx, peer, tips); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("node %s: %w", peer.name, err))
 			failedBelow = max(failedBelow, tips[peer].GetAttested())
@@ -44,8 +44,8 @@ func (s *session) migrate(ctx context.Context, tips map[*link]*catchupv1.TipResp
 // migrating reports whether the ledger has made no block since rules version 1, as far as enough nodes say.
 func (s *session) migrating(own *catchupv1.TipResponse, tips map[*link]*catchupv1.TipResponse) bool {
 	var old, moved int
-	for _, tip := range tips {
-		if tip.GetChained() {
+	for _, peer := range s.links {
+		if tip := tips[peer]; tip.GetChained() {
 			moved++
 		} else if tip.GetCommitted() > 0 {
 			old++
@@ -86,7 +86,7 @@ func (s *session) commitUnchained(change *catchupv1.Change) error {
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return err
 	}
-	return s.keep(draft, change.GetRecord(), true)
+	return s.keep(draft, change.GetRecord(), change.GetRecord().GetAttestation(), true)
 }
 
 // copies has each peer's last batch of changes, so that confirming a run of blocks fetches each once.

@@ -13,6 +13,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -21,46 +24,95 @@ import (
 // link is the way to one peer.
 type link struct {
 	catchupv1connect.CatchUpServiceClient
-	name string
+	office lightv1connect.LightServiceClient
+	close  func()
+	name   string
+	key    identity.PublicKey
+	// isKin is false while the peer is of another generation.
+	isKin func() bool
 	// turn is the session's limit on one request. It doubles whenever it is reached, so it comes to fit any block and
-	// link. It is nil if no peer may lie.
+	// link. It is nil if there is no other peer to turn to.
 	turn *atomic.Int64
 	// hung says that the peer was waited for in vain in this attempt, which then asks it nothing more.
 	hung atomic.Bool
+	// gone says that it is no longer listed at this address.
+	gone atomic.Bool
 }
 
 // session is one Level or Backfill, with its connections.
 type session struct {
 	*Node
-	// links are in the order in which they are tried. One that fails goes last.
-	links []*link
-	// witnesses is how many of them must agree in this attempt.
+	// listed are the peers that were dialled.
+	listed  []Peer
+	unwatch func()
+	// all has every peer, in the order in which they are tried. One that fails goes last.
+	all []*link
+	// set is in office for this attempt. links are the peers whose word counts by it, and witnesses is how many of them
+	// must agree.
+	set       light.Set
+	links     []*link
 	witnesses int
+}
+
+// dial does no I/O.
+func (n *Node) dial() (*session, error) {
+	s := &session{Node: n, listed: n.config.Peers.Get(), unwatch: func() {}}
+	var turn *atomic.Int64
+	if len(s.listed) > 1 {
+		turn = new(atomic.Int64)
+		turn.Store(int64(firstTurn))
+	}
+	for _, peer := range s.listed {
+		client, err := rpc.NewMuxClient(rpc.ClientConfig{
+			Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes,
+		})
+		if err != nil {
+			s.close()
+			return nil, err
+		}
+		s.all = append(s.all, &link{
+			CatchUpServiceClient: catchupv1connect.NewCatchUpServiceClient(client.Client),
+			office:               lightv1connect.NewLightServiceClient(client.Client),
+			close:                client.Close, name: peer.Name, key: peer.Key, turn: turn,
+			isKin: func() bool { return n.isKin(peer.Key) },
+		})
+	}
+	dialled := slices.Clone(s.all)
+	s.unwatch = n.config.Peers.Watch(func(peers []Peer) {
+		for i, peer := range s.listed {
+			if !slices.Contains(peers, peer) && !dialled[i].gone.Swap(true) {
+				dialled[i].close()
+			}
+		}
+	})
+	return s, nil
+}
+
+func (s *session) close() {
+	s.unwatch()
+	for _, peer := range s.all {
+		peer.close()
+	}
 }
 
 // persist repeats an attempt until it succeeds, the context ends or the store fails.
 func (n *Node) persist(ctx context.Context, job string, attempt func(*session) error) (err error) {
 	defer kv.Catch(&err)
-	s := &session{Node: n}
-	var turn *atomic.Int64
-	if n.Witnesses() > 1 {
-		turn = new(atomic.Int64)
-		turn.Store(int64(firstTurn))
+	s, err := n.dial()
+	if err != nil {
+		return err
 	}
-	for _, peer := range n.config.Peers {
-		client, err := rpc.NewMuxClient(rpc.ClientConfig{
-			Address: peer.Address, Server: peer.Key, Key: n.config.Key, Ping: ping, MaxMessageBytes: maxMessageBytes,
-		})
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		s.links = append(s.links, &link{
-			CatchUpServiceClient: catchupv1connect.NewCatchUpServiceClient(client.Client), name: peer.Name, turn: turn,
-		})
-	}
+	defer func() { s.close() }()
 	complained := time.Now()
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		if !slices.Equal(s.listed, n.config.Peers.Get()) {
+			next, err := n.dial()
+			if err != nil {
+				return err
+			}
+			s.close()
+			s = next
+		}
 		err := s.try(ctx, attempt)
 		if err == nil || n.store.Err() != nil {
 			return n.store.Err()
@@ -77,20 +129,13 @@ func (n *Node) persist(ctx context.Context, job string, attempt func(*session) e
 	}
 }
 
-// try makes an attempt, and makes it again with fewer witnesses where that is allowed.
+// try makes an attempt among the validators now in office.
 func (s *session) try(ctx context.Context, attempt func(*session) error) error {
-	s.witnesses = s.Witnesses()
-	forgetHangs(s.links)
-	err := attempt(s)
-	for _, narrow := range []func(context.Context) *session{s.amongValidators, s.amongStocked} {
-		if err == nil || s.store.Err() != nil {
-			break
-		}
-		if few := narrow(ctx); few != nil {
-			err = attempt(few)
-		}
+	forgetHangs(s.all)
+	if err := s.seat(ctx); err != nil {
+		return err
 	}
-	return err
+	return attempt(s)
 }
 
 func forgetHangs(peers []*link) {
@@ -104,7 +149,10 @@ type tooFewError struct{ error }
 
 // ask makes one request, and names the peer in its error.
 func ask[T any](ctx context.Context, peer *link, request func(context.Context, *link) (T, error)) (none T, _ error) {
-	if peer.hung.Load() {
+	if peer.isKin != nil && !peer.isKin() {
+		return none, fmt.Errorf("node %s: %w", peer.name, errStranger)
+	}
+	if peer.hung.Load() || peer.gone.Load() {
 		return none, fmt.Errorf("node %s does not answer", peer.name)
 	}
 	ctx, cancel := context.WithCancel(mux.WithSilence(ctx, requestSilence))
@@ -168,8 +216,11 @@ type claim struct {
 	ask    func(context.Context, *link) ([]byte, error)
 }
 
-// confirm succeeds once enough peers, with the source, make the same claim.
+// confirm succeeds once enough witnesses, of which the source may be one, make the same claim.
 func (s *session) confirm(ctx context.Context, source *link, claimed claim) error {
+	if !slices.Contains(s.links, source) {
+		return s.confirmBy(ctx, s.witnesses, source, claimed)
+	}
 	return s.confirmBy(ctx, s.witnesses-1, source, claimed)
 }
 
@@ -218,5 +269,10 @@ func fromAny[T any](
 }
 
 func (s *session) demote(peer *link) {
-	s.links = append(slices.DeleteFunc(s.links, func(other *link) bool { return other == peer }), peer)
+	for _, peers := range [][]*link{s.all, s.links} {
+		if at := slices.Index(peers, peer); at >= 0 {
+			copy(peers[at:], peers[at+1:])
+			peers[len(peers)-1] = peer
+		}
+	}
 }

@@ -11,16 +11,18 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // asking runs a session whose peers are never dialled, in simulated time.
 func asking(t *testing.T, peers int, took func(first bool) time.Duration) (spent time.Duration) {
 	n := newLedger(t, newChain(), 1)[0].Node
-	for range peers {
-		n.config.Peers = append(n.config.Peers, Peer{Key: identity.Public(identity.NewKey())})
+	names := []string{"first", "second", "third"}[:peers]
+	for _, name := range names {
+		n.config.Peers.Set(append(n.config.Peers.Get(), Peer{Name: name, Key: identity.Public(identity.NewKey())}))
 	}
-	n.config.Peers[0].Name = "first"
+	n.config.Trust = light.New(light.Config{Names: names})
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 		defer cancel()
@@ -73,7 +75,8 @@ func TestAPeerThatHangsIsWaitedForOnceInEachAttempt(t *testing.T) {
 	}
 	isHung := func(peer *link) bool { return peer.hung.Load() }
 	synctest.Test(t, func(t *testing.T) {
-		s.links = []*link{{name: "hung"}, {name: "sound"}, {name: "other"}, {name: "behind"}}
+		s.config.Trust = light.New(light.Config{Names: []string{"hung", "sound", "other", "behind"}})
+		s.all = []*link{{name: "hung"}, {name: "sound"}, {name: "other"}, {name: "behind"}}
 		for range 2 {
 			began := time.Now()
 			err := s.try(t.Context(), func(s *session) error {

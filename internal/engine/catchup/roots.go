@@ -27,14 +27,20 @@ func (n *Node) RootAt(height uint64) (route.TrustRoot, error) {
 	case 0:
 		return n.config.GenesisRoot, nil
 	}
-	rotation, err := n.record(registered.Rotations[earlier-1])
-	if (errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt)) && n.config.Kept != nil {
-		rotation, err = n.config.Kept(registered.Rotations[earlier-1])
-	}
+	rotation, err := n.rotation(registered.Rotations[earlier-1])
 	if err != nil {
 		return route.TrustRoot{}, err
 	}
 	return rootAfter(rotation, route.TrustRoot{})
+}
+
+// rotation returns at least the statements and the attestation of a block that has one.
+func (n *Node) rotation(height uint64) (*ledgerv1.Block, error) {
+	record, err := n.record(height)
+	if (errors.Is(err, store.ErrNoBlock) || errors.Is(err, store.ErrCorrupt)) && n.config.Kept != nil {
+		return n.config.Kept(height)
+	}
+	return record, err
 }
 
 // record returns that of a committed block, attested or not.

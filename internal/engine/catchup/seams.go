@@ -76,7 +76,7 @@ func (n *Node) CheckSeams(ctx context.Context) error { return n.checkSeams(ctx, 
 // checkSeams forgets the seams if all prove true. A ledger's only node has the only history.
 func (n *Node) checkSeams(ctx context.Context, timeWillDo bool) error {
 	seams, err := n.seams()
-	if err != nil || len(seams) == 0 || len(n.config.Peers) == 0 {
+	if err != nil || len(seams) == 0 || len(n.config.Peers.Get()) == 0 {
 		return err
 	}
 	proved := true
@@ -99,9 +99,16 @@ func (n *Node) checkSeams(ctx context.Context, timeWillDo bool) error {
 	return n.setSeams(nil)
 }
 
-// bearsOut compares a seam with the peers' block, or else with the archive's. If its time will do, that is compared in
-// the archive's place, since no live call may wait for the archive.
+// bearsOut compares a seam with the catalog, the peers' block, or else the archive's. If its time will do, that is
+// compared in the archive's place, since no live call may wait for the archive.
 func (s *session) bearsOut(ctx context.Context, own seam, timeWillDo bool) (holds, exact bool, failures error) {
+	if s.config.Past != nil {
+		if leaf, err := s.config.Past.Leaf(ctx, own.Height); err == nil {
+			var listed historyDigest
+			listed.addLeaf(leaf)
+			return listed == own.Digest, true, nil
+		}
+	}
 	if holds, failures = own.fits(ctx, s.agreedBlock); failures == nil {
 		return holds, true, nil
 	}

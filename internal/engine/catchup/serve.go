@@ -11,6 +11,7 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -18,18 +19,24 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Register adds the CatchUpService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
-// It may serve at any time, during Level too.
+// Register adds the CatchUpService and the LightService to a server, whose handlers must learn the caller's key by
+// rpcserver.Caller. It may serve at any time, during Level too.
 func (n *Node) Register(server *connect.Server) { n.register(server, service{n}) }
 
 func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUpServiceHandler) {
+	lightv1connect.RegisterLightServiceHandler(server, office{n})
 	handlers := connect.NewServer()
 	catchupv1connect.RegisterCatchUpServiceHandler(handlers, handler)
-	rpcserver.Guard(server, handlers, func(ctx context.Context, _ string, serve func() error) (err error) {
+	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
 		key, shown := rpcserver.Caller(ctx)
-		if !shown || !slices.ContainsFunc(n.config.Peers, func(peer Peer) bool { return peer.Key == key }) {
+		if !shown || !slices.ContainsFunc(n.config.Peers.Get(), func(peer Peer) bool { return peer.Key == key }) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
+		}
+		// Any sibling may ask for an attestation, which shows it that its data is old.
+		if !n.isKin(key) && method != catchupv1connect.CatchUpServiceTipProcedure &&
+			method != catchupv1connect.CatchUpServiceReadHistoryProcedure {
+			return connect.Errorf(connect.CodeFailedPrecondition, "%v", errStranger)
 		}
 		defer kv.Catch(&err)
 		return serve()

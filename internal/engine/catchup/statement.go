@@ -2,8 +2,8 @@ package catchup
 
 import (
 	"bytes"
-
 	"crypto/sha256"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
@@ -21,10 +21,15 @@ const stateValueBytes = route.SaltBytes + 2*sha256.Size
 func StateStatement(
 	network, ledger string, previous route.Hash, record *ledgerv1.Block, writes route.Hash, seed route.Seed,
 ) []byte {
+	return StateStatementOf(network, ledger, record.GetHeight(), writes, event.Report(previous, record), seed)
+}
+
+// StateStatementOf is StateStatement, given the block's report.
+func StateStatementOf(network, ledger string, height uint64, writes, report route.Hash, seed route.Seed) []byte {
 	salt := seed.Conceal(writes)
-	value := append(salt[:route.SaltBytes], stateDigests(previous, record, writes)...)
 	return route.Claim{
-		Topic: route.StateTopic, Network: network, Ledger: ledger, Height: record.GetHeight(), Value: value,
+		Topic: route.StateTopic, Network: network, Ledger: ledger, Height: height,
+		Value: slices.Concat(salt[:route.SaltBytes], writes[:], report[:]),
 	}.Statement()
 }
 

@@ -1,53 +1,53 @@
 package catchup
 
-import (
-	"crypto/ed25519"
-	"fmt"
-	"testing"
-
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
-)
-
-// besideLiars returns node 0 of a ledger that has some of its blocks. The next few nodes run, and have made up more.
-func besideLiars(t *testing.T, size, liars, proved int, own uint64) (*member, *Seats) {
-	c := newChain()
-	forged := *c
-	forged.flavour, forged.forkAfter = 1, own
-	nodes, seats := withSparesOff(t, c, size, 1+liars, 0, proved)
-	advance(own, nodes[0])
-	for _, liar := range nodes[1 : 1+liars] {
-		liar.chain = &forged
-		advance(rotationHeight-1, liar)
-	}
-	return nodes[0], seats
-}
+import "testing"
 
 // The node takes every node for a validator. Some have become spares, which may lie too and still have their keys.
 func TestAValidatorAndASpareSupplyNoFalseStateAfterTheSetHasShrunk(t *testing.T) {
 	for size, liars := range map[int]int{5: 2, 6: 2, 8: 3, 10: 4} {
 		for _, own := range []uint64{0, 2} {
-			node, seats := besideLiars(t, size, liars, liars, own)
-			var all []ed25519.PublicKey
-			for range size {
-				all = append(all, identity.NewKey().Public().(ed25519.PublicKey))
-			}
-			seats.Root, node.config.Validators = quorum.Root(all), size
-			node.restart()
-			if node.attempt(rotationHeight-1) == nil || node.store.Height() > own {
-				t.Errorf("%d of %d nodes took it from block %d to %d", liars, size, own, node.store.Height())
-			}
+			nodes := withSparesOff(t, newChainOf(size, 4), size, 1+liars)
+			advance(own, nodes[0])
+			forge(own, rotationHeight-1, nodes[1:1+liars]...)
+			nodes[0].mustStayAt(own)
 		}
 	}
 }
 
-// The node's file knows of four validators. There are seven by now, of which two lie, and so do two spares.
-func TestValidatorsAndSparesSupplyNoFalseStateAfterTheSetHasGrown(t *testing.T) {
-	node, _ := besideLiars(t, 10, 4, 0, 0)
-	var wrong error
-	if _ = node.attempt(rotationHeight - 1); node.store.Height() > 0 {
-		wrong = fmt.Errorf("four of ten nodes supplied %d blocks", node.store.Height())
+// There are ten validators by now, of which three lie, and the sound ones are out of reach. The empty node knows only
+// of the first four, and two of the liars have keys of those. With a third such key they would be a quorum.
+func TestThreeOfTenValidatorsSupplyNoFalseState(t *testing.T) {
+	for _, height := range []uint64{rotationHeight - 1, 100} {
+		c := newChainOf(4, 10)
+		nodes := withSparesOff(t, c, 10, 4)
+		nodes[0].hold(c.validators[1][0])
+		nodes[3].hold(c.validators[1][3])
+		forge(rotationHeight-2, height, nodes[1:4]...)
+		nodes[0].mustStayAt(0)
 	}
-	openbug.Shows(t, "A node that has not heard of a larger set allows for too few lying spares", wrong)
+}
+
+func TestTwoEmptyNodesCopyTheHistoryBesideFiveSparesThatAreOff(t *testing.T) {
+	nodes := withSparesOff(t, newChain(), 10, 5)
+	advance(150, nodes[1:4]...)
+	must(t, nodes[4].Level(t.Context(), 150))
+	for _, node := range []*member{nodes[0], nodes[4]} {
+		node.catchUp(150)
+		node.check(150)
+	}
+}
+
+// Nodes 4 and 5 hold retired keys, which node 0 has yet to hear of.
+func TestOnlyValidatorsInOfficeVouchForTheHistory(t *testing.T) {
+	c := newChain()
+	nodes := withSparesOff(t, c, 10, 6)
+	nodes[4].hold(c.validators[0][2])
+	nodes[5].hold(c.validators[0][3])
+	advance(rotationHeight+1, nodes[1:6]...)
+	if nodes[0].Vouch(t.Context(), []string{"node1", "node1", "node4", "node5"}) {
+		t.Error("one validator is enough beside spares")
+	}
+	if !nodes[0].Vouch(t.Context(), []string{"node1", "node2"}) {
+		t.Error("two validators of four are too few")
+	}
 }

@@ -1,41 +1,65 @@
 package catchup
 
 import (
+	"context"
 	"slices"
 
-	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 )
 
-// Witnesses is how many peers must now agree for one of them to be honest, on a state, a block or an archived span.
-//
-// That is one more than the validators and spares that may lie. Only a node that is level knows how many validators
-// there are. Any other allows for every smaller set, and wants over a third of the nodes, since every spare may have
-// been seated.
-func (n *Node) Witnesses() int {
-	peers := len(n.config.Peers)
-	if seats := n.seats(); seats.Level {
-		return max(quorum.Liars(peers+1, seats.validators())+1, min(peers/3+1, leastBesideSpares))
+// Vouch reports whether one of some peers must be sound, going by the validators in office.
+func (n *Node) Vouch(ctx context.Context, peers []string) bool {
+	if len(peers) < n.config.Trust.Set().Enough() {
+		return false
 	}
-	return n.witnessesAmong(peers)
+	s, err := n.dial()
+	if err != nil {
+		return false
+	}
+	defer s.close()
+	set, err := n.config.Trust.Confirm(ctx, s.sources(), peers...)
+	return err == nil && set.Vouch(peers...)
 }
 
-// Seated reports whether some peers hold more of the present seats than may lie, whatever the spares do. Only a node
-// that is level can tell.
-func (n *Node) Seated(peers []string) bool {
-	seats, held := n.seats(), 0
-	for _, seated := range seats.Peers {
-		if slices.Contains(peers, seated) {
-			held++
-		}
+// LatestSet follows the rotations that any peer proves, whatever its generation. They may be of a history that was
+// left, so the node's own anchor stays where it is. The set is empty if that is of no use, or they lead two ways.
+func (n *Node) LatestSet(ctx context.Context) light.Set {
+	s, err := n.dial()
+	if err != nil {
+		return light.Set{}
 	}
-	return seats.Level && held > quorum.Faulty(seats.validators())
+	defer s.close()
+	for _, peer := range s.all {
+		peer.isKin = func() bool { return true }
+	}
+	return n.config.Trust.Explore(ctx, s.sources())
 }
 
-// leastBesideSpares is how far the count may fall for spares.
-const leastBesideSpares = 3
+// sources has this node too. Its own key shows, like any other, that the validators have not handed over.
+func (s *session) sources() []light.Source {
+	own := light.Node{Name: light.Self, Key: identity.Public(s.config.Key)}
+	sources := []light.Source{{Node: own, Ask: office{s.Node}.Office}}
+	for _, peer := range s.all {
+		node := light.Node{Name: peer.name, Key: peer.key}
+		sources = append(sources, light.Source{Node: node, Ask: s.askOffice(peer)})
+	}
+	return sources
+}
 
-// witnessesAmong is Witnesses for a node that is behind, if it had only so many peers.
-func (n *Node) witnessesAmong(peers int) int {
-	byFile, byState := quorum.LiarsIfShrunk(peers+1, n.config.Validators), quorum.Liars(peers+1, n.seats().validators())
-	return max(peers/3, byFile, byState) + 1
+// seat finds the witnesses of an attempt.
+func (s *session) seat(ctx context.Context) (err error) {
+	var names []string
+	for _, peer := range s.all {
+		names = append(names, peer.name)
+	}
+	if s.set, err = s.config.Trust.Confirm(ctx, s.sources(), names...); err != nil {
+		return err
+	}
+	seated := s.set.Distinct(names...)
+	s.witnesses = s.set.Enough()
+	s.links = slices.DeleteFunc(slices.Clone(s.all), func(peer *link) bool {
+		return !slices.Contains(seated, peer.name) && !s.set.Vouch(peer.name)
+	})
+	return nil
 }

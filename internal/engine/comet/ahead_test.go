@@ -18,19 +18,19 @@ import (
 )
 
 // onSend has a node tell of each run of a call's Send handler.
-func onSend(cfg *comet.Config, rules uint32, tell func(key string)) {
+func onSend(cfg *comet.Config, tell func(key string)) {
 	cfg.Contracts = map[string]contract.Contract{"told": {Send: func(_ contract.Context, call contract.Call) error {
 		tell(call.Key)
 		return nil
 	}}}
 	cfg.Genesis.Services = []registry.Service{{Name: "pay", Contract: "told"}}
-	cfg.Genesis.Versions = registry.Versions{Rules: rules, Contracts: map[string]uint32{"told": 1}}
+	cfg.Genesis.Versions.Contracts = map[string]uint32{"told": 1}
 }
 
 // costly makes each call take long enough to be worth a part, and counts the runs of each node.
-func costly(rules uint32, runs *[4]atomic.Int64) func(int, *comet.Config) {
+func costly(runs *[4]atomic.Int64) func(int, *comet.Config) {
 	return func(node int, cfg *comet.Config) {
-		onSend(cfg, rules, func(string) {
+		onSend(cfg, func(string) {
 			runs[node].Add(1)
 			time.Sleep(8 * time.Millisecond)
 		})
@@ -39,7 +39,7 @@ func costly(rules uint32, runs *[4]atomic.Int64) func(int, *comet.Config) {
 
 func TestPartsRunBeforeTheirBlockAndANodeThatMissesThemAgrees(t *testing.T) {
 	var runs [4]atomic.Int64
-	s := newSwitchboard(t, 4, costly(3, &runs))
+	s := newSwitchboard(t, 4, costly(&runs))
 	s.settle()
 	// Node 3 sees no part. ranAhead counts the blocks for which another had run a call before the whole draft came.
 	ranAhead, runsAtPart := 0, map[[2]int64]int64{}
@@ -65,21 +65,6 @@ func TestPartsRunBeforeTheirBlockAndANodeThatMissesThemAgrees(t *testing.T) {
 	}
 }
 
-func TestNoBlockHasPartsUnderRules2(t *testing.T) {
-	s := newSwitchboard(t, 4, costly(2, new([4]atomic.Int64)))
-	s.drop(func(p *comet.Packet) bool {
-		if p.Kind() == "draft" {
-			if parts, _ := p.Parts(); parts > 0 {
-				t.Errorf("block %d has %d parts, which an earlier release cannot read", p.Height(), parts)
-			}
-		}
-		return false
-	})
-	for range 20 {
-		s.save(0)
-	}
-}
-
 // R11: a block is shown before the stores have it, so the recent blocks must be enough to make it again.
 func TestAShownBlockThatNoStoreHadIsMadeAgain(t *testing.T) {
 	for name, validators := range map[string]int{"alone": 1, "four": 4} {
@@ -91,7 +76,7 @@ func TestAShownBlockThatNoStoreHadIsMadeAgain(t *testing.T) {
 			errDisk := errors.New("the disk has failed")
 			c := newCluster(t, validators, func(node int, cfg *comet.Config) {
 				cfg.EmptyBlocks, cfg.Interval = false, time.Second
-				onSend(cfg, 3, func(key string) {
+				onSend(cfg, func(key string) {
 					if key == "call-2" {
 						ran[node].Store(true)
 					}

@@ -13,10 +13,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-// These are the first versions of the rules under which a block has parts, and under which every release
-// skips round 0 after a start, so that its signatures need no sync.
-const partsRules, lazyRules = 3, 3
-
 // ballot is the blocks that are offered for the height after the last decided one, and the work on them.
 type ballot struct {
 	*shared
@@ -24,8 +20,6 @@ type ballot struct {
 	last   *ledgerv1.Block
 	// unrunnable says what this program lacks for the height, if anything.
 	unrunnable error
-	// rules were in force after the last block.
-	rules uint32
 	// It is opened once the last block is attested.
 	opened, beginsEpoch bool
 
@@ -62,24 +56,24 @@ func (n *node) newBallot(stamp time.Time) {
 		shared: &n.shared, height: n.chain.height() + 1, last: n.chain.last, beginsEpoch: n.chain.beginsEpoch(),
 		proposals: map[int32]offer{}, gathered: map[hash]*content{},
 	}
-	b.rules, b.unrunnable = n.chain.next()
+	b.unrunnable = n.chain.next()
+	n.disk.recent.follow(n.chain.rules)
 	b.ctx, b.cancel = context.WithCancel(n.ctx)
 	// A crash may have come between storing a decision and storing its block.
 	b.decision, b.decidedBy = n.disk.recent.decision(b.height), -1
-	n.ballot, n.earlyIsDue, n.disk.store.rules = b, true, b.rules
-	n.disk.lastSigned.Lazy.Store(b.rules >= lazyRules)
+	n.ballot, n.earlyIsDue = b, true
 	// The successor of a crowded block must be shared out all at once (R9).
-	crowded, ledgerNow := int(b.last.GetSteps()) > aheadSteps(n.cfg.BlockSteps), n.clock.now()
+	crowded, ledgerNow := int(b.last.GetSteps()) > aheadSteps(n.chain.pace.BlockSteps), n.clock.now()
 	n.core.Begin(time.Now(), ledgerNow, decide.Ballot{
 		Height: b.height, Root: n.chain.epoch.Root, Turns: n.chain.epoch.Turns, LastStamp: stamp,
-		BeginsEpoch: b.beginsEpoch, Parts: b.rules >= partsRules && !crowded,
+		BeginsEpoch: b.beginsEpoch, Parts: !crowded,
 	})
 }
 
 // fatal returns what the program lacks for the ballot, unless that is only versions which it has outgrown. The ledger
 // has then most likely gone on without them, and the node can copy what it cannot run.
 func (b *ballot) fatal() error {
-	if errors.Is(b.unrunnable, errOutgrown) && len(b.cfg.Nodes) > 1 {
+	if errors.Is(b.unrunnable, errOutgrown) && len(b.cfg.nodes()) > 1 {
 		return nil
 	}
 	return b.unrunnable
@@ -121,6 +115,16 @@ func (n *node) takeVote(vote decide.Vote) {
 	}
 }
 
+// recallVotes takes those that CometBFT's log has for the ballot. A lock may rest on them, and no other node may have
+// them still.
+func (n *node) recallVotes() error {
+	votes, err := bft.LoggedVotes(n.disk.recent, n.ballot.height)
+	for _, vote := range votes {
+		n.takeVote(vote)
+	}
+	return err
+}
+
 // takeProposal keeps the first valid proposal of each round that is not far off. It returns nil for any other.
 func (b *ballot) takeProposal(m message) *candidate {
 	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
@@ -144,7 +148,7 @@ func (b *ballot) takeDraft(m message) {
 		return
 	}
 	if draft.partial {
-		if b.rules < partsRules || b.lastPart != nil && !draft.extends(b.lastPart) {
+		if b.lastPart != nil && !draft.extends(b.lastPart) {
 			return
 		}
 		b.lastPart = draft
@@ -185,7 +189,7 @@ func (b *ballot) continues(d *candidate, peer int) bool {
 	if !b.warned {
 		b.warned = true
 		b.cfg.Logger.Warn("a node has another history than this one: see \"Frozen peer\" in docs/runbook.md",
-			"peer", b.cfg.others()[peer].Name, "height", b.height)
+			"peer", b.peerAt(peer).name, "height", b.height)
 	}
 	return false
 }
@@ -216,6 +220,7 @@ func (n *node) commit() (done bool, err error) {
 	if err := n.disk.flush(); err != nil {
 		return false, err
 	}
+	decidedBeforeStart := n.disk.recent.decision(b.height) != nil
 	if err := n.disk.recent.decide(d); err != nil {
 		return false, err
 	}
@@ -250,5 +255,8 @@ func (n *node) commit() (done bool, err error) {
 		n.stopMachine()
 	}
 	n.newBallot(d.stamp)
+	if decidedBeforeStart {
+		return true, n.recallVotes()
+	}
 	return true, nil
 }

@@ -17,7 +17,7 @@ func firstVote(t *testing.T, c council, last *bft.LastSigned) decide.Vote {
 	m := must(bft.Start(t.Context(), bft.Config{
 		Signer: bft.NewSigner(last, c.Epoch, c.keys[self]), Height: 10, Logger: slog.New(slog.DiscardHandler),
 		Outlook: &decide.Outlook{Turns: c.Turns, Self: self, Patience: time.Hour},
-		Log:     bft.Log{Disk: vfs.Default, Path: t.TempDir() + "/log", Contents: func() error { return nil }},
+		Log:     recentOn(t, vfs.NewMem(), journalRules),
 	}))
 	defer m.Stop()
 	for {

@@ -12,7 +12,7 @@ import (
 // tip is where the decided blocks end.
 func (n *node) tip() hindsight.Tip {
 	return hindsight.Tip{
-		Height: uint64(n.chain.height()), TimeMs: attestedTime(n.chain.last), Root: n.chain.epoch.Root,
+		Height: uint64(n.chain.height()), Root: n.chain.epoch.Root,
 		GenesisMs: n.cfg.GenesisTime.UnixMilli(), Start: n.disk.found,
 	}
 }
@@ -40,9 +40,16 @@ func (n *node) search() {
 	})
 }
 
+// recallProof takes the one that an earlier run kept, since a warm start makes no search.
+func (n *node) recallProof() {
+	n.host.SetBehind(true) // The core has yet to judge.
+	if proof := n.disk.hindsight.Kept(n.tip()); proof != nil {
+		n.takeProof(proof.Source, proof.Attestation)
+	}
+}
+
 func (n *node) takeFinding(found hindsight.Finding) {
 	if proof := found.Proof; proof != nil && n.takeProof(proof.Source, proof.Attestation) {
-		n.cfg.Logger.Info("shown a later block", "proof", proof.Explain(uint64(n.chain.height())))
 		n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
 	}
 	n.core.Searched(found.Awaited)
@@ -53,6 +60,9 @@ func (n *node) takeProof(source string, untrusted []byte) (taken bool) {
 	proof := n.disk.hindsight.Check(n.tip(), source, untrusted)
 	if proof == nil {
 		return false
+	}
+	if !n.core.Answering() && n.core.Proof().Height == 0 {
+		n.cfg.Logger.Info("shown a later block", "proof", proof.Explain(uint64(n.chain.height())))
 	}
 	return n.core.Prove(time.Now(), decide.Proof{
 		Height: int64(proof.Height), Attestation: proof.Attestation, Root: proof.Root, Source: source,

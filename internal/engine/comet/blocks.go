@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// onceRules is the first version of the rules under which the second release need not be able to open the store.
-const onceRules = 3
+// attestedWithin is how long the store waits for a block's attestation. Without it, the record is written twice.
+const attestedWithin = 500 * time.Millisecond
 
 // blocks is the store, and the one decided block that it may still lack. That block's transactions and decision are
 // synced among the recent ones, so a start after any crash runs it again, and it may be signed and shown (R11).
@@ -19,11 +20,10 @@ const onceRules = 3
 // Block and Signed are safe for any goroutine, and the rest belongs to the driver.
 type blocks struct {
 	*store.Store
-	// owed is the record for the store's log, or nil, and owedSince when it was decided, or zero.
+	// owed is the record for the store's log, or nil, and owedSince when it was attested, or zero.
 	owed      *ledgerv1.Block
 	owedSince time.Time
-	// rules are those in force after the last decided block.
-	rules uint32
+	storing   sync.WaitGroup
 	// attested is the last record that has its attestation, and signed the last height that may be signed.
 	attested atomic.Pointer[ledgerv1.Block]
 	signed   atomic.Uint64
@@ -42,7 +42,7 @@ func (b *blocks) Block(height uint64) (*ledgerv1.Block, error) {
 
 // owe takes the record of the block after the store's, with the note that stands in for its attestation.
 func (b *blocks) owe(record *ledgerv1.Block) {
-	b.owed, b.owedSince = new(ledgerv1.Block), time.Now()
+	b.owed, b.owedSince = new(ledgerv1.Block), time.Now().Add(attestedWithin)
 	record.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		b.owed.ProtoReflect().Set(field, value) // shares the record's bytes, which never change
 		return true
@@ -54,27 +54,37 @@ func (b *blocks) owe(record *ledgerv1.Block) {
 func (b *blocks) attest(record *ledgerv1.Block) error {
 	b.attested.Store(record)
 	if b.owed != nil && b.owed.GetHeight() == record.GetHeight() {
+		b.owedSince = time.Now()
 		return nil
+	}
+	if err := b.await(); err != nil {
+		return err
 	}
 	return b.Attest(record)
 }
 
-// flush stores the block that is owed, if there is one. Its draft must be sealed.
-func (b *blocks) flush() error {
-	record := b.owed
+// begin starts to store the block that is owed, if there is one, once first has returned. Its draft must be sealed.
+func (b *blocks) begin(first func() error) {
+	record, finished := b.owed, b.attested.Load()
 	if record == nil {
-		return nil
+		return
 	}
 	b.owed, b.owedSince = nil, time.Time{}
-	finished := b.attested.Load()
-	if finished.GetHeight() != record.GetHeight() {
-		return b.Commit(record)
-	}
-	if b.rules >= onceRules {
-		return b.CommitAttested(record, finished)
-	}
-	if err := b.Commit(record); err != nil {
-		return err
-	}
-	return b.Attest(finished)
+	b.storing.Go(func() {
+		err := first()
+		if err == nil && finished.GetHeight() == record.GetHeight() {
+			err = b.CommitAttested(record, finished)
+		} else if err == nil {
+			err = b.Commit(record)
+		}
+		if err != nil {
+			b.Fail(err)
+		}
+	})
+}
+
+// await returns once the block that was begun is stored.
+func (b *blocks) await() error {
+	b.storing.Wait()
+	return b.Err()
 }

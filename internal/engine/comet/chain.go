@@ -7,11 +7,13 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -32,9 +34,16 @@ type chain struct {
 	epoch *bft.Epoch
 	// unattested is the last block or none, unless a crash has lost the attestations of more.
 	unattested []*unattested
-	// due and backlog are the queued work that the last block left.
-	due     bool
+	// backlog is the queued work that the last block left, and chore is as in decide.Facts.
 	backlog uint64
+	chore   bool
+	// pace and pacer are those of the next block, and repace is told of each pacer.
+	pace   registry.Pace
+	pacer  decide.Pacer
+	repace func(decide.Pacer)
+	// rules are those of the next block, and services counts those that it begins with.
+	rules    uint32
+	services int
 	// started says that the host has a state.
 	started bool
 }
@@ -46,13 +55,13 @@ func (c *chain) attested() int64 { return c.height() - int64(len(c.unattested)) 
 func (c *chain) firstFormat() bool { return isFirstFormat(c.last) }
 
 func isFirstFormat(block *ledgerv1.Block) bool {
-	return block != nil && attest.IsHeader(block.GetAttestation()) && !isNote(block.GetAttestation())
+	return block != nil && attest.IsHeader(block.GetAttestation()) && !catchup.IsNote(block.GetAttestation())
 }
 
 // beginsEpoch reports whether the next block is the first of a CometBFT chain.
-func (c *chain) beginsEpoch() bool { return c.last == nil || endsEpoch(c.last) }
-
-func endsEpoch(record *ledgerv1.Block) bool { return isFirstFormat(record) || rotates(record) }
+func (c *chain) beginsEpoch() bool {
+	return c.last == nil || isFirstFormat(c.last) || rotates(c.last) || c.cfg.generation.Inherits(c.last.GetHeight())
+}
 
 func rotates(record *ledgerv1.Block) bool {
 	return slices.ContainsFunc(record.GetStatements(), func(statement []byte) bool {
@@ -61,29 +70,22 @@ func rotates(record *ledgerv1.Block) bool {
 	})
 }
 
-// A note stands in for a stored block's attestation. It has the root that is to attest the block, and the
-// attestation of the block before. So a crash can lose only the last attestation, which is made again.
-const noteTag = 1
-
-func isNote(attestation []byte) bool { return len(attestation) > 0 && attestation[0] == noteTag }
-
-func splitNote(note []byte) (root, previous []byte) {
-	in := codec.NewReader(note[1:])
-	root = in.Bytes()
-	return root, in.Rest()
-}
-
 // load resumes from whatever the store holds.
 func (c *chain) load() (err error) {
 	store, root := c.disk.store, c.cfg.Genesis.Root
-	c.last, c.unattested, c.due, c.backlog = nil, nil, true, 0
+	c.last, c.unattested, c.backlog = nil, nil, 0
 	if store.Height() == 0 {
 		c.epoch = bft.NewEpoch(c.cfg.settings(), root)
 		return nil
 	}
 	state := store.Final()
 	defer state.Release()
-	c.epoch = bft.NewEpoch(c.cfg.settings(), c.executor.broker.View(state).Registry().Root)
+	registered := c.executor.broker.View(state).Registry()
+	// Of a state that later rules have written, this program may be able to read nothing else.
+	if registered.Versions.Rules > broker.NewestRules {
+		return c.executor.broker.MayRun(state, store.Height()+1)
+	}
+	c.epoch = bft.NewEpoch(c.cfg.settings(), registered.Root)
 	if store.Attested() == store.Height() {
 		if c.last, err = store.Block(store.Height()); err != nil {
 			return err
@@ -97,6 +99,9 @@ func (c *chain) load() (err error) {
 			return fmt.Errorf("block %d: %w", height, err)
 		}
 	}
+	if err := c.cfg.checkGeneration(c.last); err != nil {
+		return err
+	}
 	return c.publish()
 }
 
@@ -104,15 +109,15 @@ func (c *chain) load() (err error) {
 func (c *chain) restore(record *ledgerv1.Block, last bool) error {
 	block := newUnattested(record, c.epoch.Root)
 	if copied := len(record.GetAttestation()) == 0; copied {
-		// It came from a peer before its attestation, and has no note. Its root is unknown only while the history
+		// An earlier release copied it before its attestation, with no note. Its root is unknown only while the history
 		// has a gap, and the node then waits until it is far enough behind to copy again.
 		if root, err := c.rootAt(record.GetHeight()); err == nil {
 			block.root = root
 		}
-	} else if !isNote(record.GetAttestation()) {
+	} else if !catchup.IsNote(record.GetAttestation()) {
 		block.attestation = record.GetAttestation()
 	} else {
-		encodedRoot, previous := splitNote(record.GetAttestation())
+		encodedRoot, previous := catchup.SplitNote(record.GetAttestation())
 		root, err := route.DecodeTrustRoot(encodedRoot)
 		if err != nil {
 			return err
@@ -141,17 +146,15 @@ func (c *chain) waiting(height int64) *unattested {
 // commit takes a block whose decision is synced, and returns once this node may sign it (R11). The caller owes
 // its draft a Seal.
 func (c *chain) commit(block *executed) (*unattested, error) {
-	if err := c.disk.store.CheckPresent(); err != nil {
+	if err := errors.Join(c.disk.store.CheckPresent(), c.cfg.checkGeneration(block.record)); err != nil {
 		return nil, err
 	}
 	c.host.Took(block.record, block.took)
-	block.record.Attestation = append(codec.AppendBytes([]byte{noteTag}, c.epoch.Root.Encode()),
-		c.last.GetAttestation()...)
+	block.record.Attestation = catchup.Note(c.epoch.Root, c.last)
 	c.disk.store.owe(block.record)
 	stored := newUnattested(block.record, c.epoch.Root)
 	stored.segments = block.out.Segments
-	c.last, c.unattested, c.due, c.backlog = block.record, append(c.unattested, stored), block.out.Due,
-		block.out.Stats.Backlog
+	c.last, c.unattested, c.backlog = block.record, append(c.unattested, stored), block.out.Stats.Backlog
 	if block.out.Rotation != nil {
 		c.epoch = bft.NewEpoch(c.cfg.settings(), *block.out.Rotation)
 	}
@@ -175,7 +178,7 @@ func (c *chain) mark(block *unattested) error {
 	}
 	mark := watermark.Mark{Height: block.header.Height, Digest: block.header.Commitment}
 	// The decision stands in for the mark until both are flushed, and peers do if the data is lost meanwhile.
-	if c.disk.store.owed != nil && len(c.cfg.Nodes) > 1 {
+	if c.disk.store.owed != nil && len(c.cfg.nodes()) > 1 {
 		return c.disk.watermark.Stage(mark)
 	}
 	return c.disk.watermark.Advance(mark)
@@ -213,23 +216,35 @@ func (c *chain) publish() error {
 	return nil
 }
 
-// next returns the rules in force after the last block. It fails if the next needs rules or a contract that this
-// program lacks.
-func (c *chain) next() (rules uint32, unrunnable error) {
-	broker := c.executor.broker
+// next notes what the next block begins with. It fails if that needs rules or a contract that this program lacks.
+func (c *chain) next() (unrunnable error) {
+	ledger := c.executor.broker
 	if c.last == nil {
 		// A genesis that the broker refuses must not get as far as being decided.
-		needed := c.cfg.Genesis.InForce()
-		return needed.Rules, c.noteOutgrown(needed, broker.Genesis(kv.Memory{}, c.cfg.Genesis))
+		needed, err := c.cfg.Genesis.InForce(), ledger.Genesis(kv.Memory{}, c.cfg.Genesis)
+		c.rules, c.services = needed.Rules, len(c.cfg.Genesis.Services)
+		if err == nil && needed.Rules < broker.OldestRules {
+			err = fmt.Errorf("the genesis of %s is under rules %d: %w", c.cfg.Ledger, needed.Rules, broker.ErrMustLift)
+		}
+		return c.unlessLifted(c.noteOutgrown(needed, err))
 	}
 	state := c.disk.store.Tip()
 	defer state.Release()
-	needed := broker.View(state).Registry().InForce()
-	return needed.Rules, c.noteOutgrown(needed, broker.MayRun(state, c.last.GetHeight()+1))
+	view := ledger.View(state)
+	registered, height := view.Registry(), c.last.GetHeight()+1
+	c.rules, c.services = registered.At(height).Rules, len(registered.Services)
+	c.pace, c.chore = c.cfg.paceAt(registered, height), hasChore(view, c.last.GetTimeUnixMs())
+	c.pacer = c.cfg.pacerFor(c.pace.Interval(), c.rules, registered.Peers)
+	c.repace(c.pacer)
+	return c.unlessLifted(c.noteOutgrown(registered.InForce(), ledger.MayRun(state, height)))
 }
 
-// errOutgrown marks a block that needs only earlier versions of contracts than this program has.
+// outgrown marks the error of a block that needs only earlier versions than this program has. It is errOutgrown.
+type outgrown struct{ error }
+
 var errOutgrown = errors.New("it has only later versions")
+
+func (o outgrown) Unwrap() []error { return []error{o.error, errOutgrown} }
 
 func (c *chain) noteOutgrown(needed registry.Versions, unrunnable error) error {
 	if unrunnable == nil {
@@ -237,11 +252,11 @@ func (c *chain) noteOutgrown(needed registry.Versions, unrunnable error) error {
 	}
 	build := c.executor.broker.Build()
 	lacking, newest := build.Lacks(needed), build.Newest()
-	outgrown := lacking.Rules == 0 && len(lacking.Contracts) > 0
+	onlyEarlier := lacking.Rules < newest.Rules && len(lacking.Contracts) > 0
 	for name, version := range lacking.Contracts {
-		outgrown = outgrown && version < newest.Contracts[name]
+		onlyEarlier = onlyEarlier && version < newest.Contracts[name]
 	}
-	if !outgrown {
+	if !onlyEarlier {
 		return unrunnable
 	}
 	return fmt.Errorf("%w (%w)", unrunnable, errOutgrown)

@@ -1,7 +1,6 @@
 package comet
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -10,22 +9,33 @@ import (
 	"tidewater.example/ferry/internal/engine/steady"
 )
 
+// A clock counts as set if it moves by leastStep, and as steady again once it has been reported several times.
+const leastStep, steadyAfter = 50 * time.Millisecond, 20 * time.Second
+
 // clock is the ledger's time, from this machine's clock and its peers'.
 type clock struct {
-	nodes int
 	// started has a monotonic reading, so peers' clocks are remembered through any step of this one.
 	started time.Time
 	steady  steady.Clock
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	nodes int
 	// skew is added to the machine's clock, by tests alone.
 	skew time.Duration
+	// base is what this clock read at started, by its present setting, which it has had since setAt.
+	base, setAt time.Time
 	// heard has, for each peer, the last few estimates of what its clock read at started.
 	heard map[int][]time.Time
 }
 
 func newClock(nodes int) *clock {
 	return &clock{nodes: nodes, started: time.Now(), heard: map[int][]time.Time{}}
+}
+
+func (c *clock) setNodes(nodes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes = nodes
 }
 
 func (c *clock) setSkew(skew time.Duration) {
@@ -39,6 +49,17 @@ func (c *clock) own() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.steady.At(time.Now()).Add(c.skew)
+}
+
+// isSteady reports whether this clock has run evenly for so long that the peers keep no reading from before.
+func (c *clock) isSteady() bool {
+	base := c.own().Add(-time.Since(c.started))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if base.Sub(c.base).Abs() > leastStep {
+		c.base, c.setAt = base, time.Now()
+	}
+	return time.Since(c.setAt) > steadyAfter
 }
 
 // hear takes a reading of a peer's clock that arrived at a moment.
@@ -72,18 +93,4 @@ func (c *clock) now() time.Time {
 func (c *clock) local(at time.Time) time.Time {
 	left := at.Sub(c.now())
 	return time.Now().Add(left)
-}
-
-// cuts tells gateways and relays when the next blocks are planned, by this machine's clock.
-func (c *clock) cuts(pacer decide.Pacer) []time.Time {
-	slot := c.local(pacer.SlotAfter(c.now()))
-	return []time.Time{slot, slot.Add(pacer.Interval), slot.Add(2 * pacer.Interval)}
-}
-
-// Phase is the phase of a network's nth CometBFT ledger, counting from 0: none, a half of the
-// interval, a quarter, three quarters, and so on. A delivery needs some tens of milliseconds from one
-// ledger's cut to the next one's mempool, so two ledgers that cut at nearly the same moment would
-// lose a block on every round trip, for good.
-func Phase(nth int, interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * float64(bits.Reverse16(uint16(nth))) / (1 << 16))
 }

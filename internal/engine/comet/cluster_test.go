@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -170,7 +171,8 @@ func (c *cluster) tryStart(node int) error {
 			comet.Node{Name: n.Name, Address: n.Address, ConsensusAddress: n.ConsensusAddress, Key: n.Key})
 	}
 	cfg.Keyring = keyring.Config{
-		Dir: c.layout.DecryptionKeys(self.Name), Siblings: slices.Delete(ledger.NodesOf(l), node, node+1), Key: cfg.Key,
+		Dir:      c.layout.DecryptionKeys(self.Name),
+		Siblings: live.Of(slices.Delete(ledger.NodesOf(l), node, node+1)), Key: cfg.Key,
 	}
 	if c.edit != nil {
 		c.edit(node, &cfg)

@@ -12,7 +12,7 @@
 //   - No node takes part in a height until the block before it is attested.
 //   - A node that has just started votes for and answers nothing until it has caught up with its peers.
 //   - Nor does a node that has been shown an attestation of a later block than it has.
-//   - The consensus port keeps no connection but with the ledger's own nodes.
+//   - The consensus port keeps no connection but with the ledger's own nodes, of this node's generation.
 //
 // Package decide has the node's decisions, and package bft has CometBFT. This one joins them to the disk, the network
 // and the host: start with driver.go, which has the one loop. docs/cometbft.md is the operator's view.
@@ -35,13 +35,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/live"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -53,7 +55,7 @@ const (
 	// Name is the engine's name in a network file.
 	Name = "comet"
 	// MaxBlockBytes bounds a block's capacity.
-	MaxBlockBytes = 96 << 20
+	MaxBlockBytes = registry.MostBlockBytes
 )
 
 // ErrBehind means that a ledger's only node has lost blocks that it attested.
@@ -76,11 +78,16 @@ type Config struct {
 	GenesisTime time.Time
 	Contracts   map[string]contract.Contract
 	Verifiers   *route.Verifiers
-	// Blocks are cut Phase after each multiple of Interval on the Unix clock.
-	Interval, Phase        time.Duration
+	// Interval, BlockSteps and BlockBytes hold until the admin sets a registry.Pace.
+	// Slots come Phase after each multiple of Interval on the Unix clock. If Phase is nil it follows from the ledger's
+	// place among its peers, or under rules 4 is OldPhase.
+	Interval, OldPhase     time.Duration
+	Phase                  *time.Duration
 	BlockSteps, BlockBytes int
 	EmptyBlocks            bool
 	Nodes                  []Node
+	// Later, if set, has the lists that follow Nodes while the node runs. Each has this node as it is.
+	Later *live.Value[[]Node]
 
 	// Key is this node's entry in Nodes, and serves both its ports.
 	Key ed25519.PrivateKey
@@ -98,8 +105,8 @@ type Config struct {
 	Sightings sighting.Config
 	// Sources are asked for later blocks at the start.
 	Sources hindsight.Sources
-	// MostValidators is the size of the largest set that the ledger is known to have had. Zero counts every node.
-	MostValidators int
+	// Origin is what the machine knows of the validators. Without it, the node starts from those of the Genesis.
+	Origin light.Origin
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.
 	Listener, ConsensusListener net.Listener
 	Logger                      *slog.Logger
@@ -115,6 +122,10 @@ type Config struct {
 	// Stuck is as in host.Config.
 	Stuck host.Stuck
 
+	// listed is the list that the running node has taken up.
+	listed *live.Value[[]Node]
+	// generation is read from the disk at the start.
+	generation generation.Generation
 	// skew is how wrong the machine's clock is from the start, in tests.
 	skew time.Duration
 }
@@ -124,17 +135,24 @@ func (c *Config) self() Node {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Key == key })]
 }
 
-func (c *Config) others() []Node {
-	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return n == c.self() })
+func (c *Config) nodes() []Node {
+	if c.listed == nil {
+		return c.Nodes
+	}
+	return c.listed.Get()
 }
 
-func (c *Config) pacer() decide.Pacer { return decide.Pacer{Interval: c.Interval, Phase: c.Phase} }
+func (c *Config) others() []Node {
+	return slices.DeleteFunc(slices.Clone(c.nodes()), func(n Node) bool { return n == c.self() })
+}
 
 // waitingBytes is more than a mempool holds.
-func (c *Config) waitingBytes() int { return 8 * max(c.BlockBytes, limit.DeliveryBytes) }
+func waitingBytes(blockBytes int) int { return 8 * max(blockBytes, limit.DeliveryBytes) }
 
 // settings covers all that execution depends on outside the blocks, so nodes that differ in it never meet.
-func (c *Config) settings() hash {
+func (c *Config) settings() hash { return c.generation.Settings(c.foundingSettings()) }
+
+func (c *Config) foundingSettings() hash {
 	settings := codec.AppendBytes(codec.AppendBytes(nil, c.Network), c.Ledger)
 	settings = codec.AppendUints(settings, uint64(c.GenesisTime.UnixMilli()), uint64(c.Interval), uint64(c.BlockSteps),
 		uint64(c.BlockBytes))
@@ -168,7 +186,11 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return fmt.Errorf("ledger %s: %w", cfg.Ledger, err)
 	}
-	if err := runNode(ctx, &cfg); err != nil {
+	err := runNode(ctx, &cfg)
+	if successor, found := errors.AsType[*successorError](err); found {
+		err = cmp.Or(Enter(cfg, successor.next, successor.marked), ErrNewGeneration)
+	}
+	if err != nil {
 		return fmt.Errorf("node %s of ledger %s: %w", cfg.self().Name, cfg.Ledger, err)
 	}
 	return nil

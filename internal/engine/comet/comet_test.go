@@ -174,13 +174,13 @@ func TestOnlyValidatorResumesOrRefuses(t *testing.T) {
 	c.ledger.BlockSteps--
 
 	// It needs both the store and the last block's votes.
-	for _, part := range []string{"/ledger", "/consensus"} {
-		c.check(os.Rename(c.data(0)+part, c.data(0)+"/aside"))
+	for _, part := range []string{c.data(0) + "/ledger", slices.Max(c.journal(0))} {
+		c.check(os.Rename(part, c.data(0)+"/aside"))
 		if err := c.tryStart(0); !errors.Is(err, comet.ErrBehind) {
 			t.Fatalf("without %s: %v", part, err)
 		}
-		c.check(os.RemoveAll(c.data(0) + part))
-		c.check(os.Rename(c.data(0)+"/aside", c.data(0)+part))
+		c.check(os.RemoveAll(part))
+		c.check(os.Rename(c.data(0)+"/aside", part))
 	}
 	c.start(0)
 	c.audit(0, c.save(0))

@@ -51,7 +51,7 @@ func (s *switchboard) cutPowerAt(step, key string, op txn.Op) {
 	})
 	s.stop(s.all()...)
 	for _, node := range s.all() {
-		s.check(comet.LoseUnsyncedLog(filepath.Join(s.data(node), "consensus", "log"), s.lastSigned(node)))
+		comet.LoseUnsyncedLog(s.data(node), s.lastSigned(node))
 		history := filepath.Join(s.data(node), "ledger", "history")
 		info, err := os.Stat(history)
 		s.check(err)

@@ -19,7 +19,9 @@ type drafting struct {
 }
 
 func (b *ballot) newDrafting(stamp time.Time) *drafting {
-	m := newManifest(b.height, stamp, b.host.Proposal(), b.host.Limits())
+	carried := riders{limits: b.host.Limits(), orders: b.host.Orders(uint64(b.height)), testimony: b.testimony()}
+	carried.passedOver = b.host.PassedOver()
+	m := newManifest(b.height, stamp, b.host.Proposal(), carried.encode(b.chain.rules))
 	return &drafting{content: content{manifest: m}, taken: map[*txn.Tx]bool{}}
 }
 
@@ -33,7 +35,7 @@ func (b *ballot) cutPart(part decide.CutPart) *content {
 	}
 	// Half of the block is left for what arrives last (R9).
 	d := b.drafting
-	more := b.fill(d, b.cfg.BlockSteps/2, b.cfg.BlockBytes/2)
+	more := b.fill(d, b.chain.pace.BlockSteps/2, b.chain.pace.BlockBytes/2)
 	if len(more) == 0 {
 		return nil
 	}
@@ -47,7 +49,7 @@ func (b *ballot) waitingWork() time.Duration {
 	steps := 0
 	for _, tx := range b.host.Pending() {
 		switch {
-		case len(tx.Raw) > b.cfg.BlockBytes/2:
+		case len(tx.Raw) > b.chain.pace.BlockBytes/2:
 			return 0
 		case b.drafting != nil && b.drafting.taken[tx]:
 		case tx.Delivery != nil:
@@ -75,14 +77,14 @@ func (b *ballot) cut() *content {
 		d = b.newDrafting(now)
 	}
 	// Deliveries may leave less room than this. A batch that finds none waits for the next block.
-	room := b.cfg.BlockSteps - int(min(b.chain.backlog, uint64(b.cfg.BlockSteps/2)))
-	more := b.fill(d, room, b.cfg.BlockBytes)
+	room := b.chain.pace.BlockSteps - int(min(b.chain.backlog, uint64(b.chain.pace.BlockSteps/2)))
+	more := b.fill(d, room, b.chain.pace.BlockBytes)
 	return &content{d.extended(more, false), d.bodies}
 }
 
 // fill takes more of the mempool, up to so many operations and bytes in all, and returns the hashes of what it adds.
 func (b *ballot) fill(d *drafting, operations, bytes int) (ids []hash) {
-	spread, size := b.forwarder.spread(len(b.cfg.Nodes)), sizeOf(d.bodies)
+	spread, size := b.forwarder.spread(len(b.cfg.nodes())), sizeOf(d.bodies)
 	take := b.injector.Drop(func(tx *txn.Tx) host.Fate {
 		if d.operations+tx.Steps() > operations || size+len(tx.Raw) > bytes || len(d.bodies) == maxBlockTransactions {
 			return host.NoRoom

@@ -13,12 +13,10 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 )
 
-// disk is all of a node's storage. The recent blocks and CometBFT's log are needed only until the store has
-// their block.
+// disk is all of a node's storage.
 type disk struct {
 	store      *blocks
 	recent     *recent
-	log        bft.Log
 	watermark  *watermark.File
 	hindsight  *hindsight.Search
 	found      watermark.Start
@@ -27,7 +25,6 @@ type disk struct {
 }
 
 func openDisk(cfg *Config) (_ *disk, err error) {
-	dir := filepath.Join(cfg.DataDir, "consensus")
 	d := new(disk)
 	defer func() {
 		if err != nil {
@@ -39,11 +36,13 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.store, d.closers = &blocks{Store: opened}, append(d.closers, opened.Close)
-	if d.recent, err = openRecent(cfg.Disk, dir); err != nil {
+	if d.recent, err = openRecent(cfg.Disk, cfg.consensusDir()); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.recent.close)
-	d.log = bft.Log{Disk: cfg.Disk, Path: filepath.Join(dir, "log"), Contents: d.recent.synced}
+	if err := d.recent.attach(opened); err != nil {
+		return nil, err
+	}
 	d.store.signed.Store(d.recent.reach(d.store.Height()))
 
 	// Where there are peers, they stand in for a lost watermark.
@@ -52,7 +51,11 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.watermark.Close)
-	d.hindsight, err = hindsight.Open(cfg.Disk, cfg.Disk.PathDir(cfg.Watermark), cfg.Verifiers, cfg.Sources)
+	if err := d.openGeneration(cfg); err != nil {
+		return nil, err
+	}
+	d.recent.settings = cfg.settings()
+	d.hindsight, err = hindsight.Open(cfg.Disk, cfg.stateDir(), cfg.Verifiers, cfg.Sources)
 	if err != nil {
 		return nil, err
 	}
@@ -64,43 +67,16 @@ func openDisk(cfg *Config) (_ *disk, err error) {
 			"catch up from",
 			ErrBehind, signed, cfg.DataDir, d.store.Height())
 	}
-	if d.lastSigned, err = d.openLastSigned(cfg); err != nil {
+	if d.lastSigned, err = bft.OpenLastSigned(cfg.Disk, cfg.stateDir()); err != nil {
 		return nil, err
 	}
 	d.closers = append(d.closers, d.lastSigned.Close)
-	return d, nil
-}
-
-// openLastSigned forgets the votes of a history that an operator has disowned, since they would keep the node from
-// signing until the true one had outgrown it.
-func (d *disk) openLastSigned(cfg *Config) (*bft.LastSigned, error) {
-	dir := filepath.Dir(cfg.Watermark)
-	last, err := bft.OpenLastSigned(cfg.Disk, dir)
-	if err != nil {
-		return nil, err
-	}
-	voted, marked := decide.StepNumbered(last.Number()).Height, d.watermark.Mark().Height
-	// Of data that is lost, only the watermark tells, and no vote was more than two heights past that.
-	later := voted > int64(marked)+2
-	if signed := d.store.Signed(); signed >= marked {
-		if later, err = last.Outruns(d.log, int64(signed)+1); err != nil {
-			return nil, errors.Join(err, last.Close())
-		}
-	}
-	if !later {
-		return last, nil
-	}
-	// A backup that was made after a vouch has its word too, but only the machine's memory makes that Unbroken.
-	word := d.hindsight.Word()
-	if word.TimeMs == 0 || word.Marked != marked || d.found.Continuity != watermark.Unbroken {
+	// No vote is more than two heights past the last block that was marked.
+	if voted := decide.StepNumbered(d.lastSigned.Number()).Height; voted > d.marked()+2 {
 		cfg.Logger.Warn("this node has voted on a later block than its data and its watermark have, and signs nothing "+
 			"before that; if that block was of a false history, use `ferry vouch`", "height", voted)
-		return last, nil
 	}
-	if err := errors.Join(last.Close(), bft.ForgetLastSigned(cfg.Disk, dir)); err != nil {
-		return nil, fmt.Errorf("forget the votes of a false history: %w", err)
-	}
-	return bft.OpenLastSigned(cfg.Disk, dir)
+	return d, nil
 }
 
 // removeFirstFormat deletes the files that only a node of rules version 1 reads.
@@ -120,15 +96,19 @@ func (d *disk) marked() int64 {
 	return int64(marked)
 }
 
-// flush syncs the watermark, and stores the block that is owed.
+// beginFlush starts to sync the watermark and store the block that is owed. The driver goes on voting meanwhile.
+func (d *disk) beginFlush() { d.store.begin(d.watermark.Sync) }
+
+// flush returns once both are done.
 func (d *disk) flush() error {
-	if err := d.watermark.Sync(); err != nil {
-		return err
-	}
-	return d.store.flush()
+	d.beginFlush()
+	return d.store.await()
 }
 
 func (d *disk) close() (err error) {
+	if d.store != nil {
+		d.store.storing.Wait()
+	}
 	for i := len(d.closers) - 1; i >= 0; i-- {
 		err = errors.Join(err, d.closers[i]())
 	}

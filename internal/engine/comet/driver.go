@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -26,7 +26,7 @@ func (n *node) drive() (err error) {
 		if err := n.advance(); err != nil {
 			return err
 		}
-		timer.Reset(time.Until(n.courier.Sooner(n.core.Deadline())))
+		timer.Reset(min(time.Until(n.courier.Sooner(n.core.Deadline())), wake.NextBeat()))
 
 		var outputs <-chan any
 		if n.machine != nil {
@@ -71,7 +71,10 @@ func (s *shared) post(ctx context.Context, event func() error) {
 // advance takes the chain as far as it can go, and then does what the core decides.
 func (n *node) advance() error {
 	for moved := n.ballot != nil; moved; {
-		err := n.takeEarly()
+		err := n.lift()
+		if err == nil {
+			err = n.takeEarly()
+		}
 		if err == nil {
 			err = n.passParcels()
 		}
@@ -88,39 +91,41 @@ func (n *node) advance() error {
 			return err
 		}
 	}
-	for _, effect := range n.core.Next(n.facts()) {
+	if err := n.heedStrangers(); err != nil {
+		return err
+	}
+	n.noteSilent()
+	effects := n.core.Next(n.facts())
+	n.plan.show(n.chain.pacer, n.core.PacedUntil())
+	n.host.SetBehind(n.core.IsBehind())
+	for _, effect := range effects {
 		if err := n.perform(effect); err != nil {
 			return err
 		}
 	}
+	n.awaitProposers()
 	n.seating.show()
 	n.showSeats()
 	return nil
-}
-
-func (n *node) showSeats() {
-	level, root := n.ballot != nil && n.core.IsLevel(), n.chain.epoch.Root
-	if shown := n.seats.Load(); n.whole && shown.Level == level && shown.Root.Equal(root) {
-		return
-	}
-	seats := &catchup.Seats{Root: root, Level: level}
-	if !n.whole && !n.takesWord() {
-		seats.Peers = n.core.Seated()
-	}
-	n.seats.Store(seats)
 }
 
 func (n *node) facts() decide.Facts {
 	facts := decide.Facts{
 		Now: time.Now(), Height: n.chain.height(), Attested: n.chain.attested(), Unstored: n.disk.store.owedSince,
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
+		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(),
 	}
+	facts.Base, facts.Held = int64(n.cfg.generation.Height), n.greetings.held
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested = n.chain.unattested[0].since
 	}
 	if b := n.ballot; b != nil {
 		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()
-		facts.Work = n.core.Idle() && (n.cfg.EmptyBlocks || n.chain.due || n.host.Backlogged())
+		if n.core.Idle() {
+			facts.Work = n.cfg.EmptyBlocks || n.host.Backlogged()
+			n.noteWanted()
+		}
+		facts.Chore, facts.Wanted = n.chain.chore, n.wanted
 	}
 	return facts
 }
@@ -128,6 +133,7 @@ func (n *node) facts() decide.Facts {
 // open lets the ballot go ahead, now that the last block is attested.
 func (n *node) open() error {
 	n.ballot.opened = true
+	n.followPace()
 	n.metrics.height.Set(float64(n.chain.height()))
 	if n.chain.last != nil && !n.chain.firstFormat() && !n.tidied {
 		n.tidied = true
@@ -138,7 +144,7 @@ func (n *node) open() error {
 		})
 	}
 	n.seating.seat()
-	return n.ballot.fatal()
+	return n.fatal()
 }
 
 // resume goes on from whatever the store holds: at the start, and after copying from peers.
@@ -161,6 +167,7 @@ func (n *node) resume() error {
 		return fmt.Errorf("%w: %s lacks the votes for block %d, and there is no other node to get them from", ErrBehind,
 			n.cfg.DataDir, height)
 	}
+	n.recallProof()
 	n.forwarder.bodies.advance(height, nil)
 	for _, waiting := range n.chain.unattested {
 		if err := n.chain.mark(waiting); err != nil {
@@ -169,10 +176,8 @@ func (n *node) resume() error {
 		waiting.sign(n.keys)
 	}
 	n.seating.seat()
-	votes, err := n.disk.log.Votes(height + 1)
-	for _, vote := range votes {
-		n.takeVote(vote)
-	}
+	err := n.recallVotes()
+	n.resumedLocked = n.core.Votes().BacksABlock()
 	n.backfill()
 	return err
 }

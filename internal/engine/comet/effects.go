@@ -14,6 +14,8 @@ func (n *node) perform(effect any) error {
 	switch e := effect.(type) {
 	case decide.Search:
 		n.search()
+	case decide.StopSearch:
+		n.stopSearch()
 	case decide.Remember:
 		return n.disk.hindsight.Keep(e.Source, e.Attestation)
 	case decide.Admit:
@@ -27,8 +29,14 @@ func (n *node) perform(effect any) error {
 			return n.disk.watermark.BeginTrace()
 		}
 	case decide.Store:
-		return n.disk.flush()
+		if b.beginsEpoch {
+			return n.disk.flush()
+		}
+		n.disk.beginFlush()
 	case decide.Copy:
+		if err := n.disk.flush(); err != nil {
+			return err
+		}
 		n.level()
 	case decide.StopCopying:
 		n.stopCopying()

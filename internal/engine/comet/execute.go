@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -58,8 +59,10 @@ type execution struct {
 	// last is the block before, or nil for the first.
 	last *ledgerv1.Block
 
-	block *broker.Block
-	time  time.Time
+	block  *broker.Block
+	time   time.Time
+	pace   registry.Pace
+	riders riders
 	// So many parts and transactions have been run, and the batches among them have so many operations.
 	parts, txs, operations int
 	skipped                int
@@ -88,7 +91,7 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 	}
 	for ; x.parts < len(c.parts); x.parts++ {
 		x.apply(c.bodies[x.txs:c.parts[x.parts]])
-		x.block.Work(aheadSteps(x.cfg.BlockSteps)-x.operations, x.cfg.BlockBytes/2)
+		x.block.Work(aheadSteps(x.pace.BlockSteps)-x.operations, x.pace.BlockBytes/2)
 	}
 	if c.partial {
 		x.took += time.Since(began)
@@ -99,9 +102,14 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 
 	// Validators sign the state statement with the rest, so a node whose state or events differ publishes nothing.
 	record := out.Record(x.draft.Height(), x.time, c.stamp)
-	writes := catchup.WritesDigest(x.draft, x.broker.View(x.draft).Registry().InForce().Rules)
-	record.Statements = append(record.Statements, catchup.StateStatement(x.cfg.Network, x.cfg.Ledger,
-		commitmentOf(x.last), record, writes, c.choices.Seed))
+	if g := x.cfg.generation; g.BeginsAt(record.GetHeight()) {
+		record.Statements = append(record.Statements, g.Statement(x.cfg.Network, x.cfg.Ledger))
+	}
+	events := event.DigestOf(record)
+	x.list(events, c.choices.Seed)
+	report := event.ReportOf(commitmentOf(x.last), record.GetTimeUnixMs(), events)
+	record.Statements = append(record.Statements, catchup.StateStatementOf(x.cfg.Network, x.cfg.Ledger,
+		record.GetHeight(), x.draft.Digest(), report, c.choices.Seed))
 	return &executed{
 		draft: x.draft, record: record, out: out, skipped: x.skipped, took: x.took + time.Since(began),
 	}, nil
@@ -118,18 +126,25 @@ func (x *execution) begin(c *content) error {
 		}
 		x.parts, x.txs = len(c.parts), len(c.txs)
 	}
-	x.time = blockTime(x.broker.View(x.draft), c.stamp, x.last, x.cfg.Interval)
+	before := x.broker.View(x.draft)
+	x.riders = c.riders.decode(len(before.Registry().Services))
+	x.pace = x.cfg.paceAt(before.Registry(), height)
+	x.time = x.blockTime(c.stamp)
 	x.block = x.broker.Begin(x.draft, broker.Env{
-		Height: height, Time: x.time, Clock: c.stamp, Interval: x.cfg.Interval, Steps: x.cfg.BlockSteps,
-		Bytes: x.cfg.BlockBytes, Proposal: c.choices, Limits: c.limits,
-		AfterRun: x.afterRun, AfterHandlers: x.afterHandlers,
+		Height: height, Time: x.time, Clock: c.stamp, Interval: x.pace.Interval(), Steps: x.pace.BlockSteps,
+		Bytes: x.pace.BlockBytes, Proposal: c.choices, Limits: x.riders.limits, Orders: x.riders.orders,
+		PassedOver: x.riders.passedOver, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers, FollowsPace: true,
 	})
 	return nil
 }
 
-// blockTime is a block's stamp, unless that is no later than the block before, whose state is given (R24).
-func blockTime(state *broker.View, stamp time.Time, before *ledgerv1.Block, interval time.Duration) time.Time {
-	return state.BlockTime(before.GetTimeUnixMs()+1, stamp, interval)
+// blockTime is a block's stamp, unless that is no later than the block before (R24), or than its generation's vouch.
+func (x *execution) blockTime(stamp time.Time) time.Time {
+	afterMs := x.last.GetTimeUnixMs()
+	if g := x.cfg.generation; g.BeginsAt(x.draft.Height()) {
+		afterMs = max(afterMs, g.VouchedMs)
+	}
+	return x.broker.View(x.draft).BlockTime(afterMs+1, stamp, x.pace.Interval())
 }
 
 // apply runs the deliveries first whatever the proposer's order, so that they keep their claim on the block (R9).

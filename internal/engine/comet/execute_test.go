@@ -57,7 +57,7 @@ func contentOf(height int64, txs ...[]byte) *content {
 	for _, tx := range txs {
 		ids = append(ids, sha256.Sum256(tx))
 	}
-	empty := newManifest(height, time.Unix(1_800_000_000+height, 0), broker.Proposal{}, nil)
+	empty := newManifest(height, time.Unix(1_800_000_000+height, 0), broker.Proposal{}, encodedRiders{})
 	return &content{empty.extended(ids, false), txs}
 }
 

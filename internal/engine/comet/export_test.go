@@ -1,24 +1,17 @@
 package comet
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cometbft/cometbft/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
-	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -148,34 +141,8 @@ func (f Forger) Smuggle(p *Packet, tx []byte) bool {
 // DropLimits takes the limits, and any orders with them, out of a proposal of this validator. Its draft keeps them.
 func (f Forger) DropLimits(p *Packet) bool {
 	return f.forge(p, func(m *manifest) bool {
-		had := len(m.limits) > 0
-		m.limits = nil
+		had := strings.Trim(m.riders.bytes, "\x00") != ""
+		m.riders.bytes = ""
 		return had
 	})
-}
-
-// LoseUnsyncedLog cuts a stopped node's consensus log back to where it was when the node made its last
-// signature, if that is the log's last vote. Nothing after that point need have reached the disk.
-func LoseUnsyncedLog(path, lastSignedPath string) error {
-	last := must(watermark.Open(vfs.Default, lastSignedPath, true))
-	defer last.Close()
-	written, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) { // it has run no machine on this disk
-		return nil
-	}
-	must(0, err)
-	reader := bytes.NewReader(written)
-	for decoder := consensus.NewWALDecoder(reader); ; {
-		start := len(written) - reader.Len()
-		entry, _ := decoder.Decode()
-		if entry == nil {
-			return nil
-		}
-		if info := must(consensus.WALToProto(entry.Msg)).GetMsgInfo(); info != nil && info.PeerID == "" {
-			if vote := info.Msg.GetVote().GetVote(); vote != nil &&
-				must(bft.DecodeVote(must(vote.Marshal()))).Number() == last.Mark().Height {
-				return os.Truncate(path, int64(start+5)) // the write is torn
-			}
-		}
-	}
 }

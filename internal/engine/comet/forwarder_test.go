@@ -20,7 +20,8 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -53,13 +54,14 @@ func (p *pair) start(self int) *shared {
 	}
 	h := must(host.New(host.Config{
 		Network: p.cfg.Network, Ledger: p.cfg.Ledger, Broker: broker, Verifiers: p.cfg.Verifiers, Logger: quiet,
-		BlockSteps: 1000, BlockBytes: p.cfg.BlockBytes, Blocks: new(store.Store),
+		BlockSteps: 1000, BlockBytes: p.cfg.BlockBytes, Blocks: struct{ history.Local }{},
 		Keyring: keyring.Config{Dir: p.t.TempDir()},
 	}))
 	h.Start(host.Final{Block: &ledgerv1.Block{}, State: state}, state)
 	f := &forwarder{
-		host: h, bodies: newBodies(p.cfg.waitingBytes()), recent: must(openRecent(vfs.Default, p.t.TempDir())),
-		feeds: map[int]*feed{},
+		host: h, bodies: newBodies(waitingBytes(p.cfg.BlockBytes)),
+		recent: must(openRecent(vfs.Default, p.t.TempDir())),
+		feeds:  map[int]*feed{},
 	}
 	f.setOpen(true)
 	var running sync.WaitGroup
@@ -67,7 +69,8 @@ func (p *pair) start(self int) *shared {
 		other := mesh.Peer{Address: p.listeners[1-self].Addr().String(), Key: identity.Public(p.keys[1-self])}
 		lane := mesh.Lane{MaxMessageBytes: 2 << 20, MaxQueuedBytes: 16 << 20, Serve: f.serve}
 		if err := mesh.Run(p.t.Context(), mesh.Config{
-			Key: p.keys[self], Peers: []mesh.Peer{other}, Lanes: []mesh.Lane{lane}, Listener: p.listeners[self],
+			Key: p.keys[self], Peers: live.Of(map[int]mesh.Peer{0: other}),
+			Lanes: []mesh.Lane{lane}, Listener: p.listeners[self],
 			Logger: quiet,
 		}); err != nil {
 			p.t.Error(err)
@@ -136,7 +139,7 @@ func TestMissingTransactionsAreFetchedUnlessTooLarge(t *testing.T) {
 		if err := first.forwarder.recent.keep(test.block); err != nil {
 			t.Fatal(err)
 		}
-		got := second.collect(ctx, test.block.manifest, 0, 0)
+		got := second.collect(ctx, test.block.manifest, 0, p.cfg.BlockBytes, 0, 400*ms)
 		if ctx.Err() != nil || (got != nil) != test.fits ||
 			test.fits && !bytes.Equal(bytes.Join(got.bodies, nil), bytes.Join(test.block.bodies, nil)) {
 			t.Errorf("%s: collected is %v, and the context has %v", name, got != nil, ctx.Err())
@@ -215,7 +218,7 @@ func TestADripOfTransactionsPutsOffNoRequest(t *testing.T) {
 			}
 		}
 	})
-	if second.collect(ctx, block.manifest, 0, 0) == nil {
+	if second.collect(ctx, block.manifest, 0, p.cfg.BlockBytes, 0, 400*ms) == nil {
 		t.Error("it never asked again")
 	}
 	cancel()

@@ -25,7 +25,11 @@ func (b *ballot) gather(m *manifest, source int, bodies [][]byte) *content {
 		return c
 	}
 	b.gathered[m.id] = nil
-	wait := b.cfg.pacer().Patience() / 2
+	if b.opened {
+		b.disk.beginFlush() // This block cannot be signed until the last is stored.
+	}
+	patience, maxBytes := b.chain.pacer.Patience(), b.chain.pace.BlockBytes
+	wait := patience / 2
 	if b.decision != nil {
 		wait = 0
 	}
@@ -35,15 +39,14 @@ func (b *ballot) gather(m *manifest, source int, bodies [][]byte) *content {
 		if !kept && len(bodies) == len(m.txs) {
 			c = &content{m, bodies}
 		} else if !kept {
-			if c = b.collect(b.ctx, m, source, wait); c == nil {
+			if c = b.collect(b.ctx, m, source, maxBytes, wait, patience); c == nil {
 				return
 			}
 		}
 		b.try(c)
-		if !kept {
-			write := b.disk.recent.list(c)
+		if !kept && b.disk.recent.list(c) {
 			b.jobs.Go(func() {
-				if err := write(); err != nil {
+				if err := b.disk.recent.syncEarly(); err != nil {
 					b.post(b.ctx, func() error { return err })
 				}
 			})
@@ -63,7 +66,9 @@ func (b *ballot) gather(m *manifest, source int, bodies [][]byte) *content {
 
 // collect waits for a manifest's transactions. Those that do not come by themselves within the wait, or sooner
 // if the links fall quiet, it fetches. It returns nil if they are too large, or the context ends.
-func (s *shared) collect(ctx context.Context, m *manifest, source int, wait time.Duration) *content {
+func (s *shared) collect(
+	ctx context.Context, m *manifest, source, maxBytes int, wait, patience time.Duration,
+) *content {
 	w := s.forwarder.bodies.want(m)
 	defer s.forwarder.bodies.forget(w)
 	fetchAt, poll := time.Now().Add(wait), time.NewTicker(quiet)
@@ -72,7 +77,7 @@ func (s *shared) collect(ctx context.Context, m *manifest, source int, wait time
 	askedAt, askedSize := fetchAt, 0
 	for polled, tries := false, 0; ; {
 		places, size := s.forwarder.bodies.progress(w)
-		if size > s.cfg.BlockBytes && m.height > 1 {
+		if size > maxBytes && m.height > 1 {
 			return nil
 		} else if len(places) == 0 {
 			return w.content
@@ -85,7 +90,7 @@ func (s *shared) collect(ctx context.Context, m *manifest, source int, wait time
 			head := append(codec.AppendUints([]byte{fetchMessage}, uint64(m.height)), m.id[:]...)
 			feeds[(first+tries)%len(feeds)].Send(head, codec.AppendUints(nil, places...))
 			tries, askedAt, askedSize = tries+1, time.Now(), size
-			fetchAt = time.Now().Add(s.cfg.pacer().Patience() / 4 * time.Duration(min(tries, 16)))
+			fetchAt = time.Now().Add(patience / 4 * time.Duration(min(tries, 16)))
 		}
 		select {
 		case <-w.arrived:
@@ -93,7 +98,7 @@ func (s *shared) collect(ctx context.Context, m *manifest, source int, wait time
 				_, size := s.forwarder.bodies.progress(w)
 				earned := time.Duration(size-askedSize) * time.Second / slowestFetch
 				// the answer is coming
-				fetchAt = time.Now().Add(s.cfg.pacer().Patience() - max(0, time.Since(askedAt)-earned))
+				fetchAt = time.Now().Add(patience - max(0, time.Since(askedAt)-earned))
 			}
 		case <-poll.C:
 			polled = true
@@ -106,14 +111,14 @@ func (s *shared) collect(ctx context.Context, m *manifest, source int, wait time
 // objection says why this node must not vote for a content. Anything else is safe to decide, because a
 // transaction that does not apply changes nothing.
 func (b *ballot) objection(c *content, batches []*txn.Tx) error {
+	if c.riders.fielded && b.chain.rules < fieldRules {
+		return fmt.Errorf("its manifest needs rules %d", fieldRules)
+	}
 	if c.height == 1 {
 		if !slices.Equal(c.txs, []hash{sha256.Sum256(b.cfg.Genesis.Encode())}) {
 			return errors.New("its proposer has another genesis: give every node the same network file")
 		}
 		return nil
-	}
-	if len(c.parts) > 0 && b.rules < partsRules {
-		return fmt.Errorf("it has parts, which need rules %d", partsRules)
 	}
 	for _, tx := range batches {
 		if err := b.chain.executor.broker.MayAccept(tx); err != nil {

@@ -1,22 +1,20 @@
 package comet_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/engine/comet/bft"
-	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
-	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/attest"
 )
 
 // traceOf stands for a place in the memory of a node's machine.
@@ -41,12 +39,51 @@ func tracedCluster(t *testing.T, edits ...func(int, *comet.Config)) *cluster {
 	return c
 }
 
-// vouch does for a stopped node what `ferry vouch` does.
-func (c *cluster) vouch(node int) {
-	signed, err := watermark.Open(vfs.Default, c.watermark(node), false)
+// stopped describes nodes as an operator's command does.
+func (c *cluster) stopped(nodes ...int) (all []comet.Stopped) {
+	for _, node := range nodes {
+		signed, err := watermark.Open(vfs.Default, c.watermark(node), true)
+		c.check(err)
+		l := c.ledger
+		all = append(all, comet.Stopped{Name: l.Nodes[node].Name, Mark: signed.Mark(), Config: comet.Config{
+			Network: c.network.Name, Ledger: l.Name, Genesis: c.network.Genesis(l), Verifiers: attest.NewVerifiers(),
+			Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
+			Watermark: c.watermark(node), DataDir: c.data(node), Disk: vfs.Default,
+		}})
+		c.check(signed.Close())
+	}
+	return all
+}
+
+// vouch does what `ferry vouch` does on a machine with these stopped nodes.
+func (c *cluster) vouch(nodes ...int) generation.Generation {
+	c.t.Helper()
+	g, err := comet.AfterVouch(c.stopped(nodes...), generation.Generation{}, time.Now().UnixMilli())
 	c.check(err)
-	c.check(hindsight.Vouch(vfs.Default, filepath.Dir(c.watermark(node)), signed.Mark().Height, traceOf(c.data(node))))
-	c.check(signed.Close())
+	for _, node := range c.stopped(nodes...) {
+		c.check(comet.Enter(node.Config, g, node.Mark.Height))
+		c.check(hindsight.Vouch(vfs.Default, filepath.Dir(node.Config.Watermark),
+			watermark.Word{TimeMs: g.VouchedMs, Marked: node.Mark.Height}, traceOf(node.Config.DataDir)))
+	}
+	return g
+}
+
+// restore does what `ferry restore` does on a machine with these stopped nodes, from the data of the first.
+func (c *cluster) restore(nodes ...int) generation.Generation {
+	c.t.Helper()
+	stopped := c.stopped(nodes...)
+	end, err := comet.EndOf(stopped[0].Config)
+	c.check(err)
+	g, err := comet.AfterRestore(stopped, end.Place, generation.Generation{})
+	c.check(err)
+	for _, node := range nodes[1:] {
+		c.check(os.RemoveAll(c.data(node)))
+		c.check(os.CopyFS(c.data(node), os.DirFS(c.data(nodes[0]))))
+	}
+	for _, node := range stopped {
+		c.check(comet.Enter(node.Config, g, node.Mark.Height))
+	}
+	return g
 }
 
 // runFalseHistory leaves every node stopped on a second history, which is some blocks longer than the true one and
@@ -64,37 +101,22 @@ func (c *cluster) runFalseHistory(longer uint64, backUp func(node int) func()) (
 	for _, node := range c.all() {
 		putBack = append(putBack, backUp(node))
 		goBack[node]()
-		c.vouch(node)
 	}
+	c.vouch(c.all()...)
 	c.start(c.all()...)
 	c.blocks(0, top, top)
 	c.stop(c.all()...)
 	return top, putBack
 }
 
-// holdsQuorum reports whether a stopped node may have a quorum's precommits for a block that it has not stored.
-// Its own need not be in its log, since it signs that again at its start.
-func (c *cluster) holdsQuorum(node int) bool {
-	blocks, err := store.Open(filepath.Join(c.data(node), "ledger"), store.Options{})
-	c.check(err)
-	log := bft.Log{Disk: vfs.Default, Path: filepath.Join(c.data(node), "consensus", "log")}
-	votes, err := log.Votes(int64(blocks.Height()) + 1)
-	c.check(errors.Join(err, blocks.Close()))
-	precommitted := map[decide.Address]bool{bft.AddressOf(c.ledger.Validators[node][:]): true}
-	for _, vote := range votes {
-		if vote.Kind == decide.Precommit && vote.Block != (decide.BlockID{}) {
-			precommitted[vote.Validator] = true
-		}
-	}
-	return len(precommitted) >= quorum.Threshold(len(c.all()))
-}
-
-// wantParted waits for a node to end because the others have another history.
-func (c *cluster) wantParted(node int) {
-	c.until("the node ends", c.ended[node].Load)
-	if err := c.tryStop(node); err == nil || !strings.Contains(err.Error(), "of another history") {
-		c.t.Errorf("node %d ended with: %v", node, err)
-	}
+// wantHeld waits for a node to refuse a client, with a reason that has these words.
+func (c *cluster) wantHeld(node int, words string) {
+	c.t.Helper()
+	client := c.gateway(node)
+	c.until("the node says: "+words, func() bool {
+		_, err := client.Info(c.ctx, &ledgerv1.InfoRequest{})
+		return err != nil && strings.Contains(err.Error(), words)
+	})
 }
 
 func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
@@ -104,17 +126,10 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := tracedCluster(t)
 			top, putBack := c.runFalseHistory(longer, c.snapshot)
-			// That is the case of TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther, a known issue.
-			for c.holdsQuorum(0) {
-				c.start(c.all()...)
-				top = c.firstAnswer(0) + 1
-				c.blocks(0, top, top)
-				c.stop(c.all()...)
-			}
 			for node := 1; node < 4; node++ {
 				putBack[node]()
-				c.vouch(node)
 			}
+			g := c.vouch(1, 2, 3)
 			c.start(c.all()...)
 			client := c.gateway(1)
 			c.until("the true history has passed the false", func() bool {
@@ -127,7 +142,7 @@ func TestR15ANodeThatReturnsWithAFalseHistoryStopsNoOther(t *testing.T) {
 				return info.GetHeight() > top+2
 			})
 			c.audit(1, c.save(1))
-			c.wantParted(0)
+			c.wantHeld(0, "another history than this node's, in generation "+g.String())
 		})
 	}
 }
@@ -143,15 +158,11 @@ func TestR15ANodeThatRunsOnWithAFalseHistoryStopsAnswering(t *testing.T) {
 	c.stop(1, 2, 3)
 	for node := 1; node < 4; node++ {
 		putBack[node]()
-		c.vouch(node)
 	}
+	c.vouch(1, 2, 3)
 	c.start(1, 2, 3)
 	c.audit(1, c.save(1))
-	client := c.gateway(0)
-	c.until("node 0 says why it does not answer", func() bool {
-		_, err := client.Info(c.ctx, &ledgerv1.InfoRequest{})
-		return err != nil && strings.Contains(err.Error(), "gone on with another history")
-	})
+	c.wantHeld(0, "gone on with another history")
 }
 
 // backUpWithWatermark covers what the runbook has put back, and nothing else.
@@ -171,17 +182,10 @@ func TestR15ValidatorsVoteAgainOnceTheirTrueDataIsVouchedFor(t *testing.T) {
 	for _, node := range c.all() {
 		putBack[node]()
 	}
-	// A vouch that is only on the disk may have come with a backup.
-	c.vouch(0)
-	c.check(os.RemoveAll(filepath.Dir(traceOf(c.data(0)))))
-	c.start(0)
-	c.stop(0)
-	if !strings.Contains(c.log.String(), "has voted on a later block") {
-		t.Fatal("the node has forgotten its votes, or does not say what they hold up")
+	if err := c.tryStart(0); err == nil || !strings.Contains(err.Error(), "`ferry vouch`") {
+		t.Fatalf("before the vouch, the node says: %v", err)
 	}
-	for _, node := range c.all() {
-		c.vouch(node)
-	}
+	c.vouch(c.all()...)
 	c.start(c.all()...)
 	c.audit(1, c.save(1))
 }
@@ -212,8 +216,8 @@ func TestR15ValidatorsForgetAFalseHistoryThatEndsJustPastTheTrueOne(t *testing.T
 			stopLevelAt(last)
 			for _, node := range c.all() {
 				putBack[node]()
-				c.vouch(node)
 			}
+			c.vouch(c.all()...)
 			c.sent -= longer
 			c.start(c.all()...)
 			c.audit(1, c.save(1))

@@ -45,8 +45,12 @@ func (c *Config) keepProofs(holder identity.PublicKey, proofs [][]byte) {
 
 func (c *Config) keptProofs() (proofs [][]byte) {
 	for _, other := range c.others() {
-		kept, _ := files.Read(c.Disk, c.proofsFile(other.Key)) // There is none of a node that has never run.
-		proofs = slices.AppendSeq(proofs, slices.Chunk(kept, proofBytes))
+		proofs = append(proofs, c.keptProofsOf(other.Key)...)
 	}
 	return proofs
+}
+
+func (c *Config) keptProofsOf(holder identity.PublicKey) [][]byte {
+	kept, _ := files.Read(c.Disk, c.proofsFile(holder)) // There is none of a node that has never run.
+	return slices.Collect(slices.Chunk(kept, proofBytes))
 }

@@ -13,7 +13,7 @@ import (
 func TestAnAnswerHasOnlyWhatTheRequestDoesNotList(t *testing.T) {
 	proposals, votes := map[int32]offer{}, []decide.Vote{}
 	for round := range int32(50) {
-		m := newManifest(2, time.Unix(int64(round), 0), broker.Proposal{}, nil)
+		m := newManifest(2, time.Unix(int64(round), 0), broker.Proposal{}, encodedRiders{})
 		proposals[round] = offer{candidate: decisionOf(m.extended(nil, false))}
 		votes = append(votes, decide.Vote{Step: decide.Step{Height: 2, Round: round}, Signature: []byte{byte(round)}})
 	}

@@ -2,12 +2,11 @@ package comet_test
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // isOfBallot reports whether a packet has to do with deciding a height, or a later one. Zero stands for none.
@@ -74,55 +73,29 @@ func (s *switchboard) decideWithout(atLeast int64) (height int64) {
 	return height
 }
 
-// A vote does not name its block's parent, so the sound nodes cannot tell that these are of another history.
+// A vote does not name its block's parent, so only its generation shows that it is of another history.
 func TestR15ANodeThatReturnsWithFalsePrecommitsStopsNoOther(t *testing.T) {
 	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { giveMemory(t, cfg) })
 	s.twins = true
 	top, putBack := s.runFalseHistory(20, s.snapshot)
 	height := s.decideWithout(int64(top) + 8)
 	s.stop(s.all()...)
-	// No vote of the true history arrives at that height until each sound node has been given the false precommits.
-	given := map[int]map[string]bool{}
-	s.drop(func(p *comet.Packet) bool {
-		switch {
-		case !isOfBallot(p, height):
-			return false
-		case p.Kind() == "prevote" && given[p.From] == nil:
-			given[p.From] = map[string]bool{}
-		case p.From == 0 && precommitsBlock(p) && given[p.To] != nil:
-			place, _ := p.Claim()
-			given[p.To][place] = true
-			return false
-		}
-		return p.Kind() == "prevote" || p.Kind() == "precommit"
-	})
+	s.heal()
 	for node := 1; node < 4; node++ {
 		putBack[node]()
-		s.vouch(node)
 	}
-	s.start(s.all()...)
-	s.await("node 0 passes on a quorum's precommits, as is known", func() bool {
-		return min(len(given[1]), len(given[2]), len(given[3])) >= 3
-	})
-	openbug.Shows(t, "A node that returns with a false history can halt the true one", s.healAndPass(height))
-}
-
-// healAndPass says so if the nodes other than 0 keep asking for a height, and do not go past it.
-func (s *switchboard) healAndPass(height int64) (halted error) {
-	const asksOfAHalt = 6
-	asks, passed := map[int]int{}, false
+	s.vouch(1, 2, 3)
+	var crossed atomic.Bool
 	s.drop(func(p *comet.Packet) bool {
-		if p.To == 0 && isOfBallot(p, height) && p.Kind() == "ask" {
-			asks[p.From]++
+		if p.From == 0 || p.To == 0 {
+			crossed.Store(true)
 		}
-		passed = passed || p.From != 0 && p.Kind() == "draft" && p.Height() > height
 		return false
 	})
-	s.await("the sound nodes go on, or keep asking", func() bool {
-		if !passed && min(asks[1], asks[2], asks[3]) >= asksOfAHalt {
-			halted = fmt.Errorf("the three sound validators stay at height %d", height)
-		}
-		return passed || halted != nil
-	})
-	return halted
+	s.start(s.all()...)
+	s.blocks(1, uint64(height)+1, uint64(height)+1)
+	s.wantHeld(0, "gone on with another history")
+	if crossed.Load() {
+		t.Error("a message passed between the two histories")
+	}
 }

@@ -2,14 +2,9 @@ package comet_test
 
 import (
 	"cmp"
-	"context"
-	"os"
 	"testing"
-	"time"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // precommitWithout returns once the others have precommitted a block of which node 0 has seen nothing. None decides it.
@@ -44,28 +39,8 @@ func TestARestoredLedgerGoesOnThoughAQuorumPrecommittedALostBlock(t *testing.T) 
 	s.blocks(0, lost-1, lost-1)
 	s.stop(s.all()...)
 	s.heal()
-	source := t.TempDir()
-	s.check(os.CopyFS(source, os.DirFS(s.data(0))))
-	restore := func() {
-		for _, node := range s.all() {
-			s.check(os.RemoveAll(s.data(node)))
-			s.check(os.CopyFS(s.data(node), os.DirFS(source)))
-		}
-	}
-	restore()
-	s.start(s.all()...)
-	s.firstAnswer(0)
-	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-	defer cancel()
-	openbug.Shows(t, "A restored ledger waits if a quorum had precommitted a block that its data lacks",
-		s.gateway(0).Follow(ctx, &ledgerv1.FollowRequest{From: lost, To: lost},
-			func(*ledgerv1.FollowResponse) error { return nil }))
-
-	// A vouch alone is not enough, since the logs now have those precommits too.
-	s.stop(s.all()...)
-	restore()
-	for _, node := range s.all() {
-		s.vouch(node)
+	if g := s.restore(s.all()...); g.Height != lost-1 {
+		t.Fatalf("generation %s, and block %d was lost", g, lost)
 	}
 	s.start(s.all()...)
 	s.audit(0, s.save(0))

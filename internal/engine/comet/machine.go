@@ -18,7 +18,9 @@ func (n *node) runMachine(view *decide.Outlook) (err error) {
 	if b.unrunnable != nil {
 		return b.unrunnable
 	}
-	cfg := bft.Config{Signer: n.seating.signer, Height: b.height, Outlook: view, Log: n.disk.log, Logger: n.cfg.Logger}
+	cfg := bft.Config{
+		Signer: n.seating.signer, Height: b.height, Outlook: view, Log: n.disk.recent, Logger: n.cfg.Logger,
+	}
 	if !b.beginsEpoch {
 		cfg.Parent = n.disk.recent.decision(b.height - 1).Block
 	}

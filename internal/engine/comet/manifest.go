@@ -18,9 +18,10 @@ import (
 const (
 	// maxBlockTransactions bounds the signatures that a proposer can make every node check.
 	maxBlockTransactions = 8192
-	maxLimitBytes        = 64 << 10
 	// maxParts keeps what follows a manifest's hashes shorter than a hash.
 	maxParts = 15
+	// fieldedTag starts a manifest whose riders have fields. Any other starts with its height, which is not zero.
+	fieldedTag = 0
 )
 
 type (
@@ -37,9 +38,8 @@ type manifest struct {
 	// stamp is the proposer's clock when it cut the block. Validators vote only for one that is near their own.
 	stamp   time.Time
 	choices broker.Proposal
-	// limits bound the queued work of services whose handlers are slow.
-	limits []byte
-	txs    []hash
+	riders  encodedRiders
+	txs     []hash
 	// parts has the number of transactions after which each part ends, and queued work is done.
 	parts []int
 	// partial marks the start of a manifest, which is sent before the slot and cannot be decided.
@@ -49,8 +49,8 @@ type manifest struct {
 	id      hash
 }
 
-func newManifest(height int64, stamp time.Time, choices broker.Proposal, limits []byte) *manifest {
-	return &manifest{height: height, stamp: time.UnixMicro(stamp.UnixMicro()), choices: choices, limits: limits}
+func newManifest(height int64, stamp time.Time, choices broker.Proposal, riders encodedRiders) *manifest {
+	return &manifest{height: height, stamp: time.UnixMicro(stamp.UnixMicro()), choices: choices, riders: riders}
 }
 
 // extended returns the manifest with more transactions, and encoded. If that is partial, they end a new part.
@@ -59,8 +59,12 @@ func (m manifest) extended(more []hash, partial bool) *manifest {
 	if partial {
 		m.parts = append(slices.Clip(m.parts), len(m.txs))
 	}
-	out := codec.AppendUints(nil, uint64(m.height), uint64(m.stamp.UnixMicro()))
-	out = codec.AppendBytes(m.choices.Append(out), m.limits)
+	var out []byte
+	if m.riders.fielded {
+		out = append(out, fieldedTag)
+	}
+	out = codec.AppendUints(out, uint64(m.height), uint64(m.stamp.UnixMicro()))
+	out = codec.AppendBytes(m.choices.Append(out), m.riders.bytes)
 	for _, tx := range m.txs {
 		out = append(out, tx[:]...)
 	}
@@ -76,7 +80,7 @@ func (m manifest) extended(more []hash, partial bool) *manifest {
 
 // extends reports whether a block under m does all that a partial manifest does, in the same order, and then more.
 func (m *manifest) extends(start *manifest) bool {
-	sameChoices := m.stamp.Equal(start.stamp) && m.choices == start.choices && bytes.Equal(m.limits, start.limits)
+	sameChoices := m.stamp.Equal(start.stamp) && m.choices == start.choices && m.riders == start.riders
 	addsMore := !m.partial || len(m.parts) > len(start.parts)
 	return start.partial && sameChoices && addsMore && hasPrefix(m.parts, start.parts) && hasPrefix(m.txs, start.txs)
 }
@@ -86,10 +90,12 @@ func hasPrefix[T comparable](whole, prefix []T) bool {
 }
 
 func decodeManifest(height int64, encoded []byte) (*manifest, error) {
-	r := codec.NewReader(encoded)
+	untagged, fielded := bytes.CutPrefix(encoded, []byte{fieldedTag})
+	r := codec.NewReader(untagged)
 	m := &manifest{height: r.Int(), stamp: time.UnixMicro(r.Int()), encoded: encoded, id: sha256.Sum256(encoded)}
-	m.choices, m.limits = broker.ReadProposal(&r), r.Bytes()
-	if m.height != height || len(m.limits) > maxLimitBytes || r.Len()/sha256.Size > maxBlockTransactions {
+	m.choices, m.riders = broker.ReadProposal(&r), encodedRiders{fielded, r.Text()}
+	fits := len(m.riders.bytes) <= maxPackedBytes || fielded && len(m.riders.bytes) <= maxFieldBytes
+	if m.height != height || !fits || r.Len()/sha256.Size > maxBlockTransactions {
 		r.Fail()
 	}
 	for r.Len() >= sha256.Size && r.Err() == nil {

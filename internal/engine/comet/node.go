@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
@@ -21,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -39,6 +39,8 @@ type shared struct {
 	injector *fault.Injector
 	// seatKey is the key of the node's seat, or nil.
 	seatKey atomic.Pointer[ed25519.PrivateKey]
+	// places is a copy of the driver's list of peers.
+	places atomic.Pointer[[]*peer]
 	// events are run by the driver, and the rest belongs to it.
 	events chan func() error
 	core   *decide.Node
@@ -51,6 +53,9 @@ type node struct {
 	shared
 	ctx     context.Context
 	catchup *catchup.Node
+	// linked and copiers are the present peers, for the mesh and for catching up.
+	linked  *live.Value[map[int]mesh.Peer]
+	copiers *live.Value[[]catchup.Peer]
 	// workers are the goroutines that the driver has started, apart from a ballot's.
 	workers sync.WaitGroup
 
@@ -62,13 +67,20 @@ type node struct {
 	earlyIsDue   bool
 	courier      courier.Courier
 	attestations [recentHeights + 1]keptAttestation
-	// seats is for the workers that believe other nodes. It names peers only until the history is whole.
-	seats    atomic.Pointer[catchup.Seats]
-	watchdog watchdog
+	anchoring    anchoring
+	// ownProofs are those of the validator keys that the driver has found.
+	ownProofs atomic.Pointer[[][]byte]
+	watchdog  watchdog
+	greetings greetings
+	plan      plan
+	// wanted is as in decide.Facts.
+	wanted int64
 
 	// whole says that the history has no gap.
 	whole, tidied                         bool
 	stopSearch, stopCopying, stopBackfill func()
+	// resumedLocked says that CometBFT's log showed a lock when the node last resumed.
+	resumedLocked bool
 }
 
 func runNode(ctx context.Context, cfg *Config) (err error) {
@@ -80,23 +92,25 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared
+	n.plan.clock, n.plan.pacer = n.clock, decide.Pacer{Interval: cfg.Interval}
 	n.clock.setSkew(cfg.skew)
-	n.seats.Store(new(catchup.Seats))
 	if err := n.keys.refresh(); err != nil {
 		return fmt.Errorf("read the validator keys: %w", err)
+	}
+	if err := n.openAnchor(); err != nil {
+		return err
 	}
 	if n.disk, err = openDisk(cfg); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.disk.close()) }()
 	config := decide.Config{
-		Pacer: cfg.pacer(), Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
+		Pacer: n.plan.pacer, Name: cfg.self().Name, Marked: n.disk.marked(), Passed: n.disk.lastSigned.Passed(),
 		Traced: int64(n.disk.found.Traced),
 	}
-	for _, other := range cfg.others() {
-		n.peers, config.Peers = append(n.peers, &peer{name: other.Name}), append(config.Peers, other.Name)
-	}
 	n.core = decide.New(config)
+	cfg.listed, n.linked, n.copiers = live.Of(cfg.Nodes), live.Of(map[int]mesh.Peer{}), live.Of([]catchup.Peer{})
+	n.relist(cfg.Nodes)
 
 	if err := n.openHost(); err != nil {
 		return err
@@ -121,20 +135,32 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	group.Go(n.servePeers)
 	group.Go(n.drive)
 	group.Go(n.guard)
+	group.Go(n.keepAnchor)
+	if cfg.Later != nil {
+		defer cfg.Later.Watch(func([]Node) {
+			// A driver that is stuck must not hold up the list's other watchers.
+			n.workers.Go(func() { n.post(ctx, func() error { n.relist(cfg.Later.Get()); return nil }) })
+		})()
+	}
 	return group.Wait()
 }
 
 func (n *node) start() (err error) {
 	defer kv.Catch(&err)
-	if err := n.resume(); err != nil || len(n.chain.unattested) > 0 {
+	if err := n.resume(); err != nil {
 		return err
 	}
-	return n.ballot.fatal()
+	if err := n.lift(); err != nil || len(n.chain.unattested) > 0 {
+		return err
+	}
+	return n.fatal()
 }
 
 func (n *node) openHost() (err error) {
 	cfg, executor := n.cfg, newExecutor(n.cfg)
-	n.forwarder = &forwarder{bodies: newBodies(cfg.waitingBytes()), recent: n.disk.recent, feeds: map[int]*feed{}}
+	n.forwarder = &forwarder{
+		bodies: newBodies(waitingBytes(cfg.BlockBytes)), recent: n.disk.recent, feeds: map[int]*feed{},
+	}
 	var reads host.Reads
 	if cfg.AllowFaults {
 		n.injector = new(fault.Injector)
@@ -143,8 +169,7 @@ func (n *node) openHost() (err error) {
 	past := cfg.History
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
-	past.Witnesses = func() int { return n.catchup.Witnesses() }
-	past.Seated = func(siblings []string) bool { return n.catchup.Seated(siblings) }
+	past.Vouch = func(ctx context.Context, siblings []string) bool { return n.catchup.Vouch(ctx, siblings) }
 	cfg.Stuck.Signed = n.disk.store.Signed
 	tell := cfg.Stuck.Tell
 	cfg.Stuck.Tell = func(run string) {
@@ -160,7 +185,8 @@ func (n *node) openHost() (err error) {
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
 		Validators: n.heldValidators,
-		Cuts:       func(time.Time) []time.Time { return n.clock.cuts(cfg.pacer()) },
+		Cuts:       n.plan.slots,
+		CutsAtOnce: n.plan.cutsAtOnce,
 		Reads:      reads,
 		GossipLag:  n.forwarder.lag,
 		Sightings:  cfg.Sightings,
@@ -170,7 +196,10 @@ func (n *node) openHost() (err error) {
 	}
 	n.host.SetServing(false)
 	n.forwarder.host, executor.parse = n.host, n.host.Parse
-	n.chain = &chain{cfg: cfg, disk: n.disk, host: n.host, executor: executor, metrics: n.metrics}
+	n.chain = &chain{
+		cfg: cfg, disk: n.disk, host: n.host, executor: executor, metrics: n.metrics, pace: cfg.foundingPace(),
+		pacer: n.plan.pacer, repace: n.core.SetPacer,
+	}
 	return nil
 }
 
@@ -178,14 +207,12 @@ func (n *node) openCatchup() (err error) {
 	cfg := n.cfg
 	config := catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store.Store, Key: cfg.Key, Verifiers: cfg.Verifiers,
-		GenesisRoot: cfg.Genesis.Root, Validators: cfg.MostValidators,
-		Seats:      func() catchup.Seats { return *n.seats.Load() },
+		GenesisRoot: cfg.Genesis.Root, Trust: n.anchoring.trust, Proofs: n.proofsOf,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
+		Past: n.host.History(),
 	}
-	for _, other := range cfg.others() {
-		config.Peers = append(config.Peers, catchup.Peer{Name: other.Name, Address: other.Address, Key: other.Key})
-	}
+	config.Peers, config.Generation, config.Kin = n.copiers, cfg.generation, n.isKin
 	n.catchup, err = catchup.New(config)
 	n.chain.rootAt = n.catchup.RootAt
 	return err
@@ -207,16 +234,14 @@ func (n *node) serveClients() error {
 func (n *node) servePeers() error {
 	cfg := n.cfg
 	config := mesh.Config{Key: cfg.Key, Settings: cfg.settings(), Listener: cfg.ConsensusListener, Logger: cfg.Logger,
+		Peers: n.linked, Introduce: n.introduce, Greeted: n.greeted,
 		Lanes: []mesh.Lane{
 			{MaxMessageBytes: maxMessageBytes, MaxQueuedBytes: 64 * maxMessageBytes, Serve: n.servePeer},
 			{
 				MaxMessageBytes: max(cfg.BlockBytes, limit.DeliveryBytes) + 1024,
-				MaxQueuedBytes:  cfg.waitingBytes(), Serve: n.forwarder.serve,
+				// The admin may raise the capacity while the links are open.
+				MaxQueuedBytes: max(waitingBytes(cfg.BlockBytes), 2*MaxBlockBytes), Serve: n.forwarder.serve,
 			},
 		}}
-	for _, other := range cfg.others() {
-		config.Peers = append(config.Peers,
-			mesh.Peer{Name: other.Name, Address: other.ConsensusAddress, Key: other.Key})
-	}
 	return mesh.Run(n.ctx, config)
 }

@@ -3,6 +3,10 @@ package comet
 import (
 	"testing"
 	"time"
+
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const ms = time.Millisecond
@@ -30,6 +34,21 @@ func TestClockGoesByItsPeersOnlyWhenEnoughDisagree(t *testing.T) {
 		}
 		if got := time.Until(clock.now()).Round(time.Minute); got != c.want {
 			t.Errorf("%s: it is off by %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+// A file that was fetched can list other ledgers than its siblings' files do.
+func TestNodesAgreeOnThePhaseWhateverTheirFilesList(t *testing.T) {
+	root := route.TrustRoot{Kind: attest.Kind}
+	peers := []registry.Peer{{Name: "agent", Root: root}, {Name: "quay", Root: root}}
+	for _, listed := range []time.Duration{0, 250 * ms} {
+		cfg := Config{Ledger: "port", OldPhase: listed}
+		if got := cfg.pacerFor(time.Second, budgetRules, peers).Phase; got != 500*ms {
+			t.Errorf("a node whose file gives %v cuts at %v", listed, got)
+		}
+		if old := cfg.pacerFor(time.Second, budgetRules-1, peers); old.Phase != listed || old.Saves != 0 {
+			t.Errorf("beside nodes of the last release it has the pace %+v", old)
 		}
 	}
 }

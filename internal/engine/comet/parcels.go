@@ -58,7 +58,7 @@ func (n *node) follow(proposed *bft.Block, source int) {
 	}
 	first := n.courier.Open(time.Now(), courier.Proposal{
 		Height: b.height, Round: proposed.Round, Block: proposed.ID, Validators: validators, Source: source,
-		Stall: n.cfg.pacer().Patience() / 4,
+		Stall: n.chain.pacer.Patience() / 4,
 	})
 	if !first {
 		return
@@ -79,7 +79,7 @@ func (n *node) hasNearQuorum() bool {
 			near++
 		}
 	}
-	return near >= quorum.Threshold(1+len(n.peers))
+	return near >= quorum.Threshold(len(n.cfg.nodes()))
 }
 
 // dispatch sends one of this node's own votes or signatures.

@@ -41,7 +41,8 @@ func TestR15ANodeTakesOnlyTheDecisionOfItsOwnLastBlock(t *testing.T) {
 	t.Cleanup(func() { _ = recent.close() })
 	b := &ballot{height: 10, last: last, shared: &shared{disk: &disk{recent: recent}, chain: &chain{epoch: c.Epoch}}}
 	for _, seed := range []route.Seed{{2}, own} {
-		decided := newManifest(9, time.Unix(1_800_000_000, 0), broker.Proposal{Seed: seed}, nil).extended(nil, false)
+		decided := newManifest(9, time.Unix(1_800_000_000, 0), broker.Proposal{Seed: seed}, encodedRiders{}).
+			extended(nil, false)
 		must(0, b.takeDecision(message{height: 9, body: c.decide(decided)}))
 		if taken := !b.lacksParent(); taken != (seed == own) {
 			t.Fatalf("the decision with seed %d is taken: %v", seed[0], taken)

@@ -3,8 +3,6 @@ package comet
 import (
 	"bytes"
 	"crypto/sha256"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -115,23 +113,28 @@ func TestAPartsTransactionsAreWrittenOnceAndReadBack(t *testing.T) {
 	third := small.with(true, large(2))
 	whole, rival := third.with(false, []byte("last")), contentOf(5, []byte("rival"))
 
-	dir := t.TempDir()
-	r := must(openRecent(vfs.Default, dir))
-	// Parts are gathered side by side, so the first may come again after a later one.
-	for _, c := range []*content{first, small, third, first, rival, whole} {
-		must(0, r.keep(c))
-	}
-	must(0, r.close())
-	if size := must(os.Stat(filepath.Join(dir, "recent-1"))).Size(); size > 2*leastPartBytes+4096 {
-		t.Errorf("two large transactions took %d bytes", size)
-	}
-	r = must(openRecent(vfs.Default, dir))
-	defer r.close()
-	for _, want := range []*content{whole, rival} {
-		if got := r.content(5, want.id); got == nil || !slices.EqualFunc(got.bodies, want.bodies, bytes.Equal) {
-			t.Errorf("a content of %d transactions is not read back", len(want.bodies))
+	underEachRules(t, func(t *testing.T, rules uint32) {
+		disk := vfs.NewMem()
+		r := recentOn(t, disk, rules)
+		// Parts are gathered side by side, so the first may come again after a later one.
+		for _, c := range []*content{first, small, third, first, rival, whole} {
+			must(0, r.keep(c))
 		}
-	}
+		r.stop()
+		path := "consensus/recent-1"
+		if rules >= journalRules {
+			path = "ledger/journal-00000000000000000005"
+		}
+		if size := must(disk.Stat(path)).Size(); size > 2*leastPartBytes+4096 {
+			t.Errorf("two large transactions took %d bytes", size)
+		}
+		r = recentOn(t, disk, rules)
+		for _, want := range []*content{whole, rival} {
+			if got := r.content(5, want.id); got == nil || !slices.EqualFunc(got.bodies, want.bodies, bytes.Equal) {
+				t.Errorf("a content of %d transactions is not read back", len(want.bodies))
+			}
+		}
+	})
 }
 
 func TestAProposalBindsItsManifest(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -55,8 +56,12 @@ type message struct {
 // peer is another node, as the driver sees it.
 type peer struct {
 	name string
+	key  identity.PublicKey
+	// gone says that it is no longer listed.
+	gone bool
 	// link is nil while it is not connected.
 	link       *mesh.Link
+	prober     *prober
 	early      []message
 	earlyBytes int
 	// near is set by its link's prober.
@@ -77,22 +82,22 @@ func (n *node) broadcast(kind byte, height int64, body []byte) {
 
 // servePeer passes all that happens on a link to the driver.
 func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
-	p := n.peers[link.Peer]
+	p, probes := n.peerAt(link.Peer), n.newProber(ctx, link)
 	n.post(ctx, func() error {
+		p.prober = probes
 		n.meet(p, link)
 		return nil
 	})
 	defer n.post(ctx, func() error {
 		p.link = nil
+		probes.await(time.Time{})
 		n.metrics.peers.Dec()
 		n.core.Lose(link.Peer)
 		n.clock.forget(link.Peer)
 		return nil
 	})
-	distance := &prober{link: link, near: &p.near}
-	distance.probe()
 	defer p.near.Store(false)
-	reported := reports{holder: n.cfg.others()[link.Peer].Key, keep: n.cfg.keepProofs}
+	reported := reports{holder: p.key, keep: n.cfg.keepProofs}
 	queued := make(chan struct{}, maxQueued)
 	for {
 		raw, err := link.Receive()
@@ -101,13 +106,16 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		}
 		r := codec.NewReader(raw)
 		m := message{kind: r.Byte(), height: r.Int(), body: r.Rest(), peer: link.Peer, arrived: time.Now()}
+		if probes.hear(m) {
+			continue
+		}
 		if m.kind == reportMessage {
 			m.report, m.proven = reported.read(m.body)
 		}
 		switch kept, enough := n.pile(m); {
 		case enough:
 			n.post(ctx, func() error { return nil })
-		case !kept && !distance.hear(m):
+		case !kept:
 			select {
 			case queued <- struct{}{}:
 			case <-ctx.Done():
@@ -145,12 +153,13 @@ func (n *node) meet(p *peer, link *mesh.Link) {
 
 func (n *node) receive(m message) error {
 	p := n.peers[m.peer]
+	if p.gone {
+		return nil
+	}
 	switch m.kind {
 	case reportMessage:
 		if heard := m.report; heard != nil {
-			if !n.takesWord() {
-				heard.Keys = m.proven
-			}
+			heard.Keys = m.proven
 			n.core.Hear(m.peer, *heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
 		}

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // reports reads those of one link, on its goroutine, so that a peer's signatures cost the driver nothing.
@@ -43,6 +42,3 @@ func (r *reports) read(body []byte) (_ *decide.Report, proven [][]byte) {
 	}
 	return heard, r.proven
 }
-
-// takesWord is true under the rules in which a peer's program may give no proofs of its keys.
-func (s *shared) takesWord() bool { return s.disk.store.rules < registry.PossessionRules }

@@ -1,10 +1,13 @@
 package comet
 
 import (
+	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/transport/silence"
 )
 
 const (
@@ -14,32 +17,82 @@ const (
 	firstProbeGap, lastProbeGap = 250 * time.Millisecond, time.Minute
 )
 
-// prober finds out whether a peer is near, on its link's goroutine. A node of the second release echoes nothing.
+// prober finds out whether a peer is near, and whether it has hung while it owes a proposal. Each link has its own.
 type prober struct {
+	*silence.Watch
 	link *mesh.Link
 	near *atomic.Bool
-	// sentAt is when the last probe left, or will.
-	sentAt time.Time
-	gap    time.Duration
+	// gap and next belong to the link's goroutine.
+	gap  time.Duration
+	next time.Time
+	// done belongs to the driver. It is nil unless the peer is awaited, from that moment on.
+	done func()
+	from time.Time
 }
 
-func (p *prober) probe() {
-	p.sentAt = time.Now().Add(p.gap)
-	time.AfterFunc(p.gap, func() { p.link.Send([]byte{probeMessage, 0}, nil) })
-	p.gap = min(max(2*p.gap, firstProbeGap), lastProbeGap)
+func (n *node) newProber(ctx context.Context, link *mesh.Link) *prober {
+	p := &prober{link: link, near: &n.peerAt(link.Peer).near}
+	p.Watch = silence.New(silence.Config{
+		Probe:  func() { link.Send([]byte{probeMessage, 0}, nil) },
+		Judged: func() { go n.post(ctx, func() error { return nil }) },
+		// On a narrow link the echo waits behind the transactions.
+		Excused: func(silence time.Duration) bool {
+			return slices.ContainsFunc(n.forwarder.connected(), func(f *feed) bool {
+				return f.Peer == link.Peer && time.Since(f.Heard()) < silence/2
+			})
+		},
+	})
+	p.Measure()
+	return p
 }
 
-// hear reports whether a message was for it.
+// hear takes each message, and reports whether it was for the prober.
 func (p *prober) hear(m message) bool {
+	p.Heard()
 	switch {
 	case m.kind == probeMessage:
 		p.link.Send([]byte{echoMessage, 0}, nil)
 	case m.kind != echoMessage:
 		return false
-	case m.arrived.Sub(p.sentAt) <= nearby:
+	case p.Echoed() <= nearby:
 		p.near.Store(true)
-	default:
-		p.probe()
+	case !m.arrived.Before(p.next):
+		p.gap = min(max(2*p.gap, firstProbeGap), lastProbeGap)
+		p.next = m.arrived.Add(p.gap)
+		time.AfterFunc(p.gap, p.Measure)
 	}
 	return true
+}
+
+// await has the peer's silence judged from a moment on, and for the zero time no longer.
+func (p *prober) await(from time.Time) {
+	if from.Equal(p.from) {
+		return
+	}
+	if p.done != nil {
+		p.done()
+	}
+	if p.from, p.done = from, nil; !from.IsZero() {
+		p.done = p.Await(from)
+	}
+}
+
+func (n *node) noteSilent() {
+	for i, p := range n.peers {
+		silent := p.link != nil && p.prober.Silent()
+		switch was := n.core.SetSilent(i, silent); {
+		case silent && !was:
+			n.cfg.Logger.Info("a node is silent", "peer", p.name)
+		case was && !silent && p.link != nil:
+			n.cfg.Logger.Info("heard a node again", "peer", p.name)
+		}
+	}
+}
+
+func (n *node) awaitProposers() {
+	for i, p := range n.peers {
+		if p.link != nil {
+			p.prober.await(n.core.Awaits(i))
+		}
+	}
 }

@@ -77,6 +77,61 @@ func TestSkippedRoundsKeepTheLockOnADecidedBlock(t *testing.T) {
 	s.audit(0, s.save(0)) // it would have stopped on another block
 }
 
+// Node 0 crashes with a lock, before it has stored the block below. The others vote for so stale a block only once they
+// have the prevotes behind that lock, and their authors may have forgotten them.
+func TestALockComesBackWithItsPrevotesThoughTheBlockBelowWasNotStored(t *testing.T) {
+	s := newSwitchboard(t, 4, nil)
+	s.settle()
+	var below int64
+	s.drop(func(p *comet.Packet) bool {
+		if below == 0 && p.Kind() == "draft" && p.From == 0 {
+			below = p.Height()
+		}
+		return p.Kind() == "precommit" && !p.ForNothing() && p.Height() == below
+	})
+	s.await("node 0 proposes", func() bool { return below > 0 })
+	s.stop(0, 3) // With node 3 away, node 0 is needed as soon as it is back.
+	store, earlier := filepath.Join(s.data(0), "ledger"), filepath.Join(t.TempDir(), "ledger")
+	s.check(os.CopyFS(earlier, os.DirFS(store)))
+
+	backs := func(p *comet.Packet, kind string) bool {
+		return p.Kind() == kind && p.Height() == below+1 && !p.ForNothing()
+	}
+	locked := false
+	s.drop(func(p *comet.Packet) bool {
+		locked = locked || p.From == 0 && backs(p, "precommit")
+		return backs(p, "precommit")
+	})
+	s.start(0)
+	s.await("node 0 is locked", func() bool { return locked })
+	s.stop(s.all()...)
+	for _, path := range s.journal(0) {
+		s.check(os.Rename(path, filepath.Join(earlier, filepath.Base(path))))
+	}
+	s.check(os.RemoveAll(store))
+	s.check(os.Rename(earlier, store))
+
+	shown := map[string]bool{}
+	s.drop(func(p *comet.Packet) bool {
+		if p.From == 0 && backs(p, "prevote") {
+			place, _ := p.Claim()
+			shown[place] = true
+		}
+		return p.From != 0 && backs(p, "prevote")
+	})
+	s.start(0, 1)
+	s.await("node 0 shows a quorum's prevotes", func() bool { return len(shown) >= 3 })
+	s.heal()
+	s.start(2, 3)
+	s.audit(0, s.save(0))
+}
+
+func (c *cluster) journal(node int) []string {
+	paths, err := filepath.Glob(filepath.Join(c.data(node), "ledger", "journal-*"))
+	c.check(err)
+	return paths
+}
+
 // decideAlone returns once one node has signed a block that no other has seen decided. The silent node takes no part.
 func (s *switchboard) decideAlone(decider, silent int) {
 	var height int64
@@ -117,7 +172,7 @@ func TestAVoteThatEveryoneHasForgottenLeadsToNoOther(t *testing.T) {
 	s.stop(s.all()...)
 	s.check(os.WriteFile(s.lastSigned(0), synced, 0o600))
 	for _, node := range []int{0, 2} {
-		s.check(os.Remove(filepath.Join(s.data(node), "consensus", "log")))
+		comet.LoseLog(s.data(node))
 	}
 	s.heal()
 	s.start(s.all()...)

@@ -46,7 +46,7 @@ func (s *seating) seat() {
 			key := s.keys.keys[e.Turns[at]]
 			s.signer = bft.NewSigner(s.disk.lastSigned, e, key)
 			s.seatKey.Store(&key)
-		} else if len(s.cfg.Nodes) <= len(e.Turns) {
+		} else if len(s.cfg.nodes()) <= len(e.Turns) {
 			s.cfg.Logger.Warn("this node has no key of the validator set, so it follows but does not sign: put its " +
 				"present key in " + s.keys.dir)
 		}

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -38,7 +37,7 @@ func TestThreeNodesFinishWhateverAStormLeft(t *testing.T) {
 				stopping.Wait()
 				s.heal()
 				for _, node := range stopped[1:] {
-					s.check(comet.LoseUnsyncedLog(filepath.Join(s.data(node), "consensus", "log"), s.lastSigned(node)))
+					comet.LoseUnsyncedLog(s.data(node), s.lastSigned(node))
 				}
 				s.start(stopped[1:]...)
 				s.resend(order[2], call)

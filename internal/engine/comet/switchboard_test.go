@@ -117,11 +117,19 @@ func (s *switchboard) connect(raw net.Conn, to int) {
 		return
 	}
 	defer far.Close()
-	var greeting [33]byte
+	var greeting, reply [33]byte
 	if _, err := io.ReadFull(io.TeeReader(near, far), greeting[:]); err != nil {
 		return
 	}
-	if _, err := io.CopyN(near, far, int64(len(greeting))); err != nil {
+	if _, err := io.ReadFull(io.TeeReader(far, near), reply[:]); err != nil {
+		return
+	}
+	// Nodes whose settings differ only introduce themselves.
+	if !slices.Equal(greeting[1:], reply[1:]) {
+		var passing sync.WaitGroup
+		passing.Go(func() { _, _ = io.Copy(far, near) })
+		_, _ = io.Copy(near, far)
+		passing.Wait()
 		return
 	}
 	go s.carry(far, near, comet.Packet{From: to, To: from, Lane: int(greeting[0])})

@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
-	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -20,93 +17,140 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// TipOf returns where a stopped node's data directory ends, which is at height 0 if it has no blocks. It fails if
-// the data is of another ledger.
-func TipOf(dataDir, network, ledger string, genesisMs int64) (_ hindsight.Tip, err error) {
-	path := filepath.Join(dataDir, "ledger")
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return hindsight.Tip{}, nil
-	}
-	blocks, err := store.Open(path, store.Options{})
-	if err != nil {
-		return hindsight.Tip{}, err
-	}
-	defer func() { err = errors.Join(err, blocks.Close()) }()
-	defer kv.Catch(&err)
-	if blocks.Height() == 0 {
-		return hindsight.Tip{}, nil
-	}
-	last, err := lastBlock(blocks)
-	if err != nil {
-		return hindsight.Tip{}, err
-	}
-	if last.GetTimeUnixMs() < genesisMs {
-		return hindsight.Tip{}, fmt.Errorf("it ends before the genesis of ledger %s", ledger)
-	}
-	for _, statement := range last.GetStatements() {
-		claim, err := route.DecodeClaim(route.StateTopic, statement)
-		if err == nil && (claim.Network != network || claim.Ledger != ledger) {
-			return hindsight.Tip{}, fmt.Errorf("it holds ledger %s of network %s", claim.Ledger, claim.Network)
-		}
-	}
-	state := blocks.Final()
-	defer state.Release()
-	view := broker.New(broker.Config{Network: network, Ledger: ledger}).View(state)
-	recent, err := openRecent(vfs.Default, filepath.Join(dataDir, "consensus"))
-	if err != nil {
-		return hindsight.Tip{}, err
-	}
-	defer func() { err = errors.Join(err, recent.close()) }()
-	tip := hindsight.Tip{
-		Height: recent.reach(last.GetHeight()), GenesisMs: genesisMs, Root: view.Registry().Root,
-		Heads: hindsight.HeadsIn(view),
-	}
-	if tip.Height == last.GetHeight() {
-		tip.TimeMs = attestedTime(last)
-		return tip, nil
-	}
-	// The last block is decided, and only a node can run it. It may seal on any route, and make any rotation in it.
-	for peer := range tip.Heads {
-		tip.Heads[peer] = math.MaxUint64
-	}
-	decision := recent.decision(int64(tip.Height))
-	// The time of a ledger that is ahead depends on each block in between.
-	if lastMs := last.GetTimeUnixMs(); view.ClockMs(lastMs) == lastMs {
-		tip.TimeMs = blockTime(view, decision.stamp, last, 0).UnixMilli()
-	}
-	for _, raw := range recent.content(decision.height, decision.id).bodies {
-		if tx, invalid := txn.Parse(txn.Target{Network: network, Ledger: ledger}, raw); invalid == nil {
-			tip.Successors = append(tip.Successors, rotationsIn(tx)...)
-		}
-	}
-	return tip, nil
+// End is where a stopped node's data directory ends, which is at height 0 if it has no blocks.
+type End struct {
+	Place
+	Tip hindsight.Tip
 }
 
-// LacksVotes reports whether a stopped node's data, which must have a block, is without the precommits that the next
-// block needs. A node that has copied its last block gets them only afterwards, from a peer.
-func LacksVotes(dataDir string) (bool, error) {
-	blocks, err := store.Open(filepath.Join(dataDir, "ledger"), store.Options{})
+// atRest is the data of a node that is not running.
+type atRest struct {
+	cfg    *Config
+	blocks *store.Store
+	recent *recent
+}
+
+// withData does nothing if the data directory has no store.
+func withData(cfg *Config, use func(atRest) error) (err error) {
+	path := filepath.Join(cfg.DataDir, "ledger")
+	if _, err := cfg.Disk.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	s := atRest{cfg: cfg}
+	if s.blocks, err = store.Open(path, store.Options{FS: cfg.Disk}); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.blocks.Close()) }()
+	s.blocks.Share() // The other nodes may need its log, to reach the base of a generation.
+	if s.recent, err = openRecent(cfg.Disk, cfg.consensusDir()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.recent.close()) }()
+	if err := s.recent.attach(s.blocks); err != nil {
+		return err
+	}
+	defer kv.Catch(&err)
+	return use(s)
+}
+
+// ReachOf returns the last block that a stopped node has stored or decided.
+func ReachOf(cfg Config) (height uint64, err error) {
+	err = withData(&cfg, func(s atRest) error {
+		_, err := s.last()
+		if err == nil {
+			height = s.recent.reach(s.blocks.Height())
+		}
+		return err
+	})
+	return height, err
+}
+
+// contradicts reports whether a stopped node has another block where a directory ends.
+func contradicts(cfg Config, other Place) (differs bool, err error) {
+	err = withData(&cfg, func(s atRest) error {
+		own, _ := storedBlock(s.blocks, other.Height) // It may be damaged, or in the archive.
+		differs = own != nil && commitmentOf(own) != other.Commitment
+		return nil
+	})
+	return differs, err
+}
+
+// EndOf fails if the data is of another ledger. A last block that is decided and not stored has no name until it is
+// run, so this runs and stores it, as the node's next start would.
+func EndOf(cfg Config) (end End, err error) {
+	if end.Generation, err = generation.Read(cfg.Disk, cfg.DataDir); err != nil {
+		return end, err
+	}
+	err = withData(&cfg, func(s atRest) error {
+		last, err := s.last()
+		if err == nil && s.recent.reach(last.GetHeight()) > last.GetHeight() {
+			last, err = s.runNext(last)
+		}
+		if err != nil || last == nil {
+			return err
+		}
+		state := s.blocks.Final()
+		defer state.Release()
+		view := newExecutor(s.cfg).broker.View(state)
+		end.Height, end.Commitment = last.GetHeight(), commitmentOf(last)
+		end.Tip = hindsight.Tip{
+			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,
+			Heads: hindsight.HeadsIn(view),
+		}
+		return nil
+	})
+	return end, err
+}
+
+// last returns the last stored block, or nil.
+func (s atRest) last() (last *ledgerv1.Block, err error) {
+	if s.blocks.Height() > 0 {
+		last, err = storedBlock(s.blocks, s.blocks.Height())
+	}
+	if err == nil && last != nil && last.GetTimeUnixMs() < s.cfg.GenesisTime.UnixMilli() {
+		return nil, fmt.Errorf("it ends before the genesis of ledger %s", s.cfg.Ledger)
+	}
+	for _, statement := range last.GetStatements() {
+		claim, notState := route.DecodeClaim(route.StateTopic, statement)
+		if notState == nil && (claim.Network != s.cfg.Network || claim.Ledger != s.cfg.Ledger) {
+			return nil, fmt.Errorf("it holds ledger %s of network %s", claim.Ledger, claim.Network)
+		}
+	}
+	return last, err
+}
+
+// runNext stores the decided block that follows the last.
+func (s atRest) runNext(last *ledgerv1.Block) (_ *ledgerv1.Block, err error) {
+	if s.cfg.generation, err = generation.Read(s.cfg.Disk, s.cfg.DataDir); err != nil {
+		return nil, err
+	}
+	executor, root, height := newExecutor(s.cfg), s.cfg.Genesis.Root, last.GetHeight()+1
+	if last != nil {
+		state := s.blocks.Final()
+		defer state.Release()
+		if err := executor.broker.MayRun(state, height); err != nil {
+			return nil, fmt.Errorf("its block %d has yet to be run, which takes the nodes' program: %w", height, err)
+		}
+		root = executor.broker.View(state).Registry().Root
+	}
+	decision := s.recent.decision(int64(height))
+	block, err := executor.execute(s.blocks.Begin(), last, s.recent.content(decision.height, decision.id))
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	last, err := lastBlock(blocks)
-	if err := errors.Join(err, blocks.Close()); err != nil || endsEpoch(last) {
-		return false, err
-	}
-	recent, err := openRecent(vfs.Default, filepath.Join(dataDir, "consensus"))
-	if err != nil {
-		return false, err
-	}
-	return recent.decision(int64(recent.reach(last.GetHeight()))) == nil, recent.close()
+	block.record.CutUnixUs, block.record.Attestation = decision.stamp.UnixMicro(), catchup.Note(root, last)
+	block.draft.Seal()
+	return block.record, s.blocks.Commit(block.record)
 }
 
 // AttestedInLog returns, once, the attested blocks that a stopped node's next start would take back from its log.
 func AttestedInLog(blocks *store.Store) map[uint64]*ledgerv1.Block {
-	isAttestation := func(stored []byte) bool { return len(stored) > 0 && !isNote(stored) }
+	isAttestation := func(stored []byte) bool { return len(stored) > 0 && !catchup.IsNote(stored) }
 	logged, attested := blocks.Unattested(), map[uint64]*ledgerv1.Block{}
 	for i, record := range logged {
-		if !isAttestation(record.GetAttestation()) && i+1 < len(logged) && isNote(logged[i+1].GetAttestation()) {
-			_, record.Attestation = splitNote(logged[i+1].GetAttestation())
+		if !isAttestation(record.GetAttestation()) && i+1 < len(logged) &&
+			catchup.IsNote(logged[i+1].GetAttestation()) {
+			_, record.Attestation = catchup.SplitNote(logged[i+1].GetAttestation())
 		}
 		if isAttestation(record.GetAttestation()) {
 			attested[record.GetHeight()] = record
@@ -115,11 +159,11 @@ func AttestedInLog(blocks *store.Store) map[uint64]*ledgerv1.Block {
 	return attested
 }
 
-func lastBlock(blocks *store.Store) (*ledgerv1.Block, error) {
-	if blocks.Attested() < blocks.Height() {
-		return blocks.Logged(blocks.Height())
+func storedBlock(blocks *store.Store, height uint64) (*ledgerv1.Block, error) {
+	if blocks.Attested() < height {
+		return blocks.Logged(height)
 	}
-	return blocks.Block(blocks.Height())
+	return blocks.Block(height)
 }
 
 // attestedTime is zero for no block, and for one of rules version 1, whose header has a time of its own.

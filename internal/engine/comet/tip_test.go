@@ -2,50 +2,43 @@ package comet
 
 import (
 	"crypto/ed25519"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/attest"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-func TestDataThatEndsInARotationYetToBeRunKnowsTheNextValidators(t *testing.T) {
-	dir, admin, next := t.TempDir(), identity.NewKey(), identity.NewKey()
-	first := quorum.Root([]ed25519.PublicKey{admin.Public().(ed25519.PublicKey)})
-	second := quorum.Root([]ed25519.PublicKey{next.Public().(ed25519.PublicKey)})
-	check := func(errs ...error) {
-		t.Helper()
-		for _, err := range errs {
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-	}
-	blocks := must(store.Open(filepath.Join(dir, "ledger"), store.Options{}))
-	draft := blocks.Begin()
-	check(broker.New(broker.Config{Network: "test", Ledger: "bank", Verifier: attest.NewVerifiers()}).
-		Genesis(draft, registry.Genesis{Admin: registry.Key(identity.Public(admin)), Root: first}))
-	draft.Seal()
-	check(blocks.Commit(&ledgerv1.Block{Height: 1}), blocks.Close())
-
-	rotation := contentOf(2, (&txn.Batch{
+func TestDataThatEndsInARotationYetToBeRunNamesThatBlockAndTheNextValidators(t *testing.T) {
+	cfg, admin := bankConfig(identity.NewKey()), identity.NewKey()
+	cfg.Disk, cfg.DataDir = vfs.Default, t.TempDir()
+	cfg.Genesis.Admin, cfg.Genesis.Versions.Rules = registry.Key(identity.Public(admin)), broker.NewestRules
+	next := attest.Root([]ed25519.PublicKey{identity.NewKey().Public().(ed25519.PublicKey)})
+	rotation := (&txn.Batch{
 		Session: txn.Session{Signer: identity.Public(admin)}, Sequence: 1,
-		Ops: []txn.Op{{Kind: txn.Admin, Body: registry.Change{Rotate: &second}.Encode()}},
-	}).Sign(txn.Target{Network: "test", Ledger: "bank"}, admin))
-	r := must(openRecent(vfs.Default, filepath.Join(dir, "consensus")))
-	check(r.keep(rotation), r.decide(decisionOf(rotation.manifest)), r.close())
+		Ops: []txn.Op{{Kind: txn.Admin, Body: registry.Change{Rotate: &next}.Encode()}},
+	}).Sign(txn.Target{Network: "test", Ledger: "bank"}, admin)
 
-	tip := must(TipOf(dir, "test", "bank", 0))
-	later := must(quorum.Attest(second, []ed25519.PrivateKey{next}, quorum.Header{Height: 3}))
-	if tip.Height != 2 || tip.Check(attest.NewVerifiers(), "a peer", later) == nil {
-		t.Errorf("block 3 proves nothing to %+v", tip)
+	must(0, os.Mkdir(filepath.Join(cfg.DataDir, "ledger"), 0o700))
+	var end End
+	for _, block := range []*content{contentOf(1, cfg.Genesis.Encode()), contentOf(2, rotation)} {
+		r := must(openRecent(cfg.Disk, cfg.consensusDir()))
+		blocks := must(store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{}))
+		must(0, r.attach(blocks))
+		r.journaling = block.height > 1 // Each kind of file has one block.
+		must(0, errors.Join(r.keep(block), r.decide(decisionOf(block.manifest)), r.close(), blocks.Close()))
+		end = must(EndOf(*cfg))
+	}
+	want := Place{Height: 2, Commitment: commitmentOf(runBlocks(t, cfg, [][]byte{rotation})[0].record)}
+	if end.Place != want || !end.Tip.Root.Equal(next) {
+		t.Errorf("it ends at %+v", end)
 	}
 }

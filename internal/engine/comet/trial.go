@@ -156,7 +156,8 @@ func (b *ballot) judgeTrial(tolerated time.Duration) {
 	if t.failed.Load() || t.passed.Load() {
 		return
 	}
-	services := b.host.Overrun(uint64(b.height), t.manifest().limits, tolerated, time.Since(*t.began.Load()))
+	limits := t.manifest().riders.decode(b.chain.services).limits
+	services := b.host.Overrun(uint64(b.height), limits, tolerated, time.Since(*t.began.Load()))
 	if len(services) > 0 {
 		t.failed.Store(true)
 		b.cfg.Logger.Warn("handlers have turned slow, so this block should be cut again with limits",

@@ -115,7 +115,7 @@ func (b *ballot) signers(set []ed25519.PublicKey) int {
 		}
 	}
 	seat(func(key ed25519.PublicKey) bool { return b.keys.find(key) != nil })
-	for i := range b.cfg.others() {
+	for i := range *b.places.Load() {
 		p, connected := b.core.Heard(i)
 		if !connected {
 			continue

@@ -9,13 +9,13 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// stuckSeconds is far past any turn of a driver that is only starved, and past the limit on a disk that hangs.
-const stuckSeconds = 120
+// stuckBeats is far past any turn of a driver that is only starved, and past the limit on a disk that hangs.
+const stuckBeats = int(2 * time.Minute / wake.Beat)
 
 // watchdog tells a driver that is stuck from one that waits for handlers. A stuck one would go on answering from its
 // last block, and its peers would go on counting it as a signer.
 type watchdog struct {
-	// turned is set at each turn of the driver, which has one every few seconds even while the ledger is idle.
+	// turned is set at each turn of the driver, which has one at each beat even while the ledger is idle.
 	turned atomic.Bool
 	// executing is set while the driver runs a block, and handlerStuck while the host reports a handler.
 	executing, handlerStuck atomic.Bool
@@ -24,11 +24,11 @@ type watchdog struct {
 // awaitStuck returns true once the driver is stuck, or false when ctx ends. It counts its own waits and not the
 // clock's time, so that a process that was paused is not taken for stuck.
 func (w *watchdog) awaitStuck(ctx context.Context) bool {
-	for still := 0; wake.Sleep(ctx, time.Second); {
+	for still := 0; wake.Sleep(ctx, wake.NextBeat()); {
 		if still++; w.turned.Swap(false) || w.executing.Load() || w.handlerStuck.Load() {
 			still = 0
 		}
-		if still == stuckSeconds {
+		if still == stuckBeats {
 			return true
 		}
 	}

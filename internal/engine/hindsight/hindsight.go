@@ -6,14 +6,15 @@
 // Invariants:
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof outlasts a restart. It lapses when those validators hand over, since retired keys may sign any height.
-//   - Silence is no answer. Data that may have gone back waits until a peer says that it has seen nothing later.
+//   - Silence is no answer. Data that may have gone back waits until every member says that it has seen nothing later.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //
-// See journal/later-blocks.md.
+// See journal/cold-starts.md and journal/later-blocks.md.
 package hindsight
 
 import (
 	"fmt"
+	"strings"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/watermark"
@@ -23,36 +24,22 @@ import (
 // Tip is where a node's data ends.
 type Tip struct {
 	Height uint64
-	// TimeMs is the attested time of that block, or zero if that is unknown.
-	TimeMs int64
 	// GenesisMs rules out the blocks of an earlier ledger that had the same keys. The tip's own time would also
 	// rule out true blocks, once a second history has begun.
 	GenesisMs int64
-	// Root attests the next block. If the last block has yet to be run, one of the Successors may instead.
-	Root       route.TrustRoot
-	Successors []route.TrustRoot
-	// Heads has the last segment for each peer that the ledger has heard from or sent to.
+	// Root attests the next block.
+	Root route.TrustRoot
+	// Heads has the last segment that the ledger has made for each peer.
 	Heads map[string]uint64
 	watermark.Start
-}
-
-// lacksTraced reports whether the data is known to have gone back. Once it has the block that the machine remembers,
-// only the watermark has. One block short is as good, since no engine goes on without that block, and a node that
-// is still searching cannot help to decide it again.
-func (t Tip) lacksTraced() bool {
-	return t.Continuity == watermark.WentBack && (t.Traced == 0 || t.Height+1 < t.Traced)
 }
 
 // HeadsIn returns a Tip's Heads.
 func HeadsIn(state *broker.View) map[string]uint64 {
 	heads := map[string]uint64{}
 	for _, peer := range state.Registry().Peers {
-		incoming, _, _ := state.Receiver(peer.Name)
-		// Nothing crosses a route before its destination's key has come the other way, except under rules 1.
-		head, acked, _ := state.Outgoing(peer.Name)
-		if incoming.Key.Number > 0 || incoming.Cursor.Segment > 0 || acked.Segment > 0 {
-			heads[peer.Name] = head.Segment
-		}
+		head, _, _ := state.Outgoing(peer.Name)
+		heads[peer.Name] = head.Segment
 	}
 	return heads
 }
@@ -64,11 +51,16 @@ type Proof struct {
 	Root        route.TrustRoot
 	// Source names whoever showed it.
 	Source string
+	// others have shown later blocks too.
+	others []string
 
 	// block names it, whichever validators signed.
 	block  string
 	timeMs int64
 }
+
+// mostOthers keeps an explanation short where hundreds of nodes are witnesses.
+const mostOthers = 4
 
 // Explain says what the proof means for data that ends at a height.
 func (p *Proof) Explain(height uint64) string {
@@ -76,46 +68,18 @@ func (p *Proof) Explain(height uint64) string {
 	if height == 0 {
 		data = "is empty"
 	}
+	if len(p.others) > 0 {
+		data += "; later blocks are also shown by " + strings.Join(p.others[:min(len(p.others), mostOthers)], ", ")
+	}
 	return fmt.Sprintf("%s holds an attestation of block %d, and this data %s", p.Source, p.Height, data)
 }
 
 // Check returns nil unless the attestation is of a block after the tip.
 func (t Tip) Check(verifiers *route.Verifiers, source string, untrusted []byte) *Proof {
-	for _, root := range append([]route.TrustRoot{t.Root}, t.Successors...) {
-		attested, err := verifiers.Attested(root, untrusted)
-		if err == nil && attested.Height > t.Height && attested.TimeMs >= t.GenesisMs {
-			block := fmt.Sprintf("%d-%d-%x", attested.Height, attested.TimeMs, attested.Commitment[:])
-			return &Proof{attested.Height, untrusted, root, source, block, attested.TimeMs}
-		}
+	attested, err := verifiers.Attested(t.Root, untrusted)
+	if err != nil || attested.Height <= t.Height || attested.TimeMs < t.GenesisMs {
+		return nil
 	}
-	return nil
-}
-
-// Check is the tip's, less the blocks that an operator has disowned.
-func (s *Search) Check(tip Tip, source string, untrusted []byte) *Proof {
-	if proof := s.vouched(tip).Check(s.verifiers, source, untrusted); proof != nil && !s.isDisowned(proof) {
-		return proof
-	}
-	return nil
-}
-
-func (s *Search) vouched(tip Tip) Tip {
-	tip.GenesisMs = max(tip.GenesisMs, s.word.TimeMs)
-	return tip
-}
-
-// rivalOf returns the time of another block at the tip's height, if that is all that a source has there. The source
-// then follows another history, and its later blocks are not those that the data lacks.
-func (s *Search) rivalOf(tip Tip, untrusted [][]byte) (timeMs int64, found bool) {
-	for _, attestation := range untrusted {
-		attested, err := s.verifiers.Attested(tip.Root, attestation)
-		if err != nil || attested.Height != tip.Height || tip.TimeMs == 0 {
-			continue
-		}
-		if attested.TimeMs == tip.TimeMs {
-			return 0, false
-		}
-		timeMs, found = attested.TimeMs, true
-	}
-	return timeMs, found
+	block := fmt.Sprintf("%d-%d-%x", attested.Height, attested.TimeMs, attested.Commitment[:])
+	return &Proof{attested.Height, untrusted, t.Root, source, nil, block, attested.TimeMs}
 }

@@ -25,8 +25,6 @@ type memory struct {
 	// Source showed the last proof, which is this Attestation. It is checked anew at each use, so it is never deleted.
 	Source      string `json:"source,omitempty"`
 	Attestation []byte `json:"attestation,omitempty"`
-	// FirstMs is when the data was found to be the first of two histories. It has grown younger than the second since.
-	FirstMs int64 `json:"first_ms,omitempty"`
 	watermark.Word
 	// Ahead names the later blocks that were shown since that word and dated ahead of the clock, and Disowned those
 	// shown before it. No time tells them from the blocks that are yet to be made.
@@ -75,36 +73,32 @@ func (s *Search) recalled(tip Tip) *Proof {
 	return s.Check(tip, source, attestation)
 }
 
-// precedes reports whether the tip is of an earlier history than a rival block at its height.
-func (s *Search) precedes(tip Tip, rivalMs int64) (bool, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if rivalMs < s.memory.FirstMs {
-		return true, nil
-	}
-	if rivalMs < tip.TimeMs {
-		return false, nil
-	}
-	s.memory.FirstMs = max(time.Now().UnixMilli(), rivalMs+1)
-	return true, s.memory.store(s.disk, s.dir)
-}
-
 // Word is the last that an operator gave for the data.
 func (s *Search) Word() watermark.Word { return s.word }
 
 // Vouch records an operator's word that a stopped node's data is the latest. No block counts against it that is dated
-// earlier, or that the node has been shown. marked is its watermark. The node's next start waits for no peer, if it has
-// one of the traces.
-func Vouch(disk vfs.FS, dir string, marked uint64, traces ...string) error {
-	earlier, _ := recall(disk, dir) // One that is damaged is replaced.
-	word := watermark.Word{TimeMs: time.Now().UnixMilli(), Marked: marked}
-	err := memory{Word: word, Disowned: latestOf(append(earlier.Disowned, earlier.Ahead...))}.store(disk, dir)
+// earlier, or that the node has been shown. The node's next start waits for no peer, if it has one of the traces.
+func Vouch(disk vfs.FS, dir string, word watermark.Word, traces ...string) error {
+	if err := Heed(disk, dir, word); err != nil {
+		return err
+	}
+	recorded, err := recall(disk, dir)
 	for _, trace := range traces {
-		if err == nil {
-			err = word.Issue(trace)
+		if err == nil && word.TimeMs != 0 {
+			err = recorded.Issue(trace)
 		}
 	}
 	return err
+}
+
+// Heed is Vouch for a word that the operator gave on other machines, and ends no wait. A word counts once, so that to
+// repeat it disowns no block that was made since.
+func Heed(disk vfs.FS, dir string, word watermark.Word) error {
+	earlier, _ := recall(disk, dir) // One that is damaged is replaced.
+	if word.TimeMs == 0 || word.TimeMs == earlier.TimeMs {
+		return nil
+	}
+	return memory{Word: word, Disowned: latestOf(append(earlier.Disowned, earlier.Ahead...))}.store(disk, dir)
 }
 
 // isDisowned reports whether an operator's word names a proof's block. It notes one that the next must name.

@@ -3,16 +3,13 @@ package hindsight
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -25,8 +22,8 @@ const (
 	// A silent source is asked again after an eighth of the time so far. The longest wait is short while the node
 	// cannot go on without an answer.
 	shortestWait, longestUrgentWait, longestWait = 100 * time.Millisecond, 5 * time.Second, 5 * time.Minute
-	// foundingWithin is how long after its genesis time a ledger with no data is taken to be new.
-	foundingWithin = time.Hour
+	// Each round lists the sources afresh, so it waits at least this long for each.
+	waitPerSource = time.Millisecond
 )
 
 var errNotYet = errors.New("it has not answered")
@@ -34,9 +31,11 @@ var errNotYet = errors.New("it has not answered")
 // Source is somewhere outside a node that may have seen later blocks.
 type Source struct {
 	Name string
-	// Peer is set for a node of another ledger, which has answered once a Quorum of its nodes have.
-	Peer   string
-	Quorum int
+	// Of is zero unless it is a node of a member that is waited for.
+	Of Member
+	// Reserve says that a sibling asks it. Among many sources, a start that is not cold turns to it only if another
+	// node of its member does not answer. Siblings show each other what they find.
+	Reserve bool
 	// Ask fails if the source may have seen more than it shows. What it does show counts all the same.
 	Ask func(ctx context.Context, tip Tip) (untrusted [][]byte, err error)
 }
@@ -69,8 +68,6 @@ type Search struct {
 	memory memory
 	// unstored says that the memory has noted blocks which the disk lacks.
 	unstored bool
-	// overdue are the sources that have used up their patience, and not answered since.
-	overdue map[string]bool
 }
 
 // Open reads the memory in a directory.
@@ -81,158 +78,88 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 	recalled, err := recall(disk, dir)
 	return &Search{
 		verifiers: verifiers, sources: sources, disk: disk, dir: dir, word: recalled.Word,
-		memory: recalled, overdue: map[string]bool{},
+		memory: recalled,
 	}, err
 }
+
+// Kept returns the proof that was last kept, if it is still of a block after the tip.
+func (s *Search) Kept(tip Tip) *Proof { return s.recalled(tip) }
 
 // reply is the end of one request.
 type reply struct {
 	source    string
+	of        Member
 	untrusted [][]byte
 	err       error
 }
 
 // Run asks each source until it answers, or ctx ends. Once all have replied or had their patience, it reports what it
-// knows, and again after each further reply, for as long as report returns true. The caller keeps any proof.
+// knows, and again whenever that may have changed, for as long as report returns true. The caller keeps any proof.
 func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	found := Finding{Proof: s.recalled(tip), Unknown: map[string]error{}}
-	replies, expected := make(chan reply), map[string]bool{}
-	var urgent atomic.Bool
-	urgent.Store(true)
-	var sources []Source
-	pursued := map[string]bool{}
-	list := func() {
-		sources = s.sources()
-		for _, source := range sources {
-			if !pursued[source.Name] {
-				pursued[source.Name], found.Unknown[source.Name] = true, errNotYet
-				// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
-				go pursue(ctx, source, s.vouched(tip), &urgent, replies)
-			}
-		}
+	var awaited string
+	// It is settled once the node may go on, and stays so whoever joins meanwhile.
+	began, settled := time.Now(), false
+	p := &poll{
+		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
+		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
+		reserves: map[Member][]Source{}, begun: wake.NewSignal(),
 	}
-	list()
-	for name := range pursued {
-		if !s.isOverdue(name) {
-			expected[name] = true
-		}
-	}
-	impatient := time.NewTimer(patience)
-	defer impatient.Stop()
+	p.ask(s.sources(), true)
+	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
+	// Until the first finding, each source's patience counts from its turn.
+	begun := p.begun
 	for {
-		if len(expected) == 0 {
-			if found.Awaited != "" {
-				list()
+		// A finding costs as much as there are sources, so replies that come together share one.
+		if len(p.open) == 0 || patient == nil {
+			patient, begun = nil, nil
+			if !settled {
+				if tip.IsCold() && tip.awaited(p.sources, p.said) == "" {
+					p.ask(s.sources(), false) // The answers may have named more members.
+				}
+				awaited = tip.awaited(p.sources, p.said)
+				settled = awaited == ""
 			}
-			found.Awaited = s.awaited(tip, sources, found.Unknown)
-			urgent.Store(found.Awaited != "")
-			if !report(Finding{found.Proof, maps.Clone(found.Unknown), found.Awaited}) || len(found.Unknown) == 0 {
+			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 {
 				return nil
 			}
 		}
 		select {
-		case r := <-replies:
-			delete(expected, r.source)
-			if err := s.take(tip, r, &found); err != nil {
+		case r := <-p.replies:
+			proof, err := s.weigh(tip, r.source, r.untrusted)
+			if err != nil {
 				return err
 			}
-		case <-impatient.C:
-			for name := range expected {
-				s.setOverdue(name, true)
+			if settled && errors.Is(r.err, sighting.ErrTookMore) {
+				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
-			clear(expected)
+			p.take(r, proof)
+			if patient == nil {
+				patient = time.After(shortestWait)
+			}
+		case <-again:
+			p.ask(s.sources(), true)
+			if awaited != "" {
+				p.askOneAgain()
+			}
+			again = time.After(p.retryAfter(time.Since(began), settled))
+		case <-begun:
+			patient = time.After(patience)
+		case <-patient:
+			if patient = nil; begun != nil && p.askForTheSilent() {
+				patient = time.After(patience)
+			}
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-// pursue asks one source until it has answered.
-func pursue(ctx context.Context, source Source, tip Tip, urgent *atomic.Bool, replies chan<- reply) {
-	for began := time.Now(); ; {
-		asking, cancel := context.WithTimeout(ctx, askWithin)
-		untrusted, err := source.Ask(asking, tip)
-		cancel()
-		select {
-		case replies <- reply{source.Name, untrusted, err}:
-		case <-ctx.Done():
-			return
-		}
-		wait := min(max(shortestWait, time.Since(began)/8), longestUrgentWait)
-		if !urgent.Load() {
-			wait = min(max(time.Second, time.Since(began)), longestWait)
-		}
-		if err == nil || !wake.Sleep(ctx, wait) {
-			return
-		}
+func (p *poll) retryAfter(sofar time.Duration, settled bool) time.Duration {
+	least := max(shortestWait, time.Duration(len(p.sources))*waitPerSource)
+	if settled {
+		return min(max(time.Second, least, sofar), longestWait)
 	}
-}
-
-func (s *Search) take(tip Tip, r reply, found *Finding) error {
-	found.Unknown[r.source] = r.err
-	if r.err == nil {
-		delete(found.Unknown, r.source)
-		s.setOverdue(r.source, false)
-	}
-	if rivalMs, forked := s.rivalOf(tip, r.untrusted); forked {
-		if first, err := s.precedes(tip, rivalMs); first || err != nil {
-			return err
-		}
-	}
-	for _, attestation := range r.untrusted {
-		proof := s.Check(tip, r.source, attestation)
-		if proof != nil && (found.Proof == nil || proof.Height > found.Proof.Height) {
-			found.Proof = proof
-		}
-	}
-	return s.storeNoted()
-}
-
-// awaited returns "" once the node may go on. Data that may have gone back waits for one peer, since no pair could move
-// until one answers. Data that is known to have gone back waits for them all.
-func (s *Search) awaited(tip Tip, sources []Source, unknown map[string]error) string {
-	if tip.Continuity == watermark.Unbroken {
-		return ""
-	}
-	answers, answered := map[string]int{}, map[string]bool{}
-	for _, source := range sources {
-		if source.Peer != "" && unknown[source.Name] == nil {
-			if answers[source.Peer]++; answers[source.Peer] == source.Quorum {
-				answered[source.Peer] = true
-			}
-		}
-	}
-	wentBack := tip.lacksTraced()
-	founding := tip.GenesisMs == 0 || time.Since(time.UnixMilli(tip.GenesisMs)) < foundingWithin
-	// Empty data cannot tell whom the ledger has met, unless it is new.
-	metAll := tip.Height == 0 && (wentBack || !founding)
-	var silent []string
-	for _, source := range sources {
-		_, met := tip.Heads[source.Peer]
-		if source.Peer != "" && (met || metAll) && !answered[source.Peer] && unknown[source.Name] != nil {
-			silent = append(silent, source.Name)
-		}
-	}
-	if len(silent) == 0 || len(answered) > 0 && !wentBack {
-		return ""
-	}
-	example := slices.Min(silent)
-	return fmt.Sprintf("it waits for another ledger to say whether it has seen later blocks than this data has "+
-		"(%s: %v); start or reconnect that ledger, or"+
-		" if you are certain that the data is the latest, use `ferry vouch`",
-		example, unknown[example])
-}
-
-func (s *Search) isOverdue(source string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.overdue[source]
-}
-
-func (s *Search) setOverdue(source string, is bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.overdue[source] = is
+	return min(max(least, sofar/8), longestUrgentWait)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,12 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
-// node has data that ends at block 8, which was made a minute ago, and has met the ledger "customs".
+// node has data that ends at block 8, and has met the ledger "customs".
 type node struct {
 	t    *testing.T
 	key  ed25519.PrivateKey
@@ -30,7 +31,7 @@ func onNode(t *testing.T, test func(*node)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node{t: t, key: identity.NewKey(), disk: vfs.NewCrashableMem()}
 		n.tip = Tip{
-			Height: 8, TimeMs: ago(time.Minute), GenesisMs: ago(10 * time.Minute), Root: rootOf(n.key),
+			Height: 8, GenesisMs: ago(10 * time.Minute), Root: rootOf(n.key),
 			Heads: map[string]uint64{"customs": 1}, Start: watermark.Start{Marked: 8},
 		}
 		test(n)
@@ -84,7 +85,7 @@ func showing(name string, delay time.Duration, shown ...[]byte) Source {
 const never = 1000 * time.Hour
 
 func of(peer string, quorum int, source Source) Source {
-	source.Peer, source.Quorum = peer, quorum
+	source.Of = Member{Name: peer, Quorum: quorum}
 	return source
 }
 
@@ -98,7 +99,9 @@ func TestSearchKeepsTheHighestAndOutwaitsNoSource(t *testing.T) {
 		}}
 		found, took := n.start(showing("near", 0, []byte("noise"), n.block(9, ago(0))), hung,
 			showing("far", 0, n.block(51, ago(0))))
-		if got := found.Proof.Explain(8); got != "far holds an attestation of block 51, and this data ends at block 8" {
+		const want = "far holds an attestation of block 51, and this data ends at block 8; " +
+			"later blocks are also shown by near"
+		if got := found.Proof.Explain(8); got != want {
 			n.t.Error(got)
 		}
 		if len(found.Unknown) != 1 || !errors.Is(found.Unknown["hung"], errNotYet) || took != patience {
@@ -117,21 +120,24 @@ func TestASlowPeerIsWaitedFor(t *testing.T) {
 	})
 }
 
-// To the node this is a restart beside one dead peer, after which it must go on.
 func TestALedgerThatWasPutBackWaitsForItsOnlyWitness(t *testing.T) {
 	onNode(t, func(n *node) {
-		witness := of("customs", 1, showing("customs", time.Hour, n.block(9, ago(0))))
-		var wrong error
+		witness := of("customs", 1, showing("customs", 50*time.Second, n.block(9, ago(0))))
 		if found, took := n.start(witness, of("bank", 1, showing("bank", 0))); found.Proof == nil {
-			wrong = fmt.Errorf("it went on after %v, though customs has seen a later block", took)
+			n.t.Errorf("it went on after %v, though customs has seen a later block", took)
 		}
-		openbug.Shows(n.t, "A ledger that was put back cannot tell while all its witnesses are silent", wrong)
 	})
 }
 
 func TestWhomALedgerWaitsFor(t *testing.T) {
 	up := func(peer string, quorum, i int) Source { return of(peer, quorum, showing(fmt.Sprint(peer, i), 0)) }
 	down := func(peer string, quorum, i int) Source { return of(peer, quorum, showing(fmt.Sprint(peer, i), never)) }
+	objecting := of("customs", 1, Source{Name: "customs0", Ask: func(context.Context, Tip) ([][]byte, error) {
+		return nil, sighting.ErrTookMore
+	}})
+	traced := func(height uint64) func(*Tip) {
+		return func(tip *Tip) { tip.Start = watermark.Start{Continuity: watermark.WentBack, Traced: height} }
+	}
 	empty := func(age time.Duration) func(*Tip) {
 		return func(tip *Tip) { *tip = Tip{GenesisMs: ago(age), Root: tip.Root} }
 	}
@@ -142,8 +148,13 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 	}{
 		"no peer, and an archive that is down": {sources: []Source{showing("the archive", never)}},
 		"its only peer is down":                {sources: []Source{down("customs", 1, 0)}, waits: true},
-		"one of two peers is down":             {sources: []Source{down("customs", 1, 0), up("bank", 1, 0)}},
-		"a peer that it never met is down":     {sources: []Source{down("bank", 1, 0)}},
+		"one of two peers is down": {
+			sources: []Source{down("customs", 1, 0), up("bank", 1, 0)}, waits: true,
+		},
+		"one of two objects": {sources: []Source{objecting, up("bank", 1, 0)}, waits: true},
+		"a peer that it never met is down": {
+			sources: []Source{down("customs", 1, 0)}, edit: func(tip *Tip) { tip.Heads = nil }, waits: true,
+		},
 		"two of a peer's four nodes answer": {waits: true, sources: []Source{
 			up("customs", 3, 0), up("customs", 3, 1), down("customs", 3, 2), down("customs", 3, 3),
 		}},
@@ -153,11 +164,10 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 		"its machine remembers its last block": {
 			sources: []Source{down("customs", 1, 0)}, edit: func(tip *Tip) { tip.Continuity = watermark.Unbroken },
 		},
-		"its machine remembers a later one, and one of two peers is down": {
-			sources: []Source{down("customs", 1, 0), up("bank", 1, 0)}, waits: true,
-			edit: func(tip *Tip) { tip.Continuity = watermark.WentBack },
-		},
-		"it is founded alone": {sources: []Source{down("customs", 1, 0)}, edit: empty(time.Minute)},
+		"only its watermark went back":        {sources: []Source{down("customs", 1, 0)}, edit: traced(8)},
+		"its machine remembers a later block": {sources: []Source{down("customs", 1, 0)}, edit: traced(9), waits: true},
+		"it seems new, but not to its peer":   {sources: []Source{objecting}, edit: empty(time.Minute), waits: true},
+		"it is founded alone":                 {sources: []Source{down("customs", 1, 0)}, edit: empty(time.Minute)},
 		"it is empty a day after that": {
 			sources: []Source{down("customs", 1, 0)}, edit: empty(24 * time.Hour), waits: true,
 		},
@@ -187,32 +197,6 @@ func TestAProofOutlastsARestartUntilTheNodeHasThatBlock(t *testing.T) {
 	})
 }
 
-func TestOnlyTheSecondOfTwoHistoriesIsStoppedByTheOther(t *testing.T) {
-	onNode(t, func(n *node) {
-		own, later := n.block(8, n.tip.TimeMs), n.block(9, ago(time.Second))
-		older, newer := n.block(8, ago(2*time.Minute)), n.block(8, ago(2*time.Second))
-		for name, shown := range map[string][][]byte{"the first": {older, later}, "both": {newer, own, later}} {
-			n.disk = vfs.NewCrashableMem()
-			if found, _ := n.start(showing("the archive", 0, shown...)); found.Proof == nil {
-				n.t.Errorf("an archive with %s did not stop it", name)
-			}
-		}
-		n.disk = vfs.NewCrashableMem()
-		if found, _ := n.start(showing("the archive", 0, newer, later)); found.Proof != nil {
-			n.t.Fatal("the second history stopped the first")
-		}
-		second := showing("the archive", 0, n.block(20, ago(time.Second)), n.block(21, ago(time.Second)))
-		time.Sleep(time.Minute)
-		n.tip.Height, n.tip.TimeMs = 20, ago(0)
-		if found, _ := n.start(second); found.Proof != nil {
-			n.t.Error("the second history stopped the first, once that had gone on")
-		}
-		if found, _ := n.start(second, showing("a peer", 0, n.block(21, ago(0)))); found.Proof == nil {
-			n.t.Error("a later block of the first history did not stop it")
-		}
-	})
-}
-
 func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing.T) {
 	onNode(t, func(n *node) {
 		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, errNotYet }}
@@ -234,17 +218,49 @@ func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing
 	})
 }
 
-func TestDataWaitsForEveryPeerOnlyWhileItLacksWhatItsMachineRemembers(t *testing.T) {
-	for traced, waits := range map[uint64]bool{0: true, 8: false, 9: false, 10: true} {
-		onNode(t, func(n *node) {
-			n.tip.Heads["bank"], n.tip.Start = 1, watermark.Start{Continuity: watermark.WentBack, Traced: traced}
-			dead := of("bank", 1, showing("dead", never))
-			if found, _ := n.start(dead, of("customs", 1, showing("sound", 0))); (found.Awaited != "") != waits {
-				n.t.Errorf("with a trace of block %d: %+v", traced, found)
+func TestAMemberThatTheLastAnswerNamesIsWaitedFor(t *testing.T) {
+	onNode(t, func(n *node) {
+		var named atomic.Bool
+		bank := of("bank", 1, Source{Name: "bank", Ask: func(context.Context, Tip) ([][]byte, error) {
+			named.Store(true)
+			return nil, nil
+		}})
+		search, err := Open(n.disk, "/", attest.NewVerifiers(), func() []Source {
+			if named.Load() {
+				return []Source{bank, of("customs", 1, showing("customs", time.Second, n.block(9, ago(0))))}
 			}
-			if found, _ := n.start(dead); found.Awaited == "" {
-				n.t.Errorf("with a trace of block %d it waited for no peer", traced)
-			}
+			return []Source{bank}
 		})
-	}
+		n.check(err)
+		n.check(search.Run(n.t.Context(), n.tip, func(found Finding) bool {
+			if found.Awaited == "" && found.Proof == nil {
+				n.t.Error("it went on before customs answered")
+			}
+			return found.Awaited != ""
+		}))
+	})
+}
+
+func TestANodeLearnsThatAnAwaitedMemberHasRetired(t *testing.T) {
+	onNode(t, func(n *node) {
+		var heard atomic.Bool
+		retires := time.Now().Add(time.Minute)
+		bank := of("bank", 1, Source{Name: "bank", Ask: func(context.Context, Tip) ([][]byte, error) {
+			heard.Store(time.Now().After(retires))
+			return nil, nil
+		}})
+		search, err := Open(n.disk, "/", attest.NewVerifiers(), func() []Source {
+			if heard.Load() {
+				return []Source{bank}
+			}
+			return []Source{bank, of("customs", 1, showing("customs", never))}
+		})
+		n.check(err)
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Hour)
+		defer cancel()
+		n.check(search.Run(ctx, n.tip, func(found Finding) bool { return found.Awaited != "" }))
+		if late := time.Since(retires); late < 0 || late > 2*longestUrgentWait {
+			n.t.Errorf("it went on %v after the change", late)
+		}
+	})
 }

@@ -28,7 +28,9 @@ func onMachine(t *testing.T, test func(*machine)) {
 // forget is a boot, or a new container.
 func (m *machine) forget() { m.trace = filepath.Join(m.t.TempDir(), "trace") }
 
-func (m *machine) vouch() { m.check(Vouch(m.disk, "/", m.tip.Marked, m.trace)) }
+func (m *machine) vouch() {
+	m.check(Vouch(m.disk, "/", watermark.Word{TimeMs: ago(0), Marked: m.tip.Marked}, m.trace))
+}
 
 // signUpTo opens the watermark as an engine does, and marks a block.
 func (m *machine) signUpTo(height uint64) {
@@ -62,7 +64,6 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 			}
 		}
 		m.signUpTo(9)
-		m.tip.TimeMs = ago(0)
 		m.forget()
 		if found := m.start(misled, deadPeer()); found.Proof != nil || found.Awaited == "" {
 			m.t.Errorf("a block later: %+v", found)
@@ -94,12 +95,12 @@ func TestAnOperatorsWordDoesNotCoverABackupThatHasIt(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsWordCoversDataWhoseBlockTimeIsAhead(t *testing.T) {
+func TestAWordThatWasGivenElsewhereDisownsBlocksAndEndsNoWait(t *testing.T) {
 	onMachine(t, func(m *machine) {
-		m.tip.TimeMs = ago(-30 * 24 * time.Hour)
-		m.vouch()
-		if found := m.start(deadPeer()); found.Awaited != "" {
-			m.t.Error(found.Awaited)
+		misled := showing("misled", 0, m.block(50, ago(time.Second)))
+		m.check(Heed(m.disk, "/", watermark.Word{TimeMs: ago(0), Marked: m.tip.Marked}))
+		if found := m.start(misled, deadPeer()); found.Proof != nil || found.Awaited == "" {
+			m.t.Errorf("%+v", found)
 		}
 	})
 }
@@ -148,7 +149,7 @@ func TestAnOperatorsWordOutlastsARestartOfANodeThatHasLostItsWatermark(t *testin
 			}
 		}
 		m.signUpTo(9)
-		if m.disk = backup; awaited() == "" {
+		if m.disk, m.tip.Height = backup, 8; awaited() == "" {
 			m.t.Error("it was put back after it had signed, and went on")
 		}
 	})

@@ -30,9 +30,8 @@ type chain struct {
 	host      *host.Host
 	metrics   metrics
 	faults    fault.Injector
-	// openedMs is the time of the last block at the start, and started says that the ledger has recovered.
-	openedMs int64
-	started  bool
+	// started says that the ledger has recovered.
+	started bool
 
 	// making is held to cut or discard blocks, and guards what they change.
 	making sync.Mutex
@@ -94,13 +93,6 @@ func (c *chain) open() (err error) {
 			return err
 		}
 	}
-	if height := c.store.Height(); height > 0 {
-		last, err := c.store.Block(height)
-		if err != nil {
-			return err
-		}
-		c.openedMs = last.GetTimeUnixMs()
-	}
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
@@ -109,7 +101,10 @@ func (c *chain) open() (err error) {
 		Sightings: c.Sightings, Unstarted: c.finalState,
 		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return c.showDoubt()
 }
 
 // finalState returns nil before the genesis.
@@ -196,8 +191,10 @@ func (c *chain) commitGenesis() error {
 	}
 	now := time.Now()
 	output := c.broker.Begin(draft, c.env(1, now)).End()
+	record := output.Record(1, now, now)
+	c.list(draft, record)
 	draft.Seal()
-	return c.commit(&block{record: output.Record(1, now, now), root: c.Genesis.Root})
+	return c.commit(&block{record: record, root: c.Genesis.Root})
 }
 
 // resume reads what the next block depends on, and checks that this process can make it.
@@ -213,7 +210,11 @@ func (c *chain) resume() error {
 func (c *chain) mayRunNext() error {
 	tip := c.store.Tip()
 	defer tip.Release()
-	return c.broker.MayRun(tip, tip.Height()+1)
+	// This node alone runs the ledger's blocks, and never runs a stored one again.
+	if err := c.broker.MayRun(tip, tip.Height()+1); !errors.Is(err, broker.ErrMustLift) {
+		return err
+	}
+	return nil
 }
 
 func (c *chain) close() error {

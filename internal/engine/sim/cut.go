@@ -2,11 +2,16 @@ package sim
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"math"
 	"math/rand/v2"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -69,13 +74,12 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 	}
 	began, o := time.Now(), c.blockFor(planned)
 	c.fill(o, c.BlockSteps, c.BlockBytes)
-	output, height := o.execution.End(), o.draft.Height()
+	output := o.execution.End()
+	record := output.Record(o.draft.Height(), o.time, planned)
+	c.list(o.draft, record)
 	o.draft.Seal()
 
-	b := &block{
-		record: output.Record(height, o.time, planned), segments: output.Segments, txs: o.txs, root: c.root,
-		finalAt: planned.Add(c.Finality),
-	}
+	b := &block{record: record, segments: output.Segments, txs: o.txs, root: c.root, finalAt: planned.Add(c.Finality)}
 	c.timeMs, c.lastSteps = o.time.UnixMilli(), output.Stats.Steps
 	c.due = output.Due
 	if output.Rotation != nil {
@@ -88,11 +92,22 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 	return false
 }
 
+// list adds a block that has ended to the catalog, and with it some spans from before that began.
+func (c *chain) list(draft *store.Draft, record *ledgerv1.Block) {
+	if c.broker.View(draft).Registry().InForce().Rules < catalog.Rules {
+		return
+	}
+	var seed route.Seed
+	_, _ = cryptorand.Read(seed[:]) // documented never to fail
+	catalog.Add(draft, record, seed)
+	catalog.Adopt(draft, record.GetHeight(), c.host.History().Opinions(), seed)
+}
+
 func (c *chain) env(height uint64, blockTime time.Time) broker.Env {
 	return broker.Env{
 		Height: height, Time: blockTime, Interval: c.Schedule.Interval,
 		Steps: c.BlockSteps, Bytes: c.BlockBytes, CheckRotation: c.signer.succeed, Proposal: c.host.Proposal(),
-		Allow: c.host.Allow(height), Orders: c.host.Orders(height),
+		Allow: c.host.Allow(height), Orders: c.host.Orders(height), PassedOver: c.host.PassedOver(),
 	}
 }
 

@@ -157,7 +157,9 @@ func TestBlockTimeNeverRunsBackwards(t *testing.T) {
 	must(t, c.close())
 	c = f.mustOpen()
 	defer c.close()
-	if afterRestart := advance(t, c).GetTimeUnixMs(); afterSkew != ahead || afterRestart != ahead {
+	// The restart moves the clock on by an hour, and a ledger that is ahead takes no more than a block of that (R24).
+	afterRestart := advance(t, c).GetTimeUnixMs()
+	if afterSkew != ahead || afterRestart < ahead || afterRestart > ahead+c.Schedule.Interval.Milliseconds() {
 		t.Fatalf("block time went from %d to %d to %d", ahead, afterSkew, afterRestart)
 	}
 }

@@ -37,6 +37,13 @@ func (c *chain) lookBack(ctx context.Context, cleared chan<- struct{}) error {
 	return refusal
 }
 
+// showDoubt keeps data that is known to be old from clearing a peer, in the moments before it is refused.
+func (c *chain) showDoubt() error {
+	tip, err := c.finalTip()
+	c.host.SetBehind(err != nil || tip.Traced > tip.Height || c.hindsight.Kept(tip) != nil)
+	return err
+}
+
 func (c *chain) explain(reason string) {
 	if reason != "" {
 		c.Logger.Warn("not answering", "reason", reason)
@@ -81,7 +88,7 @@ func (c *chain) finalTip() (_ hindsight.Tip, err error) {
 	}
 	if tip.Height > 0 {
 		view := c.broker.View(state)
-		tip.Root, tip.Heads, tip.TimeMs = view.Registry().Root, hindsight.HeadsIn(view), c.openedMs
+		tip.Root, tip.Heads = view.Registry().Root, hindsight.HeadsIn(view)
 	}
 	return tip, nil
 }

@@ -7,10 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -29,19 +31,22 @@ func TestPowerCutNeverLeadsToASecondBlockAtAHeight(t *testing.T) {
 		signed uint64
 	}
 	var cuts []cut
-	var signed uint64
+	var signed atomic.Uint64
 	disk := vfs.NewCrashableMem()
 	f := newFixture(t)
-	f.inMemory(disktest.Before(disk, func(path string) error {
-		// The history is opened once, and then written straight after each signing.
-		if len(cuts) > 0 && filepath.Base(path) == "history" && strings.Contains(disk.String(), "watermark") {
-			signed++
-		}
+	cutting := disktest.Before(disk, func(string) error {
 		for range 3 {
-			cuts = append(cuts, cut{disktest.PowerCut(disk, random), signed})
+			cuts = append(cuts, cut{disktest.PowerCut(disk, random), signed.Load()})
 		}
 		return nil
-	}))
+	})
+	f.inMemory(errorfs.Wrap(cutting, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// The history is written straight after each signing.
+		if filepath.Base(op.Path) == "history" && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			signed.Add(1)
+		}
+		return nil
+	})))
 	c := f.mustOpen()
 	genesis, err := c.store.Block(1)
 	must(t, err)
@@ -53,8 +58,8 @@ func TestPowerCutNeverLeadsToASecondBlockAtAHeight(t *testing.T) {
 		records = append(records, advance(t, c))
 	}
 	must(t, c.close())
-	if signed != uint64(len(records)) {
-		t.Fatalf("saw %d of %d signings", signed, len(records))
+	if signed.Load() != uint64(len(records)) {
+		t.Fatalf("saw %d of %d signings", signed.Load(), len(records))
 	}
 
 	for i, cut := range cuts {

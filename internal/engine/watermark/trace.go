@@ -119,8 +119,12 @@ func tracesAt(path string) (map[Word]uint64, error) {
 	entries, err := os.ReadDir(filepath.Dir(path))
 	heights := map[Word]uint64{}
 	for _, entry := range entries {
+		suffix, own := strings.CutPrefix(entry.Name(), filepath.Base(path))
+		if !own {
+			continue
+		}
 		var word Word
-		_, _ = fmt.Sscanf(strings.TrimPrefix(entry.Name(), filepath.Base(path)), wordFormat, &word.TimeMs, &word.Marked)
+		_, _ = fmt.Sscanf(suffix, wordFormat, &word.TimeMs, &word.Marked)
 		if entry.Name() != filepath.Base(traceName(path, word)) {
 			continue
 		}

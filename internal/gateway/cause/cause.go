@@ -80,6 +80,8 @@ var refusals = map[event.Code]struct {
 		ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER,
 		"the key's date is over a minute ahead of the ledger's clock",
 	},
+	event.Revoked:     {ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_NEVER, "the token has been revoked"},
+	event.Unsupported: {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "the other ledger lacks a feature"},
 	event.Rejected: {
 		ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it",
 	},
@@ -91,6 +93,9 @@ func OfRefusal(result *event.Result) *ferryv1.Failure {
 	// A contract's error text may be any bytes, and one bad string would spoil a whole response.
 	message := strings.Clone(strings.ToValidUTF8(cmp.Or(result.Detail, meaning.text), "\uFFFD"))
 	if result.RetryAfter > 0 {
+		if result.Code == event.Unsupported {
+			meaning.cause = ferryv1.Cause_CAUSE_BACKPRESSURE
+		}
 		return Retryable(meaning.cause, result.RetryAfter, message)
 	}
 	return &ferryv1.Failure{Cause: meaning.cause, Retry: meaning.retry, Message: message}

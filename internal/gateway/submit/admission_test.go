@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -20,11 +21,12 @@ const capacity = 400
 type model struct {
 	*testing.T
 	admission
-	box    *Mailbox
-	now    time.Time
-	height uint64
+	box *Mailbox
+	now time.Time
 	// blockRoom and peerRoom are the calls that the ledger saves in a block, and that the peer answers.
 	blockRoom, peerRoom int
+	// utmost is what the ledger says that it can save.
+	utmost throughput
 	// way is the least time to an outcome.
 	way time.Duration
 	// held are unsaved, sent are saved, and stuck wait behind a stalled call of the service "hot".
@@ -32,7 +34,6 @@ type model struct {
 	stalling          bool
 	// overtaking has the peer answer one call in each block ahead of all that wait.
 	overtaking bool
-	reason     contract.Reason
 	// callee is the service that calls are offered to.
 	callee string
 
@@ -48,7 +49,6 @@ type modelCall struct {
 	ticket
 	op              *txn.Op
 	admitted, saved time.Time
-	height          uint64
 }
 
 func newModel(t *testing.T) *model {
@@ -65,8 +65,8 @@ func (m *model) reset() { m.refused, m.settled, m.slowest, m.mostHeld = map[stri
 func (m *model) offer(service, peer string, count int) {
 	op := &txn.Op{Kind: txn.Send, Service: service, Peer: contract.Address{Ledger: peer, Service: m.callee}}
 	for range count {
-		t, failure := m.admit(op, m.box, maxBatchBytes, m.now)
-		if failure != nil {
+		t := m.ticketFor(op, m.box, 0)
+		if failure := m.admit(op, &t, maxBatchBytes, m.now); failure != nil {
 			m.refused[service]++
 			m.refusal = failure
 			continue
@@ -78,41 +78,73 @@ func (m *model) offer(service, peer string, count int) {
 
 // block ends a second.
 func (m *model) block() {
-	m.now, m.height = m.now.Add(time.Second), m.height+1
-	block := &ledgerv1.Block{Height: m.height}
-	if !m.stalling {
-		m.sent, m.stuck = append(m.stuck, m.sent...), nil
+	m.now = m.now.Add(time.Second)
+	passed := m.answer()
+	saved := min(len(m.held), m.blockRoom)
+	for _, call := range m.held[:saved] {
+		m.release(&call.ticket, &Reply{Code: event.Saved})
+		call.saved = m.now
+		m.sent = append(m.sent, call)
 	}
+	m.held = m.held[saved:]
+	own := reading{waiting: len(m.held), passed: saved, utmost: m.utmost}
+	if err := m.observe(&ledgerv1.Block{Notices: m.notices(passed)}, own, m.now); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m *model) hasArrived(c modelCall) bool { return m.now.Sub(c.saved) >= m.way }
+
+// queueOf is the callee, if the peer states its calls apart.
+func (m *model) queueOf(c modelCall) string {
+	if strings.HasPrefix(c.op.Peer.Service, "slow") {
+		return c.op.Peer.Service
+	}
+	return ""
+}
+
+// answer is the peer's block. It counts the receipts of each queue.
+func (m *model) answer() map[string]uint64 {
+	m.sent, m.stuck = append(m.stuck, m.sent...), nil
 	newest := slices.IndexFunc(m.sent, func(c modelCall) bool { return m.now.Sub(c.saved) == m.way })
 	if m.overtaking && newest > 0 {
 		call := m.sent[newest]
 		m.sent = slices.Insert(slices.Delete(m.sent, newest, newest+1), 0, call)
 	}
-	for room := m.peerRoom; room > 0 && len(m.sent) > 0 && m.now.Sub(m.sent[0].saved) >= m.way; m.sent = m.sent[1:] {
-		call := m.sent[0]
-		if m.stalling && call.op.Service == "hot" {
+	passed, room := map[string]uint64{}, m.peerRoom
+	m.sent = slices.DeleteFunc(m.sent, func(call modelCall) bool {
+		switch {
+		case room == 0 && !m.stalling || !m.hasArrived(call):
+			return false
+		case m.stalling && call.op.Service == "hot":
 			m.stuck = append(m.stuck, call)
-			continue
+		default:
+			passed[m.queueOf(call)]++
+			room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
 		}
-		outcome := event.Outcome{SavedHeight: call.height, Reason: m.reason}
-		outcome.Peer, outcome.Pair.To = call.op.Peer.Ledger, call.op.Peer.Service
-		block.Outcomes = outcome.AppendTo(block.Outcomes)
-		room, m.settled, m.slowest = room-1, m.settled+1, max(m.slowest, m.now.Sub(call.admitted))
+		return true
+	})
+	return passed
+}
+
+// notices are those of a block that takes these receipts.
+func (m *model) notices(passed map[string]uint64) (section []byte) {
+	if len(passed) == 0 {
+		return nil
 	}
-	saved := min(len(m.held), m.blockRoom)
-	for _, call := range m.held[:saved] {
-		m.release(call.ticket, &Reply{Code: event.Saved, Height: m.height}, m.now)
-		call.saved, call.height = m.now, m.height
-		m.sent = append(m.sent, call)
+	queues := map[string]*event.Queue{"": {}}
+	for _, call := range m.sent {
+		q := entryOf(queues, m.queueOf(call))
+		if q.Open++; m.hasArrived(call) {
+			q.Waiting++
+		}
 	}
-	m.held = m.held[saved:]
-	var waited time.Duration
-	if len(m.held) > 0 {
-		waited = m.now.Sub(m.held[0].admitted)
+	for _, callee := range slices.Backward(slices.Sorted(maps.Keys(queues))) {
+		notice := event.Notice{Kind: event.Backlog, Peer: "bank", Queue: *queues[callee]}
+		notice.Queue.Callee, notice.Queue.Passed = callee, passed[callee]
+		section = notice.AppendTo(section)
 	}
-	if err := m.observe(block, saved, waited, m.now); err != nil {
-		m.Fatal(err)
-	}
+	return section
 }
 
 func (m *model) run(seconds, rate int) {
@@ -248,23 +280,12 @@ func TestAnOverloadedPeerThatIsCutOffHasItsWholeWindowAgainR8(t *testing.T) {
 	}
 }
 
-func TestCallsThatExpireAtADeadWorkerSetNoLimitAndAreForgotten(t *testing.T) {
-	m := newModel(t)
-	m.run(10, 10)
-	m.reason, m.way = contract.Expired, 10*time.Second
-	for rate := range 200 {
-		m.run(1, 10+rate)
-	}
-	if p := m.peers["bank"]; len(m.refused) > 0 || len(p.saved) > 10 || p.open != len(m.sent) {
-		t.Errorf("%v were refused, and %d calls of %d blocks are remembered", m.refused, p.open, len(p.saved))
-	}
-}
-
 func TestLateBlocksOfAnIdleLedgerSetNoLimit(t *testing.T) {
 	m := newModel(t)
 	for late := range time.Duration(30) {
-		m.now = m.now.Add(time.Second)
-		if err := m.observe(&ledgerv1.Block{}, 1, late*time.Second, m.now); err != nil || m.ledger.limit(m.now) != 0 {
+		m.now = m.now.Add(late * time.Second)
+		err := m.observe(&ledgerv1.Block{}, reading{waiting: 1, passed: 1}, m.now)
+		if err != nil || m.ledger.limit(m.now) != 0 {
 			t.Fatalf("a wait of %d s set the limit to %d: %v", late, m.ledger.limit(m.now), err)
 		}
 	}
@@ -272,7 +293,7 @@ func TestLateBlocksOfAnIdleLedgerSetNoLimit(t *testing.T) {
 
 func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 	for name, want := range map[string]*ferryv1.Failure{
-		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 1400 calls"},
+		"the ledger": {Cause: ferryv1.Cause_CAUSE_GATEWAY_FULL, Message: "overloaded: the limit is 1000 calls"},
 		"the peer":   {Cause: ferryv1.Cause_CAUSE_BACKPRESSURE, Message: "bank is answering more slowly"},
 	} {
 		m := newModel(t)
@@ -292,7 +313,7 @@ func TestALimitSparesQuietServicesOtherPeersAndOldWorkR8(t *testing.T) {
 			t.Errorf("%s refused %d calls of the quiet service", name, m.refused["quiet"])
 		}
 		cancel := &txn.Op{Kind: txn.Cancel, Service: "busy", Key: "k"}
-		if _, failure := m.admit(cancel, m.box, maxBatchBytes, m.now); failure != nil {
+		if failure := m.admit(cancel, new(m.ticketFor(cancel, m.box, 0)), maxBatchBytes, m.now); failure != nil {
 			t.Errorf("%s refused a cancel: %v", name, failure)
 		}
 		m.reset()

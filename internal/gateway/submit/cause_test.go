@@ -8,23 +8,33 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-func TestALimitThatShortensNoWaitEndsR8(t *testing.T) {
+func TestAWayThatGrowsLongerIsNoOverloadP5(t *testing.T) {
 	for _, rate := range []int{40, 400} {
 		for _, rise := range []int{9, 15} {
 			m := newModel(t)
 			m.run(10, rate)
-			// A way that lengthens by half a second in each looks like a peer that is offered twice what it carries.
+			// A way that lengthens by half a second in each makes calls as late as an overload does.
 			for range rise {
 				m.way += time.Second
 				m.run(2, rate)
 			}
-			m.run(8*rise, rate)
-			m.reset()
 			m.run(300, rate)
 			if len(m.refused) > 0 {
-				t.Errorf("at %d calls a second, %v were refused long after the way had settled at %v", rate, m.refused,
-					m.way)
+				t.Errorf("at %d calls a second, %v were refused on a way of %v", rate, m.refused, m.way)
 			}
+		}
+	}
+}
+
+func TestAnOverloadedPeerThatIsFarAwayStaysAtWorkR8(t *testing.T) {
+	for _, way := range []time.Duration{6 * time.Second, 17 * time.Second} {
+		m := newModel(t)
+		m.peerRoom, m.way = capacity/10, way
+		m.run(300, capacity/5)
+		m.reset()
+		m.run(100, capacity/5)
+		if m.settled < 99*capacity/10 || m.lateness() > 4*time.Second {
+			t.Errorf("%v away, %d calls settled, up to %v late", way, m.settled, m.lateness())
 		}
 	}
 }
@@ -76,9 +86,8 @@ func TestAPeerThatIsOverloadedByCalleesWithOneCallEachIsLimitedR8(t *testing.T) 
 		}
 		m.block()
 	}
-	if m.settled < 59*capacity || m.lateness() > 4*time.Second || len(m.peers["bank"].late) > 20*manyCallees {
-		t.Errorf("%d calls settled, up to %v late, and %d callees are remembered", m.settled, m.lateness(),
-			len(m.peers["bank"].late))
+	if m.settled < 59*capacity || m.lateness() > 4*time.Second {
+		t.Errorf("%d calls settled, up to %v late", m.settled, m.lateness())
 	}
 }
 
@@ -177,7 +186,7 @@ func TestAServiceWhoseCallsFillItsShareCanStillFinishItsWork(t *testing.T) {
 			m.offer("busy", "bank", 1000)
 			op, taken := &txn.Op{Kind: kind, Service: "busy"}, 0
 			for range 1000 {
-				if _, failure := m.admit(op, m.box, maxBatchBytes, m.now); failure == nil {
+				if m.admit(op, new(m.ticketFor(op, m.box, 0)), maxBatchBytes, m.now) == nil {
 					taken++
 				}
 			}

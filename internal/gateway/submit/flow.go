@@ -1,191 +1,201 @@
 package submit
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
 
-// A flow is the calls in one stretch of their way, which they leave in the order of entry. It finds out from their
-// progress alone that the stretch is overloaded, whatever is short there. See journal/refusing-early.md.
+// A flow is the calls in one stretch of their way: until their block, until a peer's receipt, or until the receipt of
+// one service of a peer. Whoever holds the stretch's queue gives readings of it, and one rule judges them all.
 //
-// An outage makes calls late too. But nothing leaves during one, and afterwards the queue shrinks. So a flow is
-// overloaded only if its queue grows while late calls leave it, or cannot grow and does not shrink. It is then limited
-// to the calls that will leave, at their recent pace, in the usual time and a little more. That little keeps the
-// stretch at work.
+// An outage leaves a long queue too, but gives no readings, and afterwards the queue shrinks. So a flow is overloaded
+// only if its queue is long and does not drain. Its open calls are then limited to as many as keep a short queue, which
+// keeps the stretch at work. See journal/stated-backlogs.md.
 type flow struct {
 	// open counts the calls in it.
 	open int
-	// moved is when some last left, and stay how long they may take under a limit.
-	moved time.Time
-	stay  time.Duration
-	// usual is its pace while calls were prompt.
+	// heard is when the last reading came, and judged when the last period ended. period sums the readings since.
+	heard, judged time.Time
+	period        reading
+	// stay is how long a call may take under the least limit.
+	stay time.Duration
+	// usual is its pace while it had no queue.
 	usual throughput
 	// lost is when the stretch last lost calls that then had to be sent again.
 	lost time.Time
-	// capped says that apps' windows and the gateway's shares bound its calls, so an overload may not make it grow.
-	capped bool
-	// delay is nil while calls are prompt.
-	delay *delay
+	// jam is nil while there is no queue.
+	jam *jam
 }
 
-// A throughput is the calls that have left in so many seconds. Both fade over a stay.
-type throughput struct{ left, seconds float64 }
-
-func (r *throughput) add(left int, since time.Duration, kept float64) {
-	r.left, r.seconds = kept*r.left+float64(left), kept*r.seconds+since.Seconds()
+// A reading has the calls that wait for their turn, and those that have passed since the last reading.
+type reading struct {
+	waiting, passed int
+	// utmost is the most that the stretch says it can pass, or zero.
+	utmost throughput
 }
 
-// passing is how many calls leave in a time.
+// A throughput is the calls that have passed in so many seconds. Both fade over a stay.
+type throughput struct{ passed, seconds float64 }
+
+func (r *throughput) add(passed int, span time.Duration, kept float64) {
+	r.passed, r.seconds = kept*r.passed+float64(passed), kept*r.seconds+span.Seconds()
+}
+
+// passing is how many calls pass in a time.
 func (r *throughput) passing(span time.Duration) int {
-	return int(r.left * span.Seconds() / max(r.seconds, 0.001))
+	return int(r.passed * span.Seconds() / max(r.seconds, 0.001))
 }
 
-// A delay lasts from a flow's first late call until calls are prompt and none is being refused.
-type delay struct {
-	// shortest is the fewest calls that were open.
-	shortest int
-	began    time.Time
-	throughput
-	// offered counts each service's calls, and fades like the pace.
-	offered map[*Usage]float64
-	// spared counts those that passed the limit, and fades too.
-	spared float64
-	// limit is zero until the queue has grown too long.
-	limit   int
-	refused time.Time
-	// interrupted says that a peer's flow has stood still. A ledger that does so may just be making long blocks.
-	interrupted bool
-	// suspected is since when the flow has looked overloaded, if it does.
-	suspected time.Time
-	// long is since when the queue has been late and too long.
-	long stint
-}
-
-// A stint is a time in which a queue may be seen to shrink.
-type stint struct {
+// A jam lasts from a flow's first queue until that is gone and no call is being refused.
+type jam struct {
 	began time.Time
-	// open is the queue's length at first, and left counts the calls that have left since.
-	open, left int
+	// before is the period that ended then.
+	before time.Duration
+	throughput
+	// first calls were open when it began, and so many have passed since.
+	first, through int
+	// shortest is the fewest calls that were open, and lap watches the queue go by once.
+	shortest int
+	lap      lap
+	// spilled counts the period's calls that would have joined the queue, had their shares had room.
+	spilled int
+	// suspected says that the last period looked like an overload.
+	suspected bool
+	// limit is zero until the flow is overloaded. So many open calls are earlier, and their queue says nothing of it.
+	limit, earlier int
+	refused        time.Time
+	callers
 }
 
-// stands takes a queue's length before some calls left it. It reports whether a whole stay has passed in which
-// new calls took the places of nearly all that left.
-func (s *stint) stands(now time.Time, open, left int, stay time.Duration) bool {
-	over := now.Sub(s.began) >= stay
-	stood := over && !s.began.IsZero() && s.open-open < s.left/standingParts
-	if over {
-		*s = stint{began: now, open: open}
+// A lap begins with so many calls open, and ends when as many have passed.
+type lap struct {
+	open, passed int
+	stood        bool
+}
+
+// stands reports whether, in the last whole lap, new calls took the places of nearly all that passed.
+func (l *lap) stands(open, passed int) bool {
+	if l.passed += passed; l.passed >= l.open {
+		*l = lap{open: open, stood: l.open-open < l.passed/standingParts}
 	}
-	s.left += left
-	return stood
+	return l.stood
 }
 
-// advance notes that calls have left, after the usual time and so much more.
-func (f *flow) advance(now time.Time, left int, usual, excess time.Duration, limits Limits) {
-	since := now.Sub(f.moved)
+// read takes a reading, once open is up to date. Blocks may come at any rate, so readings are judged by the period.
+func (f *flow) read(now time.Time, r reading, limits Limits) {
 	if f.isSilent(now) {
-		f.delay = nil
+		f.jam, f.period = nil, reading{}
 	}
-	f.moved, f.stay = now, usual+limits.tolerated()
-	late := excess > max(limits.lateAfter(), usual/3)
-	drained := excess < leastBlock
-	d, kept := f.delay, math.Exp(-since.Seconds()/f.stay.Seconds())
-	switch {
-	case d == nil && late:
-		f.delay = &delay{shortest: f.open, began: now, offered: map[*Usage]float64{}}
-	case d == nil && drained:
-		f.usual.add(left, min(since, f.stay), kept)
-	case d == nil:
-	case !drained || now.Sub(d.refused) < f.stay:
-		d.fade(kept)
-		d.add(left, since, kept)
-		d.shortest = min(d.shortest, f.open)
-		long := late && f.isTooLong(now)
-		if !long {
-			d.long = stint{}
-		}
-		stands := long && f.capped && d.long.stands(now, f.open+left, left, f.stay)
-		overloaded := d.confirms(long && f.hasGrown() || stands, now)
-		switch {
-		case d.limit > 0 && drained:
-			// With the queue gone it is the limit that sets the pace, so it must open by itself.
-			d.limit = max(d.passing(f.stay), d.limit+d.limit/4)
-		case d.limit > 0 || overloaded:
-			d.limit = max(d.passing(f.stay), leastLimit)
-		}
+	f.heard = now
+	f.period = reading{max(r.waiting, min(f.period.waiting, f.open)), f.period.passed + r.passed, r.utmost}
+	span := now.Sub(f.judged)
+	if span < leastPeriod {
+		return
+	}
+	r, f.period, f.judged = f.period, reading{}, now
+	// A stretch whose blocks are far apart needs the next one's calls waiting while it runs one.
+	spacing := max(limits.Interval, min(span, longestSpacing))
+	f.stay = spacing + limits.Finality + max(limits.tolerated(), spacing*3/4)
+	kept := math.Exp(-span.Seconds() / f.stay.Seconds())
+	switch j := f.jam; {
+	case j == nil && r.waiting <= f.usual.passing(shortWait):
+		f.usual.add(r.passed, min(span, f.stay), kept)
+	case j == nil:
+		f.jam = &jam{began: now, before: span, first: f.open, shortest: f.open, lap: lap{open: f.open}}
+		f.jam.suspected = f.isSurge(now, limits)
 	default:
-		f.delay = nil
+		j.add(r.passed, span, kept)
+		j.fade(kept)
+		j.through += r.passed
+		f.judge(now, r, span, limits)
+	}
+	// The next block of a stretch that is short of CPU is far off, and a flood would by then have outwaited its apps.
+	if j := f.jam; j != nil && j.limit == 0 && r.utmost.passed > 0 && f.isSurge(now, limits) &&
+		f.open > r.utmost.passing(limits.longWait()) {
+		j.impose(max(leastLimit, r.utmost.passing(f.stay)), f.open)
+		j.throughput = cmp.Or(j.throughput, r.utmost)
 	}
 }
 
-// isTooLong reports whether the queue would take long to pass. A stretch that has only just slowed down may be
-// faltering, and then the pace that it had before is the one that will pass it. One that loses calls is faltering,
-// whatever its pace was.
-func (f *flow) isTooLong(now time.Time) bool {
-	span := f.stay + burstWait
-	mayFalter := now.Sub(f.delay.began) < span && (f.open <= f.usual.passing(span) || now.Sub(f.lost) < span)
-	return !mayFalter && f.open > max(leastLimit, f.delay.passing(span))
+// isSurge reports whether a jam has more calls than an outage could have left.
+func (f *flow) isSurge(now time.Time, limits Limits) bool {
+	return f.open > f.usual.passing(f.jam.before+now.Sub(f.jam.began)+limits.longWait())
 }
 
-// confirms takes whether the flow looks overloaded. After standing still any flow does, with its long queue and low
-// pace, so it first gets time to catch up.
-func (d *delay) confirms(looksOverloaded bool, now time.Time) bool {
-	if !looksOverloaded {
-		d.suspected = time.Time{}
-		return false
+func (f *flow) judge(now time.Time, r reading, span time.Duration, limits Limits) {
+	j := f.jam
+	gone, least := r.waiting <= j.passing(shortWait), max(leastLimit, j.passing(f.stay))
+	j.earlier = min(max(0, j.earlier-r.passed), f.open)
+	binds := now.Sub(j.refused) < f.stay
+	switch {
+	case gone && !binds && (j.limit == 0 || r.waiting == 0):
+		f.jam = nil
+	case gone && binds:
+		// It is now the limit that sets the pace, so it must open by itself.
+		j.limit = max(least, j.limit+j.step(least*3/2, least))
+	case j.earlier > 0:
+		j.limit = max(least, j.limit)
+	case j.limit > 0:
+		short := j.passing(limits.tolerated()) - r.waiting
+		j.limit = max(least, min(j.limit, f.open+r.passed)+j.step(short, least))
+	case f.isOverloaded(now, r, span, limits):
+		// The calls that are on their way came at the flood's rate. As many must stay so at the stretch's own.
+		onTheirWay := (f.open + r.passed - r.waiting) * j.through / max(1, j.through, j.through+f.open-j.first)
+		j.impose(max(onTheirWay+j.passing(limits.tolerated()), least), f.open)
 	}
-	if d.suspected.IsZero() {
-		d.suspected = now
-	}
-	return !d.interrupted || now.Sub(d.suspected) >= catchUpWait
+	j.ceiling = min(max(j.ceiling, j.limit+least), max(f.open, j.limit)+least)
 }
 
-func (d *delay) fade(kept float64) {
-	d.spared *= kept
-	for service := range d.offered {
-		d.offered[service] *= kept
-		if d.offered[service] < 0.5 {
-			delete(d.offered, service)
-		}
-	}
+func (j *jam) impose(limit, open int) { j.limit, j.earlier, j.ceiling = limit, open, open+limit }
+
+// step is the part of a correction that one period makes. Its effect shows only when the open calls have passed, so
+// the step is smaller on a long way.
+func (j *jam) step(correction, least int) int {
+	return correction * 2 * least / max(j.limit, 2*least) / correctionParts
 }
 
-func (f *flow) hasGrown() bool {
-	return f.delay != nil && f.open > f.delay.shortest+f.delay.shortest/growthToLimit
+func (f *flow) isOverloaded(now time.Time, r reading, span time.Duration, limits Limits) bool {
+	j, long := f.jam, limits.longWait()
+	j.shortest = min(j.shortest, f.open)
+	stays := j.lap.stands(f.open, r.passed) || f.open+j.spilled > j.shortest+j.shortest/growthToLimit
+	j.spilled = 0
+	// A stretch that has only just slowed down may be faltering, and then the pace that it had before is the one that
+	// will pass the queue. One that loses calls is faltering, whatever its pace was.
+	mayFalter := now.Sub(j.began) < long && (r.waiting <= f.usual.passing(long) || now.Sub(f.lost) < long)
+	before := j.suspected
+	j.suspected = stays && !mayFalter && r.waiting > max(leastLimit, j.passing(long))
+	// After standing still any flow looks overloaded, so it gets one period to catch up.
+	return j.suspected && (before || span <= limits.lateAfter())
 }
 
 // isSilent says that the flow is cut off or stalled, which is no overload.
-func (f *flow) isSilent(now time.Time) bool { return now.Sub(f.moved) > silentStays*f.stay }
+func (f *flow) isSilent(now time.Time) bool { return now.Sub(f.heard) > silentStays*f.stay }
 
 // limit returns the most calls that may be open, or zero if there is no limit.
 func (f *flow) limit(now time.Time) int {
-	if f.delay == nil || f.isSilent(now) {
+	if f.jam == nil || f.isSilent(now) {
 		return 0
 	}
-	return f.delay.limit
+	return f.jam.limit
 }
 
-// sparable is how many calls quiet services may have between them, beyond a limit.
-func sparable(limit int) float64 { return float64(limit) * 3 / 4 }
+func (f *flow) spill() {
+	if f.jam != nil {
+		f.jam.spilled++
+	}
+}
 
-// refuses counts a service's call, and reports whether it is one too many. At the limit a service may still
-// have most of an equal part, so those that flood are the ones refused. That part may be less than one call, so a
-// service that has hardly called may also have what the others have left of theirs.
+// refuses counts a service's call, and reports whether it is one too many.
 func (f *flow) refuses(service *Usage, now time.Time) bool {
-	d := f.delay
-	if d == nil {
+	j := f.jam
+	if j == nil {
 		return false
 	}
-	d.offered[service]++
 	limit := f.limit(now)
-	if limit == 0 || f.open < limit {
+	if spared := j.offer(service, f.open, j.passing(f.stay)); spared || limit == 0 || f.open < limit {
 		return false
 	}
-	room, offered := sparable(limit), d.offered[service]
-	if offered <= room/float64(len(d.offered)) || offered <= rareCalls && d.spared < room {
-		d.spared++
-		return false
-	}
-	d.refused = now
+	j.refused = now
 	return true
 }

@@ -36,6 +36,9 @@ func (l Limits) lateAfter() time.Duration { return max(l.Interval, leastBlock) +
 // tolerated is the wait that an overloaded flow keeps.
 func (l Limits) tolerated() time.Duration { return max(toleratedWait, l.Interval*3/2) }
 
+// longWait is the shortest queue that can be an overload.
+func (l Limits) longWait() time.Duration { return l.tolerated() + burstWait }
+
 // Admission.
 const (
 	spareBlocks = 6
@@ -49,29 +52,27 @@ const (
 	tokenParts   = 8
 	maxIdleNames = 1 << 16
 
-	// toleratedWait is the queue that an overloaded flow keeps.
-	toleratedWait = 2500 * time.Millisecond
+	// toleratedWait is the queue that an overloaded flow keeps, and one under shortWait counts as none.
+	toleratedWait = 1500 * time.Millisecond
+	shortWait     = 500 * time.Millisecond
 	// longestSpacing bounds what slow blocks add to that.
 	longestSpacing = 4 * time.Second
-	// leastBlock stands in for a shorter interval, which one sync could fill.
-	leastBlock = time.Second
-	// A late flow is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
+	// leastBlock stands in for a shorter interval, which one sync could fill. A period is about one such block.
+	leastBlock  = time.Second
+	leastPeriod = leastBlock * 3 / 4
+	// A queue is limited once it has grown by one part in so many, and is longer than tolerated by burstWait.
 	growthToLimit = 4
-	burstWait     = 3 * time.Second
-	// A capped flow must shrink by this part of the calls that leave it.
+	burstWait     = 3500 * time.Millisecond
+	// One that cannot grow, because apps bound their open calls, must shrink by this part of the calls that pass.
 	standingParts = 16
-	// catchUpWait is how long a peer's flow that has stood still must look overloaded before it is limited.
-	catchUpWait = 2 * time.Second
-	// Once so many of a peer's services answer late, its limit holds for all.
-	manyCallees = 8
+	// Each period moves a limit by this part of what the queue is too long or too short.
+	correctionParts = 4
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
 	rareCalls = 2
-	// A flow that nothing has left for so many stays has no limit.
-	silentStays = 3
-	// A peer's usual time falls by this part of the difference with each block, and rises by this.
-	usualFallParts, usualRiseParts = 4, 64
+	// A flow that has had no reading for so many stays has no limit.
+	silentStays = 4
 )
 
 // The queue.

@@ -12,15 +12,13 @@ import (
 type queue struct {
 	limits Limits
 	plan   pace.Plan
-	// holding has the operations that wait until due, and bytes is their size.
-	holding line
-	bytes   int
-	due     time.Time
+	// holding has the operations that wait from heldSince until due, and bytes is their size.
+	holding        line
+	bytes          int
+	heldSince, due time.Time
 
 	window  window
 	backlog backlog
-	// backlogSince is when the present backlog began.
-	backlogSince time.Time
 }
 
 // aim is when a batch was signed, and the next planned cut at that time, if one was known.
@@ -53,9 +51,6 @@ func (q *queue) take(now aim, spare []txn.Op) line {
 	room, passing := q.window.room(now, backlogged)
 	if !backlogged && taken.weight() <= room {
 		return taken
-	}
-	if !backlogged {
-		q.backlogSince = now.signed
 	}
 	taken = q.backlog.push(taken, passing)
 	return q.backlog.pull(taken, room-taken.weight(), turnSteps*q.limits.stepBytes())

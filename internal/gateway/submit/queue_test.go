@@ -2,6 +2,7 @@ package submit
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -18,7 +19,7 @@ func sends(service string, count, payloadBytes int) []Entry {
 	entries := make([]Entry, count)
 	for i := range entries {
 		entries[i].Op = txn.Op{
-			Kind: txn.Send, Service: service, Key: "k", Peer: contract.Address{Ledger: "b", Service: "s"},
+			Kind: txn.Send, Service: service, Key: rand.Text(), Peer: contract.Address{Ledger: "b", Service: "s"},
 			Body: make([]byte, payloadBytes),
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // So many services flood that an equal part of the limit is less than one call.
@@ -57,7 +55,6 @@ func TestRareCallsOfManyServicesStillMeetALimitR8(t *testing.T) {
 // The rare calls alone would fit.
 func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
 	const room, floods = 10, 50
-	var wrong error
 	for name, shorten := range shortages {
 		m := newModel(t)
 		shorten(m, room)
@@ -69,11 +66,10 @@ func TestManyRareCallsAreSparedBesideManyFloodsR8(t *testing.T) {
 			for i := range room - 1 {
 				rare := fmt.Sprint("rare", second%20, "-", i)
 				if m.offer(rare, "bank", 1); m.refused[rare] > 0 {
-					wrong = fmt.Errorf("%s refused a service that calls once in 20 s", name)
+					t.Fatalf("after %d s, %s refused a service that calls once in 20 s", second, name)
 				}
 			}
 			m.block()
 		}
 	}
-	openbug.Shows(t, "Floods can get a quiet service refused if very many others are quiet too", wrong)
 }

@@ -79,15 +79,14 @@ func (s *Submitter) sign() int {
 		batchOps = min(batchOps, 1+s.queue.window.size/s.cfg.Limits.stepBytes()/windowBatches)
 	}
 	for ops, tickets := taken.ops, taken.tickets; len(ops) > 0; {
-		count, size := 0, 0
-		for count < min(len(ops), batchOps) && size+tickets[count].size <= s.batchBytes {
-			size += tickets[count].size
-			count++
-		}
+		count := fitting(tickets[:min(len(tickets), batchOps)], s.batchBytes)
 		if len(s.session.open) == 0 && time.Since(s.session.progress) > idleSession {
 			s.newSession()
 		}
 		unsigned := txn.Batch{Session: s.session.id, Sequence: s.session.end(), Ops: ops[:count]}
+		if s.namesTokens {
+			unsigned.Tokens = tokensOf(tickets[:count])
+		}
 		s.mu.Unlock()
 		raw := unsigned.Sign(s.cfg.Target, s.cfg.Key)
 		s.mu.Lock()
@@ -102,6 +101,27 @@ func (s *Submitter) sign() int {
 	clear(taken.ops)
 	s.spare = taken.ops[:0]
 	return len(taken.ops)
+}
+
+// fitting counts the first operations that fit in so many bytes, with each change of token between them.
+func fitting(tickets []ticket, bytes int) int {
+	for i, t := range tickets {
+		if i > 0 && t.box.token != tickets[i-1].box.token {
+			bytes -= txn.TokenRunBytes
+		}
+		if bytes -= t.size; bytes < 0 {
+			return i
+		}
+	}
+	return len(tickets)
+}
+
+func tokensOf(tickets []ticket) []txn.TokenID {
+	tokens := make([]txn.TokenID, len(tickets))
+	for i, t := range tickets {
+		tokens[i] = t.box.token.Token
+	}
+	return tokens
 }
 
 // flush returns when the ledger has every open batch.

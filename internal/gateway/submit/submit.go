@@ -66,6 +66,8 @@ type Submitter struct {
 	blockTimeMs int64
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
+	// namesTokens says that the ledger's rules let a batch name its operations' tokens.
+	namesTokens bool
 	// polling is when Run wants to be woken in any case, or zero.
 	polling time.Time
 }
@@ -85,7 +87,15 @@ func New(cfg Config) *Submitter {
 func (s *Submitter) Fit(ops, bytes uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.batchOps, s.batchBytes = int(min(ops, MaxBatchOps)), int(min(bytes, maxBatchBytes))-txn.BatchOverhead
+	s.batchOps = int(min(ops, MaxBatchOps))
+	s.batchBytes = int(min(bytes, maxBatchBytes)) - txn.BatchOverhead - txn.TokenRunBytes
+}
+
+// SetRules takes the version of the rules in a finalized block.
+func (s *Submitter) SetRules(rules uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.namesTokens = rules >= txn.TokenRules
 }
 
 // MaxOpBytes is the MaxSize of the largest operation that a transaction holds.
@@ -132,16 +142,21 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 	s.mu.Lock()
 	q, now := &s.queue, time.Now()
 	wasEmpty := len(q.holding.ops) == 0
+	if wasEmpty {
+		q.heldSince = now
+	}
 	q.holding.tickets = slices.Grow(q.holding.tickets, len(entries))
 	for i := range entries {
 		var t ticket
-		op, failure := &entries[i].Op, entries[i].Failure
-		if failure == nil {
-			t, failure = s.admission.admit(op, box, s.batchBytes, now)
+		op, failure, position := &entries[i].Op, entries[i].Failure, first+uint64(i)
+		if a := &s.admission; failure == nil {
+			if t = a.ticketFor(op, box, position); a.outage == nil && a.resends.join(op, &t) {
+				continue
+			}
+			failure = a.admit(op, &t, s.batchBytes, now)
 		}
-		t.position = first + uint64(i)
 		if failure != nil {
-			refusals = append(refusals, Reply{Position: t.position, Failure: failure})
+			refusals = append(refusals, Reply{Position: position, Failure: failure})
 			continue
 		}
 		q.holding.add(op, t)
@@ -234,7 +249,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 		refused := 0
 		for i, t := range closed.tickets {
 			r := replyOf(t.position, block.Height, &answer.Results[i])
-			s.admission.release(t, &r, now)
+			s.admission.release(&t, &r)
 			if r.Failure != nil {
 				refused++
 			}
@@ -250,12 +265,16 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.countBlock(answered > 0)
 	s.queue.window.busy = time.Duration(block.BusyUs) * time.Microsecond
 	s.queue.learnLead(first, last)
-	if err := s.admission.observe(block, answered, s.waited(now), now); err != nil {
+	own := reading{waiting: s.waiting(now), passed: answered}
+	if s.isStrained() {
+		own.utmost = throughput{float64(block.Steps) / sourceSteps, s.queue.window.busy.Seconds()}
+	}
+	if err := s.admission.observe(block, own, now); err != nil {
 		return err
 	}
 	if surplus := s.admission.surplus(now); surplus > 0 {
 		shed := s.queue.backlog.shed(surplus, int(sparable(s.admission.ledger.limit(now))))
-		s.fail(shed, s.admission.refusal(&s.admission.ledger, ""), s.metrics.refusedByGateway)
+		s.fail(shed, s.admission.refusal(&s.admission.ledger), s.metrics.refusedByGateway)
 	}
 	return nil
 }
@@ -264,20 +283,30 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 func (s *Submitter) fail(tickets []ticket, failure *ferryv1.Failure, counter prometheus.Counter) {
 	for _, t := range tickets {
 		r := Reply{Position: t.position, Failure: failure}
-		s.admission.release(t, &r, time.Time{})
+		s.admission.release(&t, &r)
 		t.box.put(r)
 		t.box.Signal()
 	}
 	counter.Add(float64(len(tickets)))
 }
 
-// waited returns how long the first unanswered batch has waited, or the backlog has lasted if that is longer.
-func (s *Submitter) waited(now time.Time) (age time.Duration) {
-	if s.queue.isBacklogged() {
-		age = now.Sub(s.queue.backlogSince)
+// isStrained reports whether the ledger's last block took much of its time.
+func (s *Submitter) isStrained() bool { return s.queue.window.busy > s.cfg.Limits.lateAfter()/3 }
+
+// waiting counts the operations that a ledger with room and time for them would have answered by now.
+func (s *Submitter) waiting(now time.Time) int {
+	waiting, saving := s.admission.ledger.open, s.cfg.Limits.saving()
+	// Fewer calls would not hasten blocks that are slow for another reason than their work.
+	if spacing := now.Sub(s.admission.ledger.heard); spacing > s.cfg.Limits.lateAfter() && !s.isStrained() {
+		saving = s.cfg.Limits.Finality + mempoolBlocks*min(spacing, stallWait)
 	}
-	if len(s.session.open) > 0 {
-		age = max(age, now.Sub(s.session.open[0].signed))
+	if now.Sub(s.queue.heldSince) <= saving {
+		waiting -= len(s.queue.holding.ops)
 	}
-	return age
+	for _, b := range s.session.open {
+		if now.Sub(b.signed) <= saving {
+			waiting -= len(b.tickets)
+		}
+	}
+	return waiting
 }

@@ -23,6 +23,8 @@ type slotLedger struct {
 	capacity                   int
 	forwarding, busy, finality time.Duration
 	unplanned                  bool
+	// idling says that the time for which a block runs is not work.
+	idling bool
 	// blockSteps is what the gateway is told that a block holds, or modelSteps.
 	blockSteps int
 	// roundTrip, if set, is the blocks after which a call's receipt takes a step of the capacity too.
@@ -45,6 +47,8 @@ type slotLedger struct {
 	late, lateAtFirst map[string][]int
 	// longestWait is from a call's sending to its block.
 	longestWait time.Duration
+	// sent has the time of each call, by its position.
+	sent []time.Time
 }
 
 type arrival struct {
@@ -100,13 +104,17 @@ func (l *slotLedger) block(height int, s *Submitter) {
 		results, taken = answer.AppendTo(results), taken+1
 	}
 	l.receipts = max(0, l.receipts-(l.capacity-l.ran[height]))
+	busy := l.busy
 	l.mu.Unlock()
-	time.Sleep(l.busy)
+	time.Sleep(busy)
 	l.mu.Lock()
 	l.pool, l.waiting = l.pool[taken:], l.waiting+uint64(taken)
 	l.mu.Unlock()
+	if l.idling {
+		busy = 0
+	}
 	time.AfterFunc(l.finality, func() {
-		_ = s.Settle(&ledgerv1.Block{Height: uint64(height), BusyUs: l.busy.Microseconds()}, results)
+		_ = s.Settle(&ledgerv1.Block{Height: uint64(height), BusyUs: busy.Microseconds()}, results)
 	})
 }
 
@@ -139,7 +147,8 @@ func (l *slotLedger) run(t *testing.T, learning, measured int, load func(tick in
 				for i := range entries {
 					entries[i].Op.Timeout = time.Since(l.start) + time.Millisecond
 				}
-				s.Add(box, 0, entries)
+				s.Add(box, uint64(len(l.sent)), entries)
+				l.sent = append(l.sent, slices.Repeat([]time.Time{time.Now()}, count)...)
 			})
 			time.Sleep(time.Millisecond)
 		}

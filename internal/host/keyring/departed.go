@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -16,7 +17,7 @@ import (
 // its key.
 const siblingsSuffix = "-shared-with"
 
-// departed is the nodes that have left the ledger since this one last started, and the keys that they may hold.
+// departed is the nodes that have left the ledger, and the keys that they may hold.
 //
 // Nodes learn of a departure one by one. Each replaces the keys that it held when it heard, and from then on swaps
 // none with a node that has not heard.
@@ -25,8 +26,24 @@ type departed struct {
 	exposed []route.PublicKey
 }
 
+// relist takes a list of the siblings. A key that was being proposed is given up if one has left, which may hold it.
+func (r *Ring) relist(siblings []ledger.Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if held := r.siblings.Load(); held != nil && slices.Equal(*held, siblings) {
+		return
+	}
+	if err := r.noteSiblings(siblings); err != nil {
+		r.log.Warn("cannot record the ledger's nodes, so if one leaves, run `ferry admin reencrypt`", "error", err)
+	}
+	if slices.Contains(r.departed.exposed, r.candidate) {
+		r.candidate = route.PublicKey{}
+	}
+	r.siblings.Store(&siblings)
+}
+
 // noteSiblings records the present siblings, and finds the former ones.
-func (r *Ring) noteSiblings() error {
+func (r *Ring) noteSiblings(siblings []ledger.Node) error {
 	if r.config.Dir == "" {
 		return nil
 	}
@@ -40,15 +57,15 @@ func (r *Ring) noteSiblings() error {
 		former[filepath.Join(dir, entry.Name())] = true
 	}
 	var failures error
-	for _, sibling := range r.config.Siblings {
+	for _, sibling := range siblings {
 		file := filepath.Join(dir, sibling.Key.String())
 		if !former[file] {
 			failures = errors.Join(failures, identity.WriteSecret(file, nil))
 		}
 		delete(former, file)
 	}
-	if len(former) > 0 {
-		r.departed = departed{slices.Collect(maps.Keys(former)), slices.Collect(maps.Keys(r.held))}
+	if r.departed.files = slices.Collect(maps.Keys(former)); len(former) > 0 {
+		r.departed.exposed = slices.Collect(maps.Keys(r.held))
 	}
 	return failures
 }

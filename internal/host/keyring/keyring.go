@@ -26,7 +26,7 @@ type Config struct {
 	// Dir keeps the secrets. It belongs with the node's keys, outside its data.
 	Dir string
 	// Siblings are the ledger's other nodes, which know this one by Key.
-	Siblings []ledger.Node
+	Siblings *ledger.List
 	Key      ed25519.PrivateKey
 }
 
@@ -36,6 +36,8 @@ type Ring struct {
 	log    *slog.Logger
 	// lacking has a value when a key may need to be fetched.
 	lacking chan struct{}
+	// siblings are those that the ring has heard of. They change under mu.
+	siblings atomic.Pointer[[]ledger.Node]
 	// opening lists the held keys, for readers that must not wait for the disk.
 	opening atomic.Pointer[[]*envelope.Key]
 
@@ -70,9 +72,7 @@ func Open(config Config, log *slog.Logger) (*Ring, error) {
 		r.held[key.Public] = key
 	}
 	r.list()
-	if err := r.noteSiblings(); err != nil {
-		log.Warn("cannot record the ledger's nodes, so if one leaves, run `ferry admin reencrypt`", "error", err)
-	}
+	r.relist(config.Siblings.Get())
 	return r, err
 }
 

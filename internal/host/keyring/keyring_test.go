@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/envelope"
@@ -61,7 +62,7 @@ func background(t *testing.T, work func(context.Context)) {
 func holder(t *testing.T, key ed25519.PrivateKey, siblings ...ed25519.PrivateKey) (ledger.Node, route.PublicKey) {
 	config, services := keyring.Config{Key: key}, connect.NewServer()
 	for _, sibling := range siblings {
-		config.Siblings = append(config.Siblings, ledger.Node{Key: identity.Public(sibling)})
+		config.Siblings = live.Of(append(config.Siblings.Get(), ledger.Node{Key: identity.Public(sibling)}))
 	}
 	ring := open(t, config)
 	ring.Register(services)
@@ -105,7 +106,7 @@ func TestR19AKeyThatADepartedNodeMayHoldIsReplacedOnce(t *testing.T) {
 		ledger.Node{Key: identity.Public(identity.NewKey())}
 	dir := filepath.Join(t.TempDir(), "decryption")
 	restart := func(key route.PublicKey, siblings ...ledger.Node) *keyring.Ring {
-		ring := open(t, keyring.Config{Dir: dir, Siblings: siblings})
+		ring := open(t, keyring.Config{Dir: dir, Siblings: live.Of(siblings)})
 		ring.SetFinal(key)
 		ring.SetTip(key, false)
 		return ring
@@ -130,7 +131,7 @@ func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
 	key, first, second := identity.NewKey(), identity.NewKey(), identity.NewKey()
 	node, public := holder(t, first, key, second)
 	other, _ := holder(t, second, key, first)
-	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{other, node}})
+	ring := open(t, keyring.Config{Key: key, Siblings: live.Of([]ledger.Node{other, node})})
 	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
 	ring.SetTip(public, false)
 	await(t, func() bool { return holds(ring, public) })
@@ -141,7 +142,7 @@ func TestR19ANodeFetchesTheSecretFromASibling(t *testing.T) {
 
 func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing.T) {
 	node, public := holder(t, identity.NewKey(), identity.NewKey())
-	ring := open(t, keyring.Config{Key: identity.NewKey(), Siblings: []ledger.Node{node}})
+	ring := open(t, keyring.Config{Key: identity.NewKey(), Siblings: live.Of([]ledger.Node{node})})
 	lost := make(chan struct{})
 	wake := sync.OnceFunc(func() { close(lost) })
 	background(t, func(ctx context.Context) { ring.Run(ctx, wake) })
@@ -155,16 +156,17 @@ func TestR19AStrangerIsRefusedAndANodeThatGetsNoSecretProposesAnother(t *testing
 	}
 }
 
-// A request may name no list of nodes, as earlier releases' do. The caller's key alone then guards the secret.
-func TestR19OnlyASiblingGetsTheSecretWithoutNamingTheNodes(t *testing.T) {
+// Anyone can name the list of nodes, so the caller's key alone guards the secret.
+func TestR19OnlyASiblingGetsTheSecret(t *testing.T) {
 	sibling := identity.NewKey()
 	node, public := holder(t, identity.NewKey(), sibling)
+	nodes := open(t, keyring.Config{Key: sibling, Siblings: live.Of([]ledger.Node{node})}).Nodes()
 	ask := func(key ed25519.PrivateKey) ([]byte, error) {
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key})
 		must(t, err)
 		defer link.Close()
 		response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(t.Context(),
-			&keyringv1.SecretRequest{PublicKey: public[:]})
+			&keyringv1.SecretRequest{PublicKey: public[:], Nodes: nodes})
 		return response.GetSecret(), err
 	}
 	if secret, err := ask(sibling); len(secret) == 0 {
@@ -180,7 +182,7 @@ func TestR19ANodeThatHasNotHeardOfADepartureGetsNoSecret(t *testing.T) {
 	late := identity.NewKey()
 	node, public := holder(t, identity.NewKey(), late)
 	departed := ledger.Node{Key: identity.Public(identity.NewKey())}
-	ring := open(t, keyring.Config{Key: late, Siblings: []ledger.Node{node, departed}})
+	ring := open(t, keyring.Config{Key: late, Siblings: live.Of([]ledger.Node{node, departed})})
 	background(t, func(ctx context.Context) { ring.Run(ctx, func() {}) })
 	ring.SetTip(public, false)
 	if await(t, func() bool { return holds(ring, public) || ring.Wanted() }); holds(ring, public) {
@@ -209,5 +211,25 @@ func TestR19ADamagedSecretIsKeptAsideUntilItsKeyIsReplaced(t *testing.T) {
 	ring.SetFinal(second)
 	if _, err := os.Stat(path + ".damaged"); err == nil {
 		t.Error("it outlasts its key")
+	}
+}
+
+func TestR19ARunningNodeReplacesEachKeyThatADepartedNodeMayHold(t *testing.T) {
+	siblings := live.Of([]ledger.Node{{Key: identity.Public(identity.NewKey())}})
+	ring := open(t, keyring.Config{Dir: filepath.Join(t.TempDir(), "decryption"), Siblings: siblings})
+	first := ring.Propose()
+	ring.SetFinal(first)
+	ring.SetTip(first, true)
+	proposed, woken := ring.Propose(), make(chan struct{})
+	background(t, func(ctx context.Context) { ring.Run(ctx, sync.OnceFunc(func() { close(woken) })) })
+	siblings.Set(nil)
+	<-woken
+	fresh := ring.Propose()
+	if fresh.IsZero() || fresh == proposed {
+		t.Fatal("it proposes no key, or one from before the departure")
+	}
+	ring.SetTip(fresh, false)
+	if ring.SetFinal(fresh); ring.Wanted() {
+		t.Error("a key that was never shared is to be replaced")
 	}
 }

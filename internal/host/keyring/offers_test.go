@@ -8,13 +8,14 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 )
 
 func TestR19AProposerReplacesASoundKeyOnlyWithItsSecretAndNotAgainAtOnce(t *testing.T) {
 	key, a, b := identity.NewKey(), identity.NewKey(), identity.NewKey()
 	first, firstKey := holder(t, a, key, b)
 	second, secondKey := holder(t, b, key, a)
-	ring := open(t, keyring.Config{Key: key, Siblings: []ledger.Node{first, second}})
+	ring := open(t, keyring.Config{Key: key, Siblings: live.Of([]ledger.Node{first, second})})
 	ring.SetTip(ring.Propose(), false)
 	now := time.Now()
 	if ring.Backs(keyring.Offer{Key: firstKey, Proposer: "a", Late: true}, now) {

@@ -32,11 +32,17 @@ const (
 	nodesDomain = "ferry/nodes/v1"
 )
 
-// Run fetches the secrets that the node lacks, until ctx ends. It calls lost when the ledger's is lost.
+// Run fetches the secrets that the node lacks, until ctx ends. It calls lost when the ledger's must be replaced.
 // Each is sought on its own, so that one which nobody gives delays no other.
 func (r *Ring) Run(ctx context.Context, lost func()) {
 	var seekers sync.WaitGroup
 	defer seekers.Wait()
+	defer r.config.Siblings.Watch(func(siblings []ledger.Node) {
+		before := r.siblings.Load()
+		if r.relist(siblings); r.siblings.Load() != before && r.Wanted() {
+			lost()
+		}
+	})()
 	seeking, ended := map[route.PublicKey]bool{}, make(chan route.PublicKey)
 	for {
 		select {
@@ -75,7 +81,7 @@ func (r *Ring) seek(ctx context.Context, public route.PublicKey, lost func()) {
 		if !slices.Contains(r.missing(), public) {
 			return
 		}
-		if exhausted := asked >= lostAfter || len(r.config.Siblings) == 0; exhausted && r.giveUp(public) {
+		if exhausted := asked >= lostAfter || len(*r.siblings.Load()) == 0; exhausted && r.giveUp(public) {
 			lost()
 		}
 		wake.Sleep(ctx, askInterval)
@@ -98,9 +104,11 @@ func (r *Ring) obtain(ctx context.Context, public route.PublicKey) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, sibling := range r.config.Siblings {
+	siblings := r.siblings.Load()
+	for _, sibling := range *siblings {
 		asking.Go(func() {
-			secret, err := r.ask(ctx, sibling, public)
+			request := &keyringv1.SecretRequest{PublicKey: public[:], Nodes: r.nodes(*siblings)}
+			secret, err := r.ask(ctx, sibling, request)
 			key := keyOf(secret)
 			if err != nil || key.Public != public {
 				r.log.Debug("a node did not give the decryption key", "node", sibling.Name, "error", err)
@@ -109,7 +117,8 @@ func (r *Ring) obtain(ctx context.Context, public route.PublicKey) {
 			cancel()
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			if r.held[public] == nil && slices.Contains(r.needed(), public) {
+			// A sibling that answered under the former list may have given the secret to a node that has left.
+			if r.siblings.Load() == siblings && r.held[public] == nil && slices.Contains(r.needed(), public) {
 				r.keep(key)
 			}
 		})
@@ -117,21 +126,20 @@ func (r *Ring) obtain(ctx context.Context, public route.PublicKey) {
 	asking.Wait()
 }
 
-func (r *Ring) ask(ctx context.Context, sibling ledger.Node, public route.PublicKey) ([]byte, error) {
+func (r *Ring) ask(ctx context.Context, sibling ledger.Node, request *keyringv1.SecretRequest) ([]byte, error) {
 	link, err := rpc.NewMuxClient(rpc.ClientConfig{Address: sibling.Address, Server: sibling.Key, Key: r.config.Key})
 	if err != nil {
 		return nil, err
 	}
 	defer link.Close()
-	response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(ctx,
-		&keyringv1.SecretRequest{PublicKey: public[:], Nodes: r.nodes()})
+	response, err := keyringv1connect.NewKeyringServiceClient(link.Client).Secret(ctx, request)
 	return response.GetSecret(), err
 }
 
 // nodes is the digest of this node's key and its siblings'. One that is moving is listed twice.
-func (r *Ring) nodes() []byte {
+func (r *Ring) nodes(siblings []ledger.Node) []byte {
 	keys := []string{identity.Public(r.config.Key).String()}
-	for _, sibling := range r.config.Siblings {
+	for _, sibling := range siblings {
 		keys = append(keys, sibling.Key.String())
 	}
 	slices.Sort(keys)
@@ -148,16 +156,19 @@ type service struct{ ring *Ring }
 
 // Secret answers while the node is catching up too, since it may be the only one that holds the key.
 func (s service) Secret(ctx context.Context, request *keyringv1.SecretRequest) (*keyringv1.SecretResponse, error) {
+	// The keys are read first, so none that was made since a node left goes out under the former list.
+	keys := s.ring.Keys()
+	siblings := *s.ring.siblings.Load()
 	caller, known := rpcserver.Caller(ctx)
-	if !known || !slices.ContainsFunc(s.ring.config.Siblings, func(n ledger.Node) bool { return n.Key == caller }) {
+	if !known || !slices.ContainsFunc(siblings, func(n ledger.Node) bool { return n.Key == caller }) {
 		return nil, connect.NewError(connect.CodePermissionDenied,
 			"only the ledger's own nodes may have its decryption key")
 	}
 	// One of the two may not have heard yet that a node has left, and would give it the secret or has done so.
-	if theirs := request.GetNodes(); len(theirs) > 0 && !bytes.Equal(theirs, s.ring.nodes()) {
+	if !bytes.Equal(request.GetNodes(), s.ring.nodes(siblings)) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node has another list of the ledger's nodes")
 	}
-	for _, key := range s.ring.Keys() {
+	for _, key := range keys {
 		if string(key.Public[:]) == string(request.GetPublicKey()) {
 			return &keyringv1.SecretResponse{Secret: key.Secret[:]}, nil
 		}

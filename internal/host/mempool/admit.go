@@ -108,8 +108,6 @@ func (p *Pool) placeDelivery(c *Candidate) *lane {
 		c.refuse(fmt.Errorf("a delivery of %d bytes is over the terms' limit of %d", len(c.raw), l.maxDeliveryBytes))
 	case l.frozen:
 		c.Admission = Frozen
-	case c.entry.tx.Announcement != nil && c.entry.tx.Announcement.Key.Number < l.newest.Number:
-		c.Admission = Duplicate
 	case c.entry.tx.Announcement != nil:
 		c.receiver = l.pending
 		c.refuse(c.entry.tx.Announcement.Place(l.pending.Key))
@@ -205,6 +203,10 @@ func (p *Pool) Add(c *Candidate) {
 		}
 	case tx.Batch != nil:
 		s := p.placeBatch(c)
+		// Its signer may have seen the upgrade at a node that is ahead of this one.
+		if c.Admission == 0 && tx.CheckRules(p.registry.Versions.Rules) != nil {
+			c.Admission = Gap
+		}
 		if c.Admission == 0 {
 			s.extend(c.entry)
 		}

@@ -3,6 +3,8 @@ package mempool
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
 	"maps"
 	"testing"
 
@@ -95,10 +97,19 @@ type state struct {
 	frozen    map[string]bool
 	ran       map[txn.Session]uint64
 	links     map[place]route.Cursor
+	// moved has the peers whose deliveries the last block took, and reads counts the calls of Receiver.
+	before, mark route.Hash
+	moved        []string
+	reads        int
+}
+
+func (s *state) Moved(since route.Hash) (peers []string, all bool, mark route.Hash) {
+	return s.moved, since == route.Hash{} || since != s.before, s.mark
 }
 
 func (s *state) Registry() *registry.Registry { return s.registry }
 func (s *state) Receiver(peer string) (receiver route.Receiver, frozen, known bool) {
+	s.reads++
 	return s.receivers[peer], s.frozen[peer], true
 }
 func (s *state) Rewound(peer string, segment uint64) route.Receiver {
@@ -167,8 +178,9 @@ func (l *ledger) expectPending(peer string, want uint64) {
 func (l *ledger) run(txs ...*txn.Tx) {
 	l.t.Helper()
 	next := &state{
-		l.tip.registry, maps.Clone(l.tip.receivers), maps.Clone(l.tip.frozen), maps.Clone(l.tip.ran),
-		maps.Clone(l.tip.links),
+		registry: l.tip.registry, receivers: maps.Clone(l.tip.receivers), frozen: maps.Clone(l.tip.frozen),
+		ran: maps.Clone(l.tip.ran), links: maps.Clone(l.tip.links),
+		before: l.tip.mark, mark: sha256.Sum256([]byte(rand.Text())),
 	}
 	for _, tx := range txs {
 		if tx.Batch != nil {
@@ -182,7 +194,7 @@ func (l *ledger) run(txs ...*txn.Tx) {
 		if err != nil {
 			l.t.Fatalf("a block got a delivery that fails: %v", err)
 		}
-		next.receivers[peer] = intake.Next
+		next.receivers[peer], next.moved = intake.Next, append(next.moved, peer)
 		for _, cursor := range intake.Cursors {
 			next.links[place{peer, cursor.Segment}] = cursor
 		}

@@ -2,10 +2,8 @@ package mempool
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -49,34 +47,4 @@ func TestR19RotationsThatTheLedgerHasDoNotCountAgainstTheTerms(t *testing.T) {
 	if size := len(l.offered()[0].Raw); size > len(whole)/2 {
 		t.Errorf("a block would get %d bytes", size)
 	}
-}
-
-func TestR19APoolRefusesAnEarlierKeyThatOlderRulesWouldTake(t *testing.T) {
-	l := newLedger(t, "a")
-	l.expect(announcement(t, 2), Accepted)
-	last, _ := l.Route("a")
-	l.byPeer["a"].empty()
-	// This is the state of rules 3, after that announcement and the first rotation.
-	l.setReceiver(func(r *route.Receiver) {
-		r.Root, r.Key = rootOf(validator+1), route.HeldKey{Key: route.Key{Public: last.Key.Public}}
-	})
-	l.expect(announcement(t, 1), Duplicate)
-
-	// The admin sets the root by hand, which forgets the key.
-	l.setReceiver(func(r *route.Receiver) { r.Key = route.HeldKey{} })
-	l.expect(announcement(t, 1), Accepted)
-}
-
-func TestR19ARestartedPoolRefusesAnEarlierKeyThatOlderRulesWouldTake(t *testing.T) {
-	before, restarted := newLedger(t, "a"), newLedger(t, "a")
-	before.expect(announcement(t, 2), Accepted)
-	last, _ := before.Route("a")
-	restarted.setReceiver(func(r *route.Receiver) {
-		r.Root, r.Key = rootOf(validator+1), route.HeldKey{Key: route.Key{Public: last.Key.Public}}
-	})
-	var wrong error
-	if restarted.Admit(announcement(t, 1)).Admission == Accepted {
-		wrong = errors.New("it took the earlier key")
-	}
-	openbug.Shows(t, "Before rules 4 a faulty relay can bring back a peer's retired encryption key", wrong)
 }

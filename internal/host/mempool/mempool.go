@@ -43,6 +43,8 @@ type Config struct {
 type State interface {
 	Registry() *registry.Registry
 	Receiver(peer string) (receiver route.Receiver, frozen, known bool)
+	// Moved names the peers whose receivers may have changed since another state gave its mark, unless it sets all.
+	Moved(since route.Hash) (peers []string, all bool, mark route.Hash)
 	// Rewound is the receiver as it stood after a segment that it has, or as it stands if that link is not kept.
 	Rewound(peer string, segment uint64) route.Receiver
 	// Pardons reports whether a seal may be from before its source was thawed, and so cannot freeze it.
@@ -66,6 +68,8 @@ type Pool struct {
 	bySigner map[registry.Key]*signer
 	// records is the queue of other members' records.
 	records queue
+	// mark is what the state's Moved gave.
+	mark route.Hash
 	// delivered is the load of all lanes.
 	delivered load
 	// crowded means that more steps waited for the last block than it holds.
@@ -75,6 +79,8 @@ type Pool struct {
 type entry struct {
 	tx *txn.Tx
 	load
+	// blocks counts those that were made while it waited.
+	blocks int
 }
 
 type queue struct {
@@ -93,12 +99,17 @@ func (q *queue) push(e entry) {
 type lane struct {
 	queue
 	peer             string
-	newest           newestKey
 	maxDeliveryBytes uint64
 	included         uint64
 	pending          route.Receiver
 	// frozen also holds while evidence of a fork waits here: nothing after it could take effect.
 	frozen bool
+	// keyless says that the state has no encryption key of the peer.
+	keyless bool
+	// current says that the lane has had no entry since it was read, and that the state has not moved its receiver.
+	current bool
+	// reread says that it has been read since TakeMoved last gave it.
+	reread bool
 	// rehearse, if set, has had that many of the entries.
 	rehearse  func(*txn.Tx) error
 	rehearsed int
@@ -128,6 +139,9 @@ func (p *Pool) Advance(state State) {
 	steps := 0
 	for i, q := range queues {
 		steps += q.steps
+		for j := range q.entries {
+			q.entries[j].blocks++
+		}
 		if len(q.entries) > 0 {
 			heads[i] = q.entries[0].tx
 		}
@@ -157,7 +171,7 @@ func (p *Pool) Rewind(state State, orphans []*txn.Tx) {
 	p.adopt(state)
 	for _, tx := range slices.Backward(orphans) {
 		if q := p.queueOf(tx.Raw); q != nil {
-			q.entries = slices.Insert(q.entries, 0, entry{tx, loadOf(tx)})
+			q.entries = slices.Insert(q.entries, 0, entry{tx: tx, load: loadOf(tx)})
 		}
 	}
 	p.rebuild(nil)
@@ -175,21 +189,27 @@ func (p *Pool) Drop(lost []*txn.Tx) {
 // adopt takes a new state, and keeps the queues of the peers and signers that its registry has.
 func (p *Pool) adopt(state State) {
 	p.state = state
-	current := state.Registry()
-	if current == p.registry {
-		return
+	if current := state.Registry(); current != p.registry {
+		p.adoptRegistry(current)
 	}
-	oldLanes, oldSigners := p.byPeer, p.bySigner
-	p.registry, p.lanes, p.signers = current, nil, nil
-	p.byPeer, p.bySigner = map[string]*lane{}, map[registry.Key]*signer{}
-	for _, peer := range current.Peers {
-		l := oldLanes[peer.Name]
-		if l == nil {
-			l = &lane{peer: peer.Name}
+	moved, all, mark := state.Moved(p.mark)
+	p.mark = mark
+	for _, peer := range moved {
+		p.byPeer[peer].current = false
+	}
+	if all {
+		for _, l := range p.lanes {
+			l.current = false
 		}
-		l.maxDeliveryBytes = peer.Accept.DeliveryBytes
-		p.lanes, p.byPeer[peer.Name] = append(p.lanes, l), l
 	}
+}
+
+func (p *Pool) adoptRegistry(current *registry.Registry) {
+	if p.registry == nil || !registry.Shared(current.Peers, p.registry.Peers) {
+		p.adoptPeers(current.Peers)
+	}
+	oldSigners := p.bySigner
+	p.registry, p.signers, p.bySigner = current, nil, map[registry.Key]*signer{}
 	for _, node := range append([]registry.Node{{Key: current.Admin}}, current.Gateways...) {
 		if p.bySigner[node.Key] != nil {
 			continue
@@ -202,19 +222,37 @@ func (p *Pool) adopt(state State) {
 	}
 }
 
+func (p *Pool) adoptPeers(peers []registry.Peer) {
+	old := p.byPeer
+	p.lanes, p.byPeer = nil, make(map[string]*lane, len(peers))
+	for _, peer := range peers {
+		l := old[peer.Name]
+		if l == nil {
+			l = &lane{peer: peer.Name}
+		}
+		l.maxDeliveryBytes = peer.Accept.DeliveryBytes
+		p.lanes, p.byPeer[peer.Name] = append(p.lanes, l), l
+	}
+}
+
 // rebuild runs every queue on the state again, without the lost transactions.
 func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 	p.delivered = load{}
 	p.rebuildRecords(func(e entry) bool { return !lost[e.tx] })
 	for _, l := range p.lanes {
+		if l.rehearse, l.rehearsed = nil, 0; l.current && len(l.entries) == 0 {
+			continue
+		}
 		l.pending, l.frozen, _ = p.state.Receiver(l.peer)
-		l.included, l.rehearse, l.rehearsed = l.pending.Cursor.Segment, nil, 0
+		// The lane may outlast the state, whose memory its root must not hold on to.
+		l.pending.Root.Data = bytes.Clone(l.pending.Root.Data)
+		l.included, l.current, l.reread = l.pending.Cursor.Segment, true, true
+		l.keyless = l.pending.Key == route.HeldKey{}
 		for _, e := range l.empty() {
 			if !lost[e.tx] && !l.frozen {
 				_ = p.extend(l, e) // whatever the error, the delivery is no longer of use
 			}
 		}
-		l.newest.follow(l.pending)
 	}
 	for _, s := range p.signers {
 		clear(s.next)
@@ -244,6 +282,7 @@ func (p *Pool) receiverFor(l *lane, d *route.Delivery) route.Receiver {
 // extend queues a delivery that continues the pending cursor, or proves a fork. It cuts off the segments
 // that the ledger has, so that a relay cannot fill blocks with them.
 func (p *Pool) extend(l *lane, e entry) error {
+	l.current = false
 	if e.tx.Announcement != nil {
 		return p.extendKey(l, e)
 	}
@@ -266,7 +305,6 @@ func (p *Pool) extend(l *lane, e entry) error {
 			e.load = loadOf(e.tx)
 		}
 		l.pending = intake.Next
-		l.newest.follow(l.pending)
 	}
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
@@ -279,7 +317,7 @@ func (p *Pool) extendKey(l *lane, e entry) error {
 	if err != nil {
 		return err
 	}
-	l.pending.Key, l.newest = key, newestKey{key, l.pending.Root}
+	l.pending.Key = key
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil
@@ -360,10 +398,27 @@ func (p *Pool) Pending() []*txn.Tx {
 	return txs
 }
 
-// Size returns the number of transactions and their bytes.
+// PassedOver names the peers with a delivery for which a block had no room. The first block that a delivery waits
+// through says nothing, since it may have been cut before the delivery came.
+func (p *Pool) PassedOver() (peers []string) {
+	for _, l := range p.lanes {
+		if len(l.entries) > 0 && l.entries[0].blocks > 1 {
+			peers = append(peers, l.peer)
+		}
+	}
+	return peers
+}
+
+// Size returns the number of transactions that need a block, and their bytes. A peer's first key needs none: it is used
+// from the pool, and goes with the next block. A later key does, since the one before may have leaked.
 func (p *Pool) Size() (transactions, size int) {
 	for _, q := range p.queues() {
 		transactions, size = transactions+len(q.entries), size+q.bytes
+	}
+	for _, l := range p.lanes {
+		if l.keyless && len(l.entries) == 1 && l.entries[0].tx.Announcement != nil {
+			transactions, size = transactions-1, size-l.bytes
+		}
 	}
 	return transactions, size
 }
@@ -408,6 +463,16 @@ func (p *Pool) Routes() []Route {
 	routes := make([]Route, len(p.lanes))
 	for i, l := range p.lanes {
 		routes[i] = p.route(l)
+	}
+	return routes
+}
+
+// TakeMoved returns the routes that New, Advance, Rewind or Drop may have changed since it was last called.
+func (p *Pool) TakeMoved() (routes []Route) {
+	for _, l := range p.lanes {
+		if l.reread {
+			routes, l.reread = append(routes, p.route(l)), false
+		}
 	}
 	return routes
 }

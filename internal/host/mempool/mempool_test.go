@@ -159,6 +159,20 @@ func TestAQueueThatDoesNotMoveLapses(t *testing.T) {
 	l.expect(raw, Accepted)
 }
 
+func TestADeliveryThatWaitsThroughTwoBlocksIsPassedOver_R8(t *testing.T) {
+	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
+	l.expect(a.deliver(t, calls(1, 1)), Accepted)
+	for blocks, want := range []int{0, 0, 1} {
+		if got := l.PassedOver(); len(got) != want {
+			t.Errorf("after %d blocks, %v are passed over", blocks, got)
+		}
+		l.run()
+	}
+	if l.run(l.offered()...); l.PassedOver() != nil {
+		t.Error("a delivery that has run is passed over")
+	}
+}
+
 func TestOrphansGoAheadAfterAReorg(t *testing.T) {
 	l, a := newLedger(t, "a"), source{name: "a", validator: validator}
 	before := l.tip

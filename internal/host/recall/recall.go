@@ -15,7 +15,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -120,7 +119,7 @@ func (c *Calls) Complete(
 		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger,
 			place.Index, from, peer, to)
 	}
-	return c.status(b, &outcome), nil
+	return outcome.Status(c.ledger, b.height, b.timeMs), nil
 }
 
 // search reads the blocks around a key's date. The broker forgets no key whose call settled outside them.
@@ -173,26 +172,8 @@ func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error)
 			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
 		}
 		if outcome.Key == key && outcome.Pair.From == service {
-			return c.status(b, &outcome), nil
+			return outcome.Status(c.ledger, b.height, b.timeMs), nil
 		}
 	}
 	return nil, nil
-}
-
-func (c *Calls) status(b *block, o *event.Outcome) *ferryv1.CallStatus {
-	savedMs := b.timeMs - o.AgeMs
-	status := &ferryv1.CallStatus{
-		Stage: ferryv1.Stage_STAGE_SETTLED, Key: o.Key, Index: o.Index, ContentDigest: o.Digest[:],
-		Pair: &ferryv1.Pair{
-			From: c.ledger + "/" + o.Pair.From, To: o.Peer + "/" + o.Pair.To, Lane: uint32(o.Pair.Lane),
-		},
-		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs,
-		CancelSent:    o.CancelSent,
-		SettledHeight: b.height, SettledUnixMs: b.timeMs, Waived: o.Waived, Parent: event.ParentOf(c.ledger, o.Parent),
-		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
-	}
-	if o.Reason == contract.Executed {
-		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED
-	}
-	return status
 }

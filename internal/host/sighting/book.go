@@ -1,57 +1,53 @@
 // Package sighting keeps the latest attestations that a node has seen of its ledger's peers, and shows each
 // peer its own. A peer whose disks went back in time learns that from them, before it signs a second history.
-// Data from before a rotation can check only what the validators of its time signed, so nodes also leave the last
-// block of each earlier set with their peers.
 //
-// The book is written within a second of each change. A node that lacks an entry borrows it from the ledger's other
-// nodes, and meanwhile says that it has taken more than it can show.
+// They come in two ways. Each delivery has one: the book of those is written within a second, and a node that missed
+// one borrows it from its siblings. And each node leaves its own ledger's with two peers, its keepers, so that a block
+// is seen even if nothing is relayed. A node that has neither still says which segment its ledger has taken.
 package sighting
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-const (
-	// keptRoots is how many of a peer's trust roots have an entry. Handovers stand for the earlier ones.
-	keptRoots = 8
-	// writeGap follows each write, which costs as much as a small block.
-	writeGap = time.Second
-)
+// keptRoots is how many of a peer's trust roots have an entry. Handovers stand for the earlier ones.
+const keptRoots = 8
 
 // Config may be left zero, for a book that lives in memory and answers nobody.
 type Config struct {
 	File string
-	// Ledger is this node's, and Siblings are its other nodes.
+	// Ledger and Key are this node's, and Siblings are the ledger's other nodes.
 	Ledger   string
-	Siblings []ledger.Node
+	Siblings *ledger.List
+	Key      ed25519.PrivateKey
 	// LedgersOf names the ledgers that list a node with this key. Any member can list another's.
 	LedgersOf func(identity.PublicKey) []string
-	// Incoming returns the ledger's end of each route to it, and fails while the node has no state. The host sets it.
-	Incoming func() ([]route.Receiver, error)
+	// Incoming returns the ledger's end of the routes from some peers. Moved names those for which that may have
+	// changed since it returned a mark, and all for the zero mark. Both fail while the node has no state. The host sets
+	// them.
+	Incoming func(peers ...string) ([]route.Receiver, error)
+	Moved    func(since route.Hash) (peers []string, mark route.Hash, err error)
 	// Hear, if set, gets members' records that the ledger could not take, since they say where its witnesses are.
 	Hear func(untrusted [][]byte)
-	// Keepers, if set, lists the nodes with which this one, under Key, leaves its ledger's handovers.
-	Keepers func() []ledger.Node
-	Key     ed25519.PrivateKey
+	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of
+	// that peer's nodes.
+	Keepers func() [][]ledger.Node
+	// Proceed, if set, gets the names of members that the node is not to wait for.
+	Proceed func(without []string) error
+	// Admin may name them. The host puts the admin in the ledger's state before this one.
+	Admin func() identity.PublicKey
 }
 
 // Book is safe for concurrent use.
@@ -60,14 +56,14 @@ type Book struct {
 	logger *slog.Logger
 
 	mu sync.Mutex
-	// byPeer has each peer's entries, oldest first.
-	byPeer  map[string][]entry
-	changed bool
-	// unwritten is raised with changed, and published with each block.
+	// byPeer has each peer's entries, oldest first, and changed has those of the peers that the file lacks.
+	byPeer, changed map[string][]entry
+	// unwritten is raised with changed, and published with each block that may have taken a delivery.
 	unwritten, published wake.Signal
-	// rotations are the heights of this ledger's own, and rotated is raised when there are more.
-	rotations []uint64
-	rotated   wake.Signal
+
+	own own
+	// behind is set while the node knows that its state is not its ledger's last.
+	behind atomic.Bool
 
 	// keeping is held while a list of handovers is replaced.
 	keeping sync.Mutex
@@ -84,25 +80,23 @@ type entry struct {
 	Attestation []byte `json:"attestation"`
 }
 
-// Open reads the file. One that is damaged gives an empty book.
+// Open reads the file, as far as any damage.
 func Open(config Config, logger *slog.Logger) *Book {
-	b := &Book{
-		config: config, logger: logger,
-		rotated: wake.NewSignal(), unwritten: wake.NewSignal(), published: wake.NewSignal(),
+	b := &Book{config: config, logger: logger, unwritten: wake.NewSignal(), published: wake.NewSignal()}
+	for i := range b.own.untold {
+		b.own.untold[i] = wake.NewSignal()
 	}
-	stored, err := os.ReadFile(config.File)
-	if err == nil {
-		err = json.Unmarshal(stored, &b.byPeer)
-	}
+	byPeer, err := readBook(config.File)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("cannot read what was last seen of other ledgers", "file", config.File, "error", err)
+		logger.Warn("cannot read all that was last seen of other ledgers", "file", config.File, "error", err)
 	}
-	if err != nil || b.byPeer == nil {
-		b.byPeer = map[string][]entry{}
-	}
+	b.byPeer, b.changed = byPeer, map[string][]entry{}
 	b.measureLists()
 	return b
 }
+
+// SetBehind says whether the node knows of blocks that its state lacks. Its word then clears no peer.
+func (b *Book) SetBehind(is bool) { b.behind.Store(is) }
 
 // Note takes a delivery that a root has been found to attest. It keeps none of the delivery's memory.
 func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
@@ -110,7 +104,7 @@ func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
 	defer b.mu.Unlock()
 	if e, segment := b.entryOf(delivery.Seal.Source, root), delivery.Seal.Head.Segment; segment > e.Segment {
 		e.Segment, e.Attestation = segment, bytes.Clone(delivery.Proof.Attestation)
-		b.markChanged()
+		b.markChanged(delivery.Seal.Source)
 	}
 }
 
@@ -125,8 +119,8 @@ func (b *Book) entryOf(peer string, root route.TrustRoot) *entry {
 	return &entries[at]
 }
 
-func (b *Book) markChanged() {
-	b.changed = true
+func (b *Book) markChanged(peer string) {
+	b.changed[peer] = b.byPeer[peer]
 	wake.Raise(b.unwritten)
 }
 
@@ -137,36 +131,4 @@ func (b *Book) attestationsOf(peer string) (attestations [][]byte) {
 		attestations = append(attestations, e.Attestation)
 	}
 	return attestations
-}
-
-// Run keeps the file up to date until ctx ends, and once more then.
-func (b *Book) Run(ctx context.Context) {
-	for stopping := b.config.File == ""; !stopping; wake.Sleep(ctx, writeGap) {
-		select {
-		case <-b.unwritten:
-		case <-ctx.Done():
-			stopping = true
-		}
-		if err := b.write(); err != nil {
-			b.logger.Warn("cannot record what was last seen of other ledgers", "error", err)
-		}
-	}
-}
-
-func (b *Book) write() error {
-	b.mu.Lock()
-	if !b.changed {
-		b.mu.Unlock()
-		return nil
-	}
-	encoded, _ := json.Marshal(b.byPeer) // every field has a type that marshals
-	b.changed = false
-	b.mu.Unlock()
-	err := files.Replace(vfs.Default, b.config.File, encoded)
-	if err != nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.markChanged()
-	}
-	return err
 }

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -19,7 +18,7 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -44,7 +43,9 @@ func TestEachLedgerIsShownItsOwnLatestForEachRoot(t *testing.T) {
 		note("port", root, 10*uint64(root)+1)
 	}
 	note("bank", 1, 7)
-	must(t, book.write())
+	ended, end := context.WithCancel(t.Context())
+	end()
+	book.Run(ended)
 
 	services := connect.NewServer()
 	Open(config, quiet).Register(services)
@@ -75,11 +76,14 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 		LedgersOf: func(key identity.PublicKey) []string { return nodes[key] },
 	}, slog.New(slog.DiscardHandler))
 	list := func(size int, heights ...uint64) *sightingv1.KeepRequest {
-		list, err := listHandovers(heights, func(height uint64) (*ledgerv1.Block, error) {
-			return &ledgerv1.Block{Attestation: append(fmt.Append(nil, height), make([]byte, size)...)}, nil
-		})
-		must(t, err)
-		return list
+		var handovers []*sightingv1.Handover
+		for _, height := range heights {
+			handovers = append(handovers, &sightingv1.Handover{
+				Height: height, TimeUnixMs: int64(height),
+				Attestation: append(fmt.Append(nil, height), make([]byte, size)...),
+			})
+		}
+		return listOf(handovers)
 	}
 	expect := func(from uint64, want string) {
 		t.Helper()
@@ -109,4 +113,9 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 	delete(nodes, sound)
 	must(t, book.keep("port", successor, list(0, 10, 20, 30, 40)))
 	expect(21, "[30]")
+
+	recovered := list(0, 10, 25)
+	recovered.Handovers[1].TimeUnixMs = 41
+	must(t, book.keep("port", successor, recovered))
+	expect(21, "[25]")
 }

@@ -20,6 +20,7 @@ func TestAMembersListsMakeNoLargerAnswerThanIsChargedFor(t *testing.T) {
 	}
 	handover := &sightingv1.Handover{Height: 1, Attestation: make([]byte, limit.AttestationBytes)}
 	for node := range byte(mostAttestations + 8) {
+		handover.Attestation[0] = node
 		must(t, book.keep("bank", identity.PublicKey{node},
 			&sightingv1.KeepRequest{Handovers: []*sightingv1.Handover{handover}}))
 	}

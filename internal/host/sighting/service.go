@@ -2,19 +2,15 @@ package sighting
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect/v2"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
-	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
-	"tidewater.example/ferry/internal/wire/limit"
 )
 
 // mostAttestations bounds an answer: one for each kept root, and a handover from each of several nodes.
@@ -24,8 +20,8 @@ const mostAttestations = 4 * keptRoots
 func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	sightingv1connect.RegisterSightingServiceHandler(handlers, service{b})
-	rpcserver.Guard(server, handlers, func(ctx context.Context, _ string, serve func() error) error {
-		if len(b.ledgersOfCaller(ctx)) == 0 {
+	rpcserver.Guard(server, handlers, func(ctx context.Context, procedure string, serve func() error) error {
+		if procedure != sightingv1connect.SightingServiceProceedProcedure && len(b.ledgersOfCaller(ctx)) == 0 {
 			return connect.NewError(connect.CodePermissionDenied, "only a ledger's nodes may ask what was seen of it")
 		}
 		return serve()
@@ -58,13 +54,13 @@ func (s service) Attestations(
 	response := new(sightingv1.AttestationsResponse)
 	// The cursor is read first, so that the book is no older than it.
 	if named != "" && named != s.config.Ledger {
-		incoming, err := s.config.Incoming()
-		response.Unsure = err != nil
-		for _, r := range incoming {
-			if r.Source == named {
-				response.Taken = r.Cursor.Segment
-			}
+		behind := s.behind.Load()
+		incoming, err := s.config.Incoming(named)
+		if err == nil {
+			response.Taken = incoming[0].Cursor.Segment
 		}
+		behind = behind || s.behind.Load()
+		response.Unsure, response.Founding = behind || err != nil, !behind && err != nil
 	}
 	for _, subject := range subjects {
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)
@@ -88,43 +84,22 @@ func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (_ *
 	return &sightingv1.KeepResponse{}, err
 }
 
+func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest) (*sightingv1.ProceedResponse, error) {
+	if s.config.Proceed == nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node never waits for other members")
+	}
+	caller, shown := rpcserver.Caller(ctx)
+	if !shown || caller != identity.Public(s.config.Key) && caller != s.config.Admin() {
+		return nil, connect.NewError(connect.CodePermissionDenied,
+			"this takes the node's own key, or the admin key that its data has")
+	}
+	if err := s.config.Proceed(request.GetWithout()); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	s.logger.Warn("not waiting for the members that its operator has named", "members", request.GetWithout())
+	return &sightingv1.ProceedResponse{}, nil
+}
+
 func bounded(attestations [][]byte) [][]byte {
 	return attestations[:min(len(attestations), mostAttestations)]
-}
-
-// Question says how far a ledger's data goes: to a block, and on its route to the ledger that is asked, to a segment.
-type Question struct {
-	Ledger       string
-	Height, Head uint64
-}
-
-// Ask returns what a node says that it has seen of a ledger, one of whose nodes has this key. With that it fails, if
-// the node may have seen more than it shows.
-func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Question) (untrusted [][]byte, err error) {
-	link, err := dial(node, key)
-	if err != nil {
-		return nil, err
-	}
-	defer link.Close()
-	response, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
-		&sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger})
-	// Two founders have no state to go by, and a newcomer is a stranger until it has joined.
-	founding := q.Height == 0
-	switch {
-	case founding && connect.CodeOf(err) == connect.CodePermissionDenied:
-		err = nil
-	case response.GetUnsure() && !founding:
-		err = errors.New("it is starting or catching up")
-	case response.GetTaken() > q.Head:
-		err = fmt.Errorf("it says that it has taken segment %d of this ledger, and this data has made %d",
-			response.GetTaken(), q.Head)
-	}
-	return bounded(response.GetAttestations()), err
-}
-
-func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
-	return rpc.NewMuxClient(rpc.ClientConfig{
-		Address: node.Address, Server: node.Key, Key: key,
-		MaxMessageBytes: mostAttestations * (limit.AttestationBytes + 8),
-	})
 }

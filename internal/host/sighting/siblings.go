@@ -12,42 +12,63 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Published says that the ledger has another block. It does not wait.
-func (b *Book) Published() { wake.Raise(b.published) }
-
 // Borrow copies from the ledger's other nodes what they saw of each delivery that this one never admitted, until ctx
 // ends. A node that has caught up, or lost its disk, is then as good a witness as they are.
 func (b *Book) Borrow(ctx context.Context, verifiers *route.Verifiers) {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	stop := func() {}
+	defer b.config.Siblings.Watch(func(siblings []ledger.Node) {
+		stop()
+		listed, cancel := context.WithCancel(ctx)
+		stop = cancel
+		for _, sibling := range siblings {
+			copying.Go(func() { b.copyLists(listed, sibling) })
+		}
+	})()
 	// borrowed has each route's cursor when most siblings were last asked about it.
 	borrowed := map[string]uint64{}
-	for ; len(b.config.Siblings) > 0; wake.Sleep(ctx, writeGap) {
+	for since := (route.Hash{}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-b.published:
 		}
+		siblings := b.config.Siblings.Get()
+		if len(siblings) == 0 {
+			continue
+		}
 		var unseen []route.Receiver
-		incoming, _ := b.config.Incoming()
+		peers, mark, _ := b.config.Moved(since) // A failure gives the zero mark.
+		incoming, err := b.config.Incoming(peers...)
 		for _, r := range incoming {
 			if r.Cursor.Segment > max(borrowed[r.Source], b.lastSegment(r.Source)) {
 				unseen = append(unseen, r)
 			}
 		}
-		if len(unseen) == 0 || 2*b.borrowFromAll(ctx, verifiers, unseen) < len(b.config.Siblings) {
-			continue
+		if len(unseen) > 0 && 2*b.borrowFromAll(ctx, verifiers, siblings, unseen) < len(siblings) {
+			wake.Raise(b.published)
+		} else if err == nil {
+			since = mark
+			for _, r := range unseen {
+				borrowed[r.Source] = r.Cursor.Segment
+			}
 		}
-		for _, r := range unseen {
-			borrowed[r.Source] = r.Cursor.Segment
+		// With no mark, as under rules 4, each look reads every route.
+		if len(unseen) > 0 || mark == (route.Hash{}) {
+			wake.Sleep(ctx, writeGap)
 		}
 	}
 }
 
-func (b *Book) borrowFromAll(ctx context.Context, verifiers *route.Verifiers, routes []route.Receiver) (answers int) {
+func (b *Book) borrowFromAll(
+	ctx context.Context, verifiers *route.Verifiers, siblings []ledger.Node, routes []route.Receiver,
+) (answers int) {
 	ctx, cancel := context.WithTimeout(ctx, tellWithin)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, sibling := range b.config.Siblings {
+	for _, sibling := range siblings {
 		asking.Go(func() {
 			if b.borrowFrom(ctx, verifiers, sibling, routes) == nil {
 				mu.Lock()
@@ -92,7 +113,7 @@ func (b *Book) adopt(verifiers *route.Verifiers, r route.Receiver, untrusted []b
 	e := b.entryOf(r.Source, r.Root)
 	if held, err := verifiers.Attested(r.Root, e.Attestation); err != nil || offered.Height > held.Height {
 		e.Attestation = bytes.Clone(untrusted)
-		b.markChanged()
+		b.markChanged(r.Source)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -26,7 +27,7 @@ import (
 var discard = slog.New(slog.DiscardHandler)
 
 // serve answers from a book until the test ends.
-func serve(t *testing.T, book *Book) ledger.Node {
+func serve(t testing.TB, book *Book) ledger.Node {
 	services, key := connect.NewServer(), identity.NewKey()
 	book.Register(services)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
@@ -43,7 +44,8 @@ func serve(t *testing.T, book *Book) ledger.Node {
 func ofCustoms(root route.TrustRoot, callers ...string) Config {
 	return Config{
 		Ledger: "customs", Key: identity.NewKey(), LedgersOf: func(identity.PublicKey) []string { return callers },
-		Incoming: func() ([]route.Receiver, error) {
+		Moved: func(route.Hash) ([]string, route.Hash, error) { return []string{"port"}, route.Hash{}, nil },
+		Incoming: func(...string) ([]route.Receiver, error) {
 			return []route.Receiver{{Source: "port", Root: root, Cursor: route.Cursor{Segment: 5}}}, nil
 		},
 	}
@@ -89,18 +91,25 @@ func TestALedgerThatListsAnothersKeyHidesNothingFromIt(t *testing.T) {
 }
 
 func TestANodeThatMayHaveTakenMoreThanItShowsHasNotAnswered(t *testing.T) {
-	config := ofCustoms(route.TrustRoot{}, "port")
-	_, err := Ask(t.Context(), serve(t, Open(config, discard)), config.Key, Question{"port", 8, 4})
-	if err == nil || !strings.Contains(err.Error(), "has taken segment 5") {
+	config, old := ofCustoms(route.TrustRoot{}, "port"), Question{Ledger: "port", Height: 8, Head: 4}
+	_, err := Ask(t.Context(), serve(t, Open(config, discard)), config.Key, old)
+	if !errors.Is(err, ErrTookMore) || !strings.Contains(err.Error(), "has taken segment 5") {
 		t.Errorf("a node with an empty book: %v", err)
 	}
-	config.Incoming = func() ([]route.Receiver, error) { return nil, errors.New("no state") }
+	config.Incoming = func(...string) ([]route.Receiver, error) { return nil, errors.New("no state") }
 	node := serve(t, Open(config, discard))
-	if _, err := Ask(t.Context(), node, config.Key, Question{"port", 8, 4}); err == nil {
+	if _, err := Ask(t.Context(), node, config.Key, old); err == nil {
 		t.Error("a node with no state answered")
 	}
 	if _, err := Ask(t.Context(), node, config.Key, Question{Ledger: "port"}); err != nil {
 		t.Errorf("one founder does not answer another: %v", err)
+	}
+	for name, config := range map[string]Config{"empty": config, "old": ofCustoms(route.TrustRoot{}, "port")} {
+		book := Open(config, discard)
+		book.SetBehind(true)
+		if _, err := Ask(t.Context(), serve(t, book), config.Key, Question{Ledger: "port", Head: 5}); err == nil {
+			t.Errorf("a node answered that knows its data to be %s", name)
+		}
 	}
 }
 
@@ -116,18 +125,39 @@ func TestAnEmptyBookBorrowsTheLatestTrueSightingOfItsSiblings(t *testing.T) {
 	for _, seen := range [][]byte{block(7), block(9), []byte("forged")} {
 		sibling := Open(config, discard)
 		sibling.see("port", root, seen)
-		config.Siblings = append(config.Siblings, serve(t, sibling))
+		config.Siblings = live.Of(append(config.Siblings.Get(), serve(t, sibling)))
 	}
 	book := Open(config, discard)
 	var borrowing sync.WaitGroup
 	t.Cleanup(borrowing.Wait)
 	borrowing.Go(func() { book.Borrow(t.Context(), attest.NewVerifiers()) })
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		book.Published()
+		book.Published(numbered(1), nil)
 		if held := book.attestationsOf("port"); len(held) == 1 && bytes.Equal(held[0], block(9)) {
 			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("the book has %q", held)
 		}
+	}
+}
+
+func TestOnlyANodesOperatorNamesAbsentMembers(t *testing.T) {
+	config, admin := ofCustoms(route.TrustRoot{}, "customs"), identity.NewKey()
+	named := make(chan []string, 3)
+	config.Admin = func() identity.PublicKey { return identity.Public(admin) }
+	config.Proceed = func(without []string) error {
+		named <- without
+		return nil
+	}
+	node := serve(t, Open(config, discard))
+	err := Proceed(t.Context(), node, identity.NewKey(), []string{"bank"})
+	if connect.CodeOf(err) != connect.CodePermissionDenied || len(named) > 0 {
+		t.Errorf("a sibling got %v", err)
+	}
+	for _, key := range []ed25519.PrivateKey{admin, config.Key} {
+		must(t, Proceed(t.Context(), node, key, []string{"bank"}))
+	}
+	if len(named) != 2 {
+		t.Errorf("the node heard %d of 2", len(named))
 	}
 }

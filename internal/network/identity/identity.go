@@ -74,7 +74,7 @@ func CreateKey(path string) (PublicKey, error) {
 
 // LoadKey reads a key that WriteKey stored.
 func LoadKey(path string) (ed25519.PrivateKey, error) {
-	text, err := ReadSecret(path)
+	text, err := readSecretText(path)
 	if err != nil {
 		return nil, err
 	}

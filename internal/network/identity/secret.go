@@ -12,6 +12,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"tidewater.example/ferry/internal/network/textfile"
 )
 
 const (
@@ -103,6 +105,14 @@ func ReadSecret(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
+func readSecretText(path string) ([]byte, error) {
+	file, err := ReadSecret(path)
+	if err != nil {
+		return nil, err
+	}
+	return textfile.Decode(file)
+}
+
 // TokenHash is the SHA-256 of an app's bearer token, which is all that a ledger learns of it. Its
 // text form is 64 hexadecimal digits.
 type TokenHash [sha256.Size]byte
@@ -115,7 +125,7 @@ func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }
 
 // LoadToken reads a token from a secret file.
 func LoadToken(path string) (string, error) {
-	text, err := ReadSecret(path)
+	text, err := readSecretText(path)
 	return strings.TrimSpace(string(text)), err
 }
 

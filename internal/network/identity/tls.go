@@ -13,6 +13,7 @@ import (
 	"math/big"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,12 +28,26 @@ func ServerTLS(key ed25519.PrivateKey, host string, askClient bool) (*tls.Config
 	return config, err
 }
 
+// lastClient spares a process, which has one key, the signing of a certificate for each server that it dials.
+var lastClient atomic.Pointer[client]
+
+type client struct {
+	key  ed25519.PrivateKey
+	base *tls.Config
+}
+
 // ClientTLS accepts only a server that holds the pinned key. With a nil key the client is anonymous.
 func ClientTLS(key ed25519.PrivateKey, pinned PublicKey) (*tls.Config, error) {
-	config, err := baseTLS(key, "")
-	if err != nil {
-		return nil, err
+	last := lastClient.Load()
+	if last == nil || !last.key.Equal(key) {
+		base, err := baseTLS(key, "")
+		if err != nil {
+			return nil, err
+		}
+		last = &client{key, base}
+		lastClient.Store(last)
 	}
+	config := last.base.Clone()
 	// The pin replaces the chain check. The handshake still proves that the server holds the key.
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {

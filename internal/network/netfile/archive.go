@@ -7,6 +7,10 @@ import (
 	"strings"
 )
 
+// WithheldArchive stands for a ledger's archive in a file that was fetched, since anyone may fetch one. A node that
+// finds it asks the ledger's other nodes. It has the form of a bucket, so that every release can read the file.
+const WithheldArchive = "https://withheld.invalid/ask-the-other-nodes"
+
 // ArchiveURL returns the bucket of the ledger's archive, or nil if that is a directory.
 func (l *Ledger) ArchiveURL() (*url.URL, error) {
 	if !strings.Contains(l.Archive, "://") {

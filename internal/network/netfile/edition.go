@@ -92,7 +92,7 @@ func (n *Network) Add(part *Network, edition int) error {
 }
 
 // Share is the part of the network that belongs to whoever has the keys in layout, as it is now and with
-// no history: a member's file for a newcomer. It leaves out services and tokens, which no peer needs.
+// no history: a member's file for a newcomer. It leaves out services, tokens and the archive, which no peer needs.
 //
 // A relay's key may have moved to its machine, so the share has every relay that is not named after another party.
 func (n *Network) Share(layout Layout) *Network {
@@ -112,6 +112,7 @@ func (n *Network) Share(layout Layout) *Network {
 		}
 		l.Validators = l.LatestValidators()
 		l.Joined, l.Rotations, l.FormerGateways, l.Services, l.Tokens = 0, nil, nil, nil, nil
+		l.Archive, l.ArchiveVersioned = "", false
 		l.Gateways = slices.Clone(l.Gateways)
 		for i := range l.Gateways {
 			l.Gateways[i].Joined = 0
@@ -133,7 +134,7 @@ func (n *Network) Share(layout Layout) *Network {
 }
 
 func sameLedger(a, b Ledger) bool {
-	a.Joined, b.Joined = 0, 0
+	a.Joined, a.Archive, a.ArchiveVersioned = b.Joined, b.Archive, b.ArchiveVersioned
 	first, firstErr := toml.Marshal(a)
 	second, secondErr := toml.Marshal(b)
 	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)

@@ -28,9 +28,9 @@ func (n *Network) Genesis(l *Ledger) registry.Genesis {
 		}
 	}
 	slices.SortFunc(genesis.Peers, func(a, b registry.Peer) int { return cmp.Compare(a.Name, b.Name) })
-	for _, m := range n.Members {
-		if m.Joined <= l.Joined {
-			genesis.Members = append(genesis.Members, n.Record(m.Name))
+	for i, record := range n.Records() {
+		if n.Members[i].Joined <= l.Joined {
+			genesis.Members = append(genesis.Members, record)
 		}
 	}
 	slices.SortFunc(genesis.Members, func(a, b *member.Record) int { return cmp.Compare(a.Name, b.Name) })

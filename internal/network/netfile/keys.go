@@ -15,7 +15,7 @@ import (
 var ErrKeyElsewhere = errors.New("it runs elsewhere")
 
 // SigningKeys is the directory of the validator keys with which a ledger's node signs. A simulated
-// ledger's one node holds them all. A CometBFT node holds only its own, past and present.
+// ledger's one node holds them all. A CometBFT node holds only its own.
 func (l Layout) SigningKeys(ledger *Ledger, node int) string {
 	if ledger.Traits().Consensus {
 		return filepath.Join(l.ProcessKeys(ledger.Nodes[node].Name), "validators")
@@ -57,6 +57,15 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 	}
 	return identity.PublicKey{},
 		fmt.Errorf("no node of ledger %s keeps validator key %s in %s: %w", ledger.Name, old, l.Keys, ErrKeyElsewhere)
+}
+
+// DeleteValidator takes a validator key from this machine's nodes, and reports whether any had it.
+func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey) (held bool, err error) {
+	for node := l.Holder(ledger, key); node >= 0 && err == nil; node = l.Holder(ledger, key) {
+		dir := l.SigningKeys(ledger, node)
+		held, err = true, errors.Join(os.Remove(keyFile(dir, key)), identity.SyncDir(dir))
+	}
+	return held, err
 }
 
 func keyFile(dir string, key identity.PublicKey) string {

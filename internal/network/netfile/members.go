@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/pelletier/go-toml/v2"
@@ -28,7 +27,7 @@ type Member struct {
 
 // Member returns the named member, or nil.
 func (n *Network) Member(name string) *Member {
-	return first(n.Members, func(m Member) bool { return m.Name == name })
+	return first(n.Members, func(m *Member) bool { return m.Name == name })
 }
 
 // Owner returns the member that may publish a process of this name, or "".
@@ -79,6 +78,7 @@ func (n *Network) Part(name string) *Network {
 		for i := range l.Nodes {
 			l.Nodes[i].Chain = nil
 		}
+		l.Archive = ""
 		for _, gateway := range found.Gateways {
 			gateway.Joined = 0
 			if member.Owns(name, gateway.Name) {
@@ -136,12 +136,7 @@ func (n *Network) With(records ...*member.Record) *Network {
 			continue
 		}
 		if next == n {
-			next = &Network{
-				Name: n.Name, Members: slices.Clone(n.Members), Relays: slices.Clone(n.Relays),
-				FormerRelays: n.FormerRelays,
-				Ledgers:      slices.Clone(n.Ledgers), written: n.Written(), records: map[string]*member.Record{},
-			}
-			maps.Copy(next.records, n.records)
+			next = n.overlay()
 		}
 		next.lay(record)
 	}
@@ -169,7 +164,7 @@ func (n *Network) lay(record *member.Record) {
 		part.Relays...)
 	for _, published := range part.Ledgers {
 		if n.Ledger(record.Name) == nil {
-			published.Validators, published.TrustRoot = nil, nil
+			published.Claimed, published.Validators, published.TrustRoot = published.Validators, nil, nil
 			n.Ledgers = append(n.Ledgers, published)
 		}
 		l := n.Ledger(record.Name)
@@ -195,30 +190,52 @@ func (n Node) Same(other Node) bool {
 }
 
 func (c *checker) members(n *Network) {
+	alone, nested := n.byMember(), nestedIn(n.parties())
 	for i, m := range n.Members {
 		at := fmt.Sprintf("members[%d].", i)
 		c.name(at+"name", "member", m.Name)
 		c.key(at+"key", m.Key)
 		c.within(at+"joined", int64(m.Joined), 0, maxEdition)
-		c.add(at+"name", n.Part(m.Name).CheckPart(m.Name))
-		c.add(at+"name", n.CheckMemberName(m.Name))
+		c.add(at+"name", alone[m.Name].Part(m.Name).CheckPart(m.Name))
+		if nested[m.Name] {
+			c.add(at+"name", n.CheckMemberName(m.Name))
+		}
 		if m.FirstRecord != "" {
-			_, err := PartOf(n.Record(m.Name))
+			_, err := PartOf(alone[m.Name].Record(m.Name))
 			c.add(at+"first_record", err)
 		}
 	}
 }
 
-// CheckMemberName refuses a name that would let two parties give their processes the same names.
-func (n *Network) CheckMemberName(name string) error {
-	var others []string
+func (n *Network) parties() (names []string) {
 	for _, m := range n.Members {
-		others = append(others, m.Name)
+		names = append(names, m.Name)
 	}
 	for i := range n.Ledgers {
-		others = append(others, n.Ledgers[i].Name)
+		names = append(names, n.Ledgers[i].Name)
 	}
-	for _, other := range others {
+	return names
+}
+
+// nestedIn is true of each of the names that owns another, or that another owns.
+func nestedIn(names []string) map[string]bool {
+	nested := make(map[string]bool, len(names))
+	for _, name := range names {
+		nested[name] = false
+	}
+	for _, name := range names {
+		for owner := range member.Owners(name) {
+			if _, listed := nested[owner]; listed {
+				nested[owner], nested[name] = true, true
+			}
+		}
+	}
+	return nested
+}
+
+// CheckMemberName refuses a name that would let two parties give their processes the same names.
+func (n *Network) CheckMemberName(name string) error {
+	for _, other := range n.parties() {
 		if member.Owns(name, other) || member.Owns(other, name) {
 			return fmt.Errorf("%s and %s could give their processes the same names", name, other)
 		}

@@ -81,6 +81,9 @@ type Ledger struct {
 
 	// Retired is set by the member's record. Nobody need reach the ledger any more.
 	Retired bool `toml:"-"`
+	// Claimed takes the place of Validators if the ledger is known only from its member's record. It is as good as
+	// that record's list of nodes, and proves no call.
+	Claimed []identity.PublicKey `toml:"-"`
 }
 
 // Node is a process that runs a ledger: the only one if simulated, a validator on CometBFT, or an adapter.
@@ -143,7 +146,12 @@ func (l *Ledger) Finality() time.Duration { return time.Duration(l.FinalityMS) *
 func (l *Ledger) BlockBytes() int { return l.BlockMiB << 20 }
 
 // MakesEmptyBlocks reports whether a block is made when there is nothing to put in it.
-func (l *Ledger) MakesEmptyBlocks() bool { return l.EmptyBlocks == nil || *l.EmptyBlocks }
+func (l *Ledger) MakesEmptyBlocks() bool {
+	if l.EmptyBlocks == nil {
+		return !l.Traits().Consensus
+	}
+	return *l.EmptyBlocks
+}
 
 // Assists reports whether a simulated ledger may use its knowledge of its own schedule.
 func (l *Ledger) Assists() bool { return l.Assist == nil || *l.Assist }
@@ -158,27 +166,29 @@ func (l *Ledger) LatestValidators() []identity.PublicKey {
 
 // Ledger returns the named ledger, or nil.
 func (n *Network) Ledger(name string) *Ledger {
-	return first(n.Ledgers, func(l Ledger) bool { return l.Name == name })
+	return first(n.Ledgers, func(l *Ledger) bool { return l.Name == name })
 }
 
 // Relay returns the named relay, or nil.
 func (n *Network) Relay(name string) *Relay {
-	return first(n.Relays, func(r Relay) bool { return r.Name == name })
+	return first(n.Relays, func(r *Relay) bool { return r.Name == name })
 }
 
 // Node returns the named node, or nil.
 func (l *Ledger) Node(name string) *Node {
-	return first(l.Nodes, func(n Node) bool { return n.Name == name })
+	return first(l.Nodes, func(n *Node) bool { return n.Name == name })
 }
 
 // Gateway returns the named gateway, or nil.
 func (l *Ledger) Gateway(name string) *Gateway {
-	return first(l.Gateways, func(g Gateway) bool { return g.Name == name })
+	return first(l.Gateways, func(g *Gateway) bool { return g.Name == name })
 }
 
-func first[Entry any](list []Entry, matches func(Entry) bool) *Entry {
-	if at := slices.IndexFunc(list, matches); at >= 0 {
-		return &list[at]
+func first[Entry any](list []Entry, matches func(*Entry) bool) *Entry {
+	for i := range list {
+		if matches(&list[i]) {
+			return &list[i]
+		}
 	}
 	return nil
 }

@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -29,18 +32,25 @@ func readRecords(path string) (records []*member.Record, err error) {
 		if filepath.Ext(entry.Name()) != recordExtension {
 			continue
 		}
-		file := filepath.Join(recordsDir(path), entry.Name())
-		raw, err := os.ReadFile(file)
+		record, err := readRecord(filepath.Join(recordsDir(path), entry.Name()))
 		if err != nil {
 			return nil, err
-		}
-		record, err := member.Decode(raw)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w; delete the file, and the record is fetched again", file, err)
 		}
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+func readRecord(file string) (*member.Record, error) {
+	raw, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	record, err := member.Decode(raw)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; delete the file, and the record is fetched again", file, err)
+	}
+	return record, nil
 }
 
 // Kept returns a member's record from beside the network file, or nil if none there can be read.
@@ -50,25 +60,24 @@ func Kept(path, name string) *member.Record {
 	return record
 }
 
-// Keep stores an approved record beside the network file, where Load finds it, unless a later one is there.
-func Keep(path string, record *member.Record) error {
-	if held := Kept(path, record.Name); held != nil && errors.Is(record.Follows(held), member.ErrOld) {
+// keptAtOnce lets many records share a wait for the disk.
+const keptAtOnce = 128
+
+// Keep stores approved records of different members beside the network file, where Load finds them. A later record
+// that is there stays.
+func Keep(path string, records ...*member.Record) error {
+	if len(records) == 0 {
 		return nil
 	}
-	return writePublic(recordFile(path, record.Name), record.Encode())
-}
-
-// Stamp differs whenever what Load would return may differ.
-func Stamp(path string) (stamp string) {
-	files := []string{path}
-	entries, _ := os.ReadDir(recordsDir(path)) // Load reports what is wrong.
-	for _, entry := range entries {
-		files = append(files, filepath.Join(recordsDir(path), entry.Name()))
+	if err := identity.MakeDirs(recordsDir(path), 0o755); err != nil {
+		return err
 	}
-	for _, file := range files {
-		if info, err := os.Stat(file); err == nil {
-			stamp += fmt.Sprintln(info.ModTime().UnixNano(), info.Size(), info.Mode())
+	var writing errgroup.Group
+	writing.SetLimit(keptAtOnce)
+	for _, record := range records {
+		if held := Kept(path, record.Name); held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
+			writing.Go(func() error { return replace(recordFile(path, record.Name), record.Encode()) })
 		}
 	}
-	return stamp
+	return errors.Join(writing.Wait(), identity.SyncDir(recordsDir(path)))
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"tidewater.example/ferry/internal/network/textfile"
 )
 
 // Text is a valid TOML file whose lists of tables can be changed in place. An edit only ever inserts,
@@ -24,7 +24,7 @@ type Text struct {
 
 // NewText takes a file that Decode accepts.
 func NewText(file []byte) (*Text, error) {
-	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	data, err := textfile.Decode(file)
 	t := &Text{data: data, newline: "\n", hadBOM: !bytes.Equal(data, file)}
 	if bytes.Contains(data, []byte("\r\n")) {
 		t.newline = "\r\n"

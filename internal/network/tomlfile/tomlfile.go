@@ -13,8 +13,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"tidewater.example/ferry/internal/network/textfile"
 )
 
 // File is where a decoded file's fields are. Fields are written like "faults[2].kind", counting from 0.
@@ -31,7 +31,7 @@ type field struct {
 
 // Decode fills target from data, and fails on a field that target does not have. The name is for messages.
 func Decode(name string, data []byte, target any) (*File, error) {
-	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	data, err := textfile.Decode(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}

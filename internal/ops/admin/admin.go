@@ -20,6 +20,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -63,7 +64,7 @@ func Dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger) (*
 func dial(network *netfile.Network, layout netfile.Layout, l *netfile.Ledger, key ed25519.PrivateKey) (*Admin, error) {
 	config := ledger.Config{
 		Network: network.Name, Name: l.Name, Nodes: ledger.NodesOf(l), Key: key, Ping: 2 * time.Second,
-		Logger: slog.New(slog.DiscardHandler),
+		Origin: light.OriginOf(network.Name, l).KeptIn(layout), Logger: slog.New(slog.DiscardHandler),
 	}
 	client, err := ledger.Dial(config)
 	if err != nil {

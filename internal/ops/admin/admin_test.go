@@ -14,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -24,6 +25,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -113,14 +115,18 @@ func (f *fixture) present() (s standIn) {
 	return s
 }
 
-// impersonate puts a stand-in between a node and the clients that are dialled from now on.
+// impersonate puts a stand-in between a node and the clients that are dialled from now on. It has the seat.
 func (f *fixture) impersonate(node int, s standIn) {
 	key, err := identity.LoadKey(f.Layout.ProcessKey(f.port.Nodes[node].Name))
 	f.Must(err)
 	listener, err := rpcserver.Listen(f.Ctx, "127.0.0.1:0")
 	f.Must(err)
+	behind, err := rpc.NewMuxClient(rpc.ClientConfig{Address: f.port.Nodes[node].Address, Server: identity.Public(key)})
+	f.Must(err)
+	f.t.Cleanup(behind.Close)
 	f.port.Nodes[node].Address = listener.Addr().String()
 	server := connect.NewServer()
+	lightv1connect.RegisterLightServiceHandler(server, lightv1connect.NewLightServiceClient(behind.Client))
 	ledgerv1connect.RegisterLedgerServiceHandler(server, s)
 	memberv1connect.RegisterMemberServiceHandler(server, s)
 	var serving sync.WaitGroup

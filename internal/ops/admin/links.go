@@ -8,8 +8,19 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
+
+// alone returns a link that gives one node's word.
+func (a *Admin) alone(name string) (*ledger.Client, error) {
+	config := a.config
+	config.Origin = light.Origin{}
+	config.Nodes = slices.DeleteFunc(ledger.AtTheirWord(config.Nodes...), func(n ledger.Node) bool {
+		return n.Name != name
+	})
+	return ledger.Dial(config)
+}
 
 // idleAt asks each of some nodes which nodes it does not see signing. One that does not answer has no entry.
 func (a *Admin) idleAt(ctx context.Context, names []string) map[string][]string {
@@ -20,7 +31,7 @@ func (a *Admin) idleAt(ctx context.Context, names []string) map[string][]string 
 	var asking sync.WaitGroup
 	for _, name := range names {
 		asking.Go(func() {
-			client, err := a.through(func(node ledger.Node) bool { return node.Name == name })
+			client, err := a.alone(name)
 			if err != nil {
 				return
 			}

@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -11,7 +13,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -51,7 +52,7 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 	response, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
 	open := map[string]uint64{}
 	for _, route := range response.GetRoutes() {
-		if calls := route.GetOutbound().GetCalls(); calls > 0 {
+		if calls := max(route.GetOutbound().GetCalls()+route.GetPending(), route.GetLongCalls()); calls > 0 {
 			open[route.GetPeer()] = calls
 		}
 	}
@@ -71,7 +72,7 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 			return nil, err
 		}
 		for _, pair := range response.GetPairs() {
-			for index := pair.GetReceived() + 1; index <= pair.GetOutbound(); index++ {
+			for index := cmp.Or(pair.GetFirstPending(), pair.GetReceived()+1); index <= pair.GetOutbound(); index++ {
 				wanted = append(wanted, &ledgerv1.CallRef{Pair: pair.GetPair(), Index: index})
 			}
 		}
@@ -102,11 +103,24 @@ func (a *Admin) openPairs(ctx context.Context, peer string) (pairs []*ferryv1.Pa
 				}
 			}
 		})
-	nodes := len(lists)
-	faulty := quorum.Believed(nodes, a.Ledger.Traits().Attached) - 1
-	lists = slices.DeleteFunc(lists, func(list *memberv1.OpenPairsResponse) bool { return list == nil })
-	if len(lists) <= faulty || len(lists) < min(2*faulty+1, nodes-faulty) {
-		return nil, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
+	byName := map[string]*memberv1.OpenPairsResponse{}
+	for node, list := range lists {
+		if list != nil {
+			byName[a.Ledger.Nodes[node].Name] = list
+		}
+	}
+	names := slices.Sorted(maps.Keys(byName))
+	set, errSeats := a.Client.Seats(ctx, names...)
+	if errSeats != nil {
+		return nil, errSeats
+	}
+	lists = nil
+	for _, name := range set.Distinct(names...) {
+		lists = append(lists, byName[name])
+	}
+	faulty := set.Enough() - 1
+	if len(lists) < set.Quorum() {
+		return nil, errors.Join(fmt.Errorf("too few validators of ledger %s list its open calls", a.Ledger.Name), err)
 	}
 	listers := map[route.Pair][]int{}
 	for node, list := range lists {

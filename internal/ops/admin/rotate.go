@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/event"
@@ -40,6 +41,40 @@ func (a *Admin) Rotate(ctx context.Context, from *registry.Registry, validators 
 		current, err := a.Current(ctx)
 		return err == nil && current.Root.Equal(root)
 	})
+}
+
+// syncedRotationRules is the first version of the rules under which every node syncs a rotation's attestation. Before
+// that, one that loses power may have to sign the block again, with a retired key.
+const syncedRotationRules = 5
+
+// DeleteRetired deletes from this machine the keys of the ledger's former validators, and returns those that it
+// deleted. It deletes none while a node may still need them.
+func (a *Admin) DeleteRetired(
+	ctx context.Context, former []identity.PublicKey,
+) (deleted []identity.PublicKey, _ error) {
+	// This takes a block, so a quorum of the present validators has stored the rotation's attestation.
+	current, err := a.Latest(ctx)
+	if err != nil || current.InForce().Rules < syncedRotationRules {
+		return nil, err
+	}
+	former = slices.Concat(former, a.Ledger.Validators)
+	for _, rotation := range a.Ledger.Rotations {
+		former = append(former, rotation.Validators...)
+	}
+	for _, key := range Without(former, ValidatorsOf(current)) {
+		held, err := a.layout.DeleteValidator(a.Ledger, key)
+		if err != nil {
+			return deleted, err
+		} else if held {
+			deleted = append(deleted, key)
+		}
+	}
+	return deleted, nil
+}
+
+// Without returns the keys that are not among the others.
+func Without(keys, others []identity.PublicKey) []identity.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(k identity.PublicKey) bool { return slices.Contains(others, k) })
 }
 
 // Reseal has the present validators attest all that waits for a peer. The height is zero if they already do.

@@ -54,8 +54,6 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 	}
 	// A node that fails has no entry.
 	answers, _ := directory.AskEach(ctx, nodes, a.config.Key, askForKeys)
-	// Under earlier rules a node's program may give no proofs.
-	takesWord := current.InForce().Rules < registry.PossessionRules
 	for i, answer := range answers {
 		if answer == nil {
 			continue
@@ -65,7 +63,7 @@ func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []n
 			if len(raw) != len(identity.PublicKey{}) {
 				continue
 			}
-			if key := identity.PublicKey(raw); takesWord || identity.Possesses(nodes[i].Key, key, answer.GetProofs()) {
+			if key := identity.PublicKey(raw); identity.Possesses(nodes[i].Key, key, answer.GetProofs()) {
 				keys = append(keys, key)
 			}
 		}

@@ -36,11 +36,6 @@ var ErrSkipOpen = errors.New("not skipped yet")
 // the final block that skipped the handler, and how many nodes recorded the order. Any error but ErrSkipOpen means
 // that the handler is not skipped, and that the order will have no effect.
 func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, recorded int, err error) {
-	// An order that is signed too early could be used after the upgrade. A ledger that is stuck may not be readable.
-	if current, err := a.Current(ctx); err == nil && current.InForce().Rules < skip.FirstRules {
-		return 0, 0, fmt.Errorf("not skipped: an order to skip a call needs rules %d, and %s is under rules %d",
-			skip.FirstRules, a.Ledger.Name, current.InForce().Rules)
-	}
 	signed := order.Sign(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
 	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
 	// A simulated ledger that restarts loses its blocks that are not final, and may meet the call in one of those.
@@ -100,12 +95,7 @@ func (a *Admin) void(ctx context.Context, order skip.Order) (height uint64, err 
 	case order.VoidIn(current), order.Height <= height && !order.Reaches(height+1):
 		return height, nil
 	}
-	// The ledger judges its own rules, since an upgrade may begin with the next block.
-	height, err = a.Admin(ctx, registry.Change{VoidOrder: new(order.ID())})
-	if err != nil && current.InForce().Rules < registry.VoidRules {
-		err = fmt.Errorf("taking an order back needs rules %d: %w", registry.VoidRules, err)
-	}
-	return height, err
+	return a.Admin(ctx, registry.Change{VoidOrder: new(order.ID())})
 }
 
 // orderOffer is what the nodes have said to an order.
@@ -173,7 +163,7 @@ func (w *skipWatch) look(ctx context.Context) error {
 	}
 	// A callback's fate is in its call's status, and reading the latest block keeps that from being any older.
 	from, to, sections := highest, highest, []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}
-	inBlocks := w.order.Handler == "Send" || w.order.Handler == "Execute"
+	inBlocks := w.order.Handler != "Callback" && w.order.Handler != "Rollback"
 	if inBlocks {
 		from, to = max(1, w.next), min(highest, w.order.Height+skip.Reach)
 	}
@@ -186,7 +176,7 @@ func (w *skipWatch) look(ctx context.Context) error {
 			return err
 		}
 	}
-	if w.order.Handler != "Execute" {
+	if w.order.Handler == "Send" || !inBlocks {
 		if err := w.lookUp(ctx); !inBlocks || w.passedIn > 0 || err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -19,9 +20,6 @@ import (
 // Only a ledger that runs can correct a change. The checks here take whatever the admin typed to be wrong, unless a
 // running node or a key file bears it out, and refuse a change after which the ledger would then stop.
 
-// shrinkRules is the first version of the rules whose programs read a record with fewer nodes than first validators.
-const shrinkRules = 4
-
 // checkRecord is for a record of the ledger's own nodes. An error that more nodes' answers would end is Unavailable.
 func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, record *member.Record) error {
 	name := a.Ledger.Name
@@ -31,14 +29,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	if published && slices.EqualFunc(present, next, netfile.Node.Same) {
 		return nil
 	}
-	if a.Ledger.Traits().Consensus && len(next) < len(a.Ledger.Validators) && current.InForce().Rules < shrinkRules {
-		return hint.Next(fmt.Errorf("the nodes of %s might not follow a record with fewer of them than it had "+
-			"validators at first", name), "nothing was sent: run `ferry admin upgrade %s` first", name)
-	}
 	// Enough nodes must answer for the admin to believe them. Of two adapters one must do, or no second could be added.
-	needed, signers := min(quorum.Believed(len(next), a.Ledger.Traits().Attached), max(1, len(next)-1)), 0
+	needed, signers := min(light.EnoughNamed(len(next)), max(1, len(next)-1)), 0
 	if a.Ledger.Traits().Consensus {
-		signers = quorum.Threshold(len(ValidatorsOf(current)))
+		needed, signers = 0, light.SetOf(current.Root).Quorum()
 	}
 	// A node that cannot take its new address keeps the former, so it counts at either.
 	var spared []netfile.Node

@@ -42,7 +42,7 @@ func (a *Admin) Reports(ctx context.Context) []Report {
 }
 
 func (a *Admin) buildOf(ctx context.Context, node ledger.Node) (build *registry.Build) {
-	client, err := a.through(func(other ledger.Node) bool { return other.Name == node.Name })
+	client, err := a.alone(node.Name)
 	if err != nil {
 		return nil
 	}
@@ -106,8 +106,10 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	if wanted == inForce.String() {
 		return registry.Upgrade{Versions: inForce}, 0, nil
 	}
-	if err := a.checkLeftOut(inForce, all, request); err != nil {
-		return plan, 0, err
+	if inForce.Rules <= fourthReleaseRules && plan.Rules > fourthReleaseRules {
+		if err := a.checkLeftOut(all, request); err != nil {
+			return plan, 0, err
+		}
 	}
 	// A node that lacks the versions would refuse the transaction.
 	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
@@ -175,18 +177,21 @@ func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without
 	return reports, nil
 }
 
-// checkLeftOut keeps a node of the second release from missing the upgrade's block. That program stops there and says
-// why. But if it starts later, it copies a state that it cannot run, and crashes. It has only the first rules.
-func (a *Admin) checkLeftOut(inForce registry.Versions, all []Report, request UpgradeRequest) error {
+// fourthReleaseRules are the newest that it has.
+const fourthReleaseRules = 4
+
+// checkLeftOut keeps a node of the fourth release from missing the block that raises the rules. That program stops
+// there and says why. But if it starts later, it copies a state that it cannot read, and crashes.
+func (a *Admin) checkLeftOut(all []Report, request UpgradeRequest) error {
 	for _, report := range all {
 		switch node := report.Node; {
-		case inForce.Rules > registry.FirstRules || !slices.Contains(request.Without, node):
+		case !slices.Contains(request.Without, node):
 		case report.Build == nil:
 			return hint.Next(fmt.Errorf("%s does not answer, and under rules %d it may have a program that would "+
-				"crash if it started after the upgrade", node, inForce.Rules),
+				"crash if it started after the upgrade", node, fourthReleaseRules),
 				"nothing was sent: start it, or use `ferry admin node add %s ... --replace %s` or `node remove`",
 				a.Ledger.Name, node)
-		case report.Build.Newest().Rules == registry.FirstRules && request.Height != 0:
+		case report.Build.Newest().Rules == fourthReleaseRules && request.Height != 0:
 			return hint.Next(fmt.Errorf("%s has a program that would crash if it were down at block %d and started "+
 				"later", node, request.Height), "nothing was sent: install the new build on it, or leave out --at")
 		}

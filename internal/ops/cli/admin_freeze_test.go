@@ -30,33 +30,35 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	o.Decode(o.OK("admin", "evidence", "customs", "port"), &redacted)
 	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
 
-	o.Expect("verify "+path, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
+	port, customs := "--validators="+validatorsOf(o, "port"), "--frozen-by-validators="+validatorsOf(o, "customs")
+	offline := "verify " + path + " " + port + " " + customs
+	o.Expect(offline, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
 	o.Expect("verify "+path+" --validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
 	var shown struct {
 		Head, Taken map[string]any
 	}
-	o.Decode(o.OK("verify", path, "--json"), &shown)
+	o.Decode(o.OK("verify", path, port, customs, "--json"), &shown)
 	if head, taken := shown.Head, shown.Taken; head["segment"] != taken["segment"] || head["link"] == taken["link"] {
 		t.Errorf("the evidence seals %v and customs took %v: want two links for one segment", head, taken)
 	}
 
 	for _, flag := range []string{"--validators=", "--frozen-by-validators=", "--payload="} {
-		o.Expect("verify "+path+" "+flag, 2)
+		o.Expect("verify "+path+" --trust-retired "+flag, 2)
 	}
-	o.Expect("verify "+path+" --frozen-by-validators "+o.Network().Ledger("port").Validators[0].String(), 1,
+	o.Expect("verify "+path+" "+port+" --frozen-by-validators "+o.Network().Ledger("port").Validators[0].String(), 1,
 		"NOT proven")
 	bare := evidence
 	bare.Freeze = nil
 	encoded, err := json.Marshal(bare)
 	o.Must(err)
 	o.Must(os.WriteFile(path, encoded, 0o600))
-	o.Expect("verify "+path, 1, "NOT proven", "no proof that a ledger froze")
+	o.Expect(offline, 1, "NOT proven", "no proof that a ledger froze")
 
 	for _, wantCode := range []int{0, 1} {
 		encoded, err := json.Marshal(evidence)
 		o.Must(err)
 		o.Must(os.WriteFile(path, encoded, 0o600))
-		o.Expect("verify "+path, wantCode)
+		o.Expect(offline, wantCode)
 		evidence.Delivery[len(evidence.Delivery)-1] ^= 1
 	}
 
@@ -69,7 +71,7 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 		encoded, err := json.Marshal(redacted)
 		o.Must(err)
 		o.Must(os.WriteFile(path, encoded, 0o600))
-		o.Expect("verify "+path, wantCode, want...)
+		o.Expect(offline, wantCode, want...)
 	}
 	verifyRedacted(0, "customs froze port", fmt.Sprint(shown.Head["link"]), fmt.Sprint(shown.Taken["link"]))
 	redacted.Seal[len(redacted.Seal)/4] ^= 1

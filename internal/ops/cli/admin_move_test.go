@@ -39,8 +39,9 @@ func TestASecondMoveIsRefusedWhileTheFirstNodeIsCutOff(t *testing.T) {
 		return fmt.Sprintf("admin node move port %s %s --consensus %s", node.Name, node.Address, to)
 	}
 	o.Expect(move(nodes[1], spareAddress(o)), 0, "record: 1")
-	for _, node := range nodes {
-		logs(o, node.Name, "following a change")
+	logs(o, nodes[1].Name, "its own address or key has changed")
+	for _, node := range []netfile.Node{nodes[0], nodes[2], nodes[3]} {
+		logs(o, node.Name, "another list of nodes")
 	}
 	awaitNodes(o)
 	second := move(nodes[2], spareAddress(o)) + " --wait 5s"
@@ -66,7 +67,7 @@ func TestAGatewayFindsItsNodeAfterAMoveThatItMissed(t *testing.T) {
 	port.Must(identity.WriteKey(machine.Layout.ProcessKey("port.gateway0"), key))
 
 	port.Expect("admin node move port port.node0 "+spareAddress(port), 0)
-	logs(port, "port.node0", "following a change")
+	logs(port, "port.node0", "its own address or key has changed")
 	machine.Start()
 	port.Eventually("call port/echo bank/echo", "executed")
 }
@@ -80,7 +81,7 @@ func TestALoneNodeStaysAWhileAfterItsKeyIsReplaced(t *testing.T) {
 	o.Must(err)
 	began := time.Now()
 	o.Expect(fmt.Sprintf("admin node move port port.node0 %s --key %s", node.Address, key), 0)
-	logs(o, node.Name, "following a change")
+	logs(o, node.Name, "its own address or key has changed")
 	if stayed := time.Since(began); stayed < directory.Spreading {
 		t.Errorf("it left after %v", stayed)
 	}
@@ -108,7 +109,7 @@ func TestALedgerThatBootsFindsItsPeerAfterAMoveThatItMissed(t *testing.T) {
 	port.Stop("port.node0")
 	reboot(port, "port")
 	bank.Expect("admin node move bank bank.node0 "+spareAddress(bank), 0)
-	logs(bank, "bank.node0", "following a change")
+	logs(bank, "bank.node0", "its own address or key has changed")
 	port.Start()
 	port.Eventually("call port/echo bank/echo next --key next --wait 5s", "executed", "index 2")
 }

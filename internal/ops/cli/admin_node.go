@@ -6,13 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -187,7 +190,15 @@ func (s *session) hasSeat(ctx context.Context, ledger, node string) (bool, error
 	return seat >= 0, hint.Next(err, "see that the other nodes of %s run, and run this again", ledger)
 }
 
-func (s *session) removeNode(ctx context.Context, ledger, name string) error {
+// removeNode returns only once no reader counts a key that the node has just given up. A node tells readers of a
+// rotation when it has stored that block, which may be a moment after it has shown it.
+func (s *session) removeNode(ctx context.Context, ledger, name string) (err error) {
+	leasesEnd := time.Now().Add(light.Lease + time.Second)
+	defer func() {
+		if err == nil && s.network.Ledger(ledger).Traits().Consensus && !wake.Sleep(ctx, time.Until(leasesEnd)) {
+			err = ctx.Err()
+		}
+	}()
 	return s.publish(ctx, ledger, "remove node "+name, func(next *draftRecord) error {
 		next.Ledgers[0].Nodes = slices.DeleteFunc(next.Ledgers[0].Nodes, func(n netfile.Node) bool {
 			return n.Name == name

@@ -84,6 +84,8 @@ func TestAValidatorThatHidesItsKeyDoesNotPassForASpareThatIsDown(t *testing.T) {
 	o.Must(err)
 	o.Must(os.RemoveAll(keys))
 	o.Must(os.Mkdir(keys, 0o700))
+	o.Stop("port.node3") // Until then it proves the key that it has in memory.
+	o.Start("port.node3")
 	o.Eventually("admin node remove port port.node3 --wait 3s", "nothing shows which validator key is whose")
 
 	// It takes only the key to make a proof that the spare has it.
@@ -133,7 +135,7 @@ func TestNoSlipStopsALedgerOfOneNode(t *testing.T) {
 	o.Eventually("admin key-window port 2h", "port set the key window")
 }
 
-// The admin believes no fewer than two of four nodes, and here only one would run.
+// Only one of four nodes runs, and it holds the only seat.
 func TestSparesThatDoNotRunCannotOutnumberALedger(t *testing.T) {
 	o := soleMember(t, "--engine", "comet", "--validators", "1")
 	add := func(node int) string {
@@ -141,6 +143,6 @@ func TestSparesThatDoNotRunCannotOutnumberALedger(t *testing.T) {
 	}
 	o.Eventually(add(1), "record: 1")
 	o.Eventually(add(2), "record: 2")
-	o.Eventually(add(3)+" --wait 3s", "would stop ledger port", "port.node1, port.node2")
-	o.Expect("admin node remove port port.node1", 0, "record: 3")
+	o.Eventually(add(3), "record: 3")
+	o.Expect("admin node remove port port.node1", 0, "record: 4")
 }

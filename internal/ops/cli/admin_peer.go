@@ -52,10 +52,11 @@ func (a *app) peerRaiseCommand() *cobra.Command {
 		Short: "Raise the terms with a peer",
 		Long: `Raise the terms with a peer. Terms are never lowered.
 
-The receiving ledger raises --accept first. Until its nodes say that it has, --send is refused.`,
-		Example: "  ferry admin peer raise customs port --accept pair_calls=500000\n  ferry admin peer raise port " +
-			"customs --send pair_calls=500000",
-		Args: Arguments(2, 2),
+The receiving ledger raises --accept, and the sender follows by itself. Use --send only while
+either ledger is under rules 4, or for a window of over 16 times the default. It is refused
+until the receiving ledger's nodes say that they accept as much.`,
+		Example: "  ferry admin peer raise customs port --accept pair_calls=500000",
+		Args:    Arguments(2, 2),
 	}
 	accept := cmd.Flags().StringToInt64("accept", nil, "`term=value` that LEDGER accepts from PEER")
 	send := cmd.Flags().StringToInt64("send", nil, "`term=value` that PEER already accepts from LEDGER")
@@ -103,7 +104,7 @@ func (s *session) checkAccepted(ctx context.Context, sender, peer string, send m
 	if err != nil {
 		return err
 	}
-	answers, err := directory.Exchange(ctx, theirs.Nodes, nil,
+	answers, err := directory.Exchange(ctx, directory.Of(s.network, theirs), nil,
 		&memberv1.ExchangeRequest{Sender: sender, Held: directory.Held(s.network)})
 	if err != nil {
 		return hint.Next(fmt.Errorf("ask %s what it accepts: %w", peer, err),

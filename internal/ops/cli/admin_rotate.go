@@ -20,7 +20,9 @@ func (a *app) rotateCommand() *cobra.Command {
 		Long: `Hand a ledger to new validator keys. Peers learn of it through their routes, and need do nothing.
 
 By default the new keys are made here, which must be where the ledger's nodes run. For nodes on other
-machines, run "ferry member key NODE" on each, and give the whole new set with --validators.`,
+machines, run "ferry member key NODE" on each, and give the whole new set with --validators.
+
+Retired keys can still forge old blocks, so those on this machine are deleted, and any others are named.`,
 		Args: Arguments(1, 1),
 	}
 	replace := cmd.Flags().Int("replace", 0, "how many validators get new keys (default all)")
@@ -30,7 +32,7 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 			return hint.Next(fmt.Errorf("the validators of %s are not Ferry's to rotate", l.Name),
 				"change them on the %s chain itself", l.Engine)
 		}
-		var validators []identity.PublicKey
+		var validators, former []identity.PublicKey
 		if cmd.Flags().Changed("validators") {
 			if *replace != 0 {
 				return usageError{errors.New("give --replace or --validators, not both")}
@@ -44,6 +46,7 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 			if err != nil {
 				return 0, err
 			}
+			former = admin.ValidatorsOf(current)
 			if validators == nil {
 				validators, err = client.Successors(current, *replace)
 				if errors.Is(err, netfile.ErrKeyElsewhere) {
@@ -64,9 +67,33 @@ machines, run "ferry member key NODE" on each, and give the whole new set with -
 		}); err != nil {
 			return err
 		}
-		s.result.Next = "back up the new keys"
-		return s.noteRotation(args[0], validators)
+		if err := s.noteRotation(args[0], validators); err != nil {
+			return err
+		}
+		s.retireKeys(ctx, args[0], admin.Without(former, validators))
+		return nil
 	})
+}
+
+// retireKeys deletes the retired keys that it can, and names the rest. It fails nothing: the rotation is final, and
+// running the command again would make another.
+func (s *session) retireKeys(ctx context.Context, ledger string, retired []identity.PublicKey) {
+	var deleted []identity.PublicKey
+	if err := s.asAdmin(ledger, func(client *admin.Admin) (err error) {
+		deleted, err = client.DeleteRetired(ctx, retired)
+		return err
+	}); err != nil {
+		s.result.Details["not_deleted_because"] = err.Error()
+	}
+	if len(deleted) > 0 {
+		s.result.Details["retired_keys_deleted"] = deleted
+	}
+	s.result.Next = "back up the new keys, and delete the retired ones from your backups"
+	if left := admin.Without(retired, deleted); len(left) > 0 {
+		s.result.Details["retired_keys_left"] = left
+		s.result.Next += "; on each machine that has one left, run `sync` and delete validators/KEY.key, since a " +
+			"retired key can still forge old blocks"
+	}
 }
 
 // noteRotation puts a ledger's new validators in the network file, for those who join later and for proofs.

@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"errors"
+	"os"
+	"regexp"
 	"sync"
 	"testing"
 
@@ -44,4 +46,49 @@ func TestARotationThatIsSentTwiceSucceedsAndARivalIsRefused(t *testing.T) {
 		t.Errorf("a refused rotation passed for done: the heights are %v", heights)
 	}
 	o.Expect("call port/echo customs/echo tea", 0, "executed")
+}
+
+func TestARotationDeletesTheRetiredKeysOrNamesThem(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		engine, rules string
+		deleted       int
+	}{{"sim", "5", 3}, {"comet", "5", 3}, {"sim", "4", 0}} {
+		t.Run(c.engine+c.rules, func(t *testing.T) {
+			t.Parallel()
+			o := testnet.New(t)
+			o.OK("member", "assemble", initMember(o, "port", "--relays", "1", "--engine", c.engine))
+			edited := regexp.MustCompile(`rules = \d+`).ReplaceAllString(readFile(o, o.Layout.File), "rules = "+c.rules)
+			o.Must(os.WriteFile(o.Layout.File, []byte(edited), 0o600))
+			o.Start()
+			awaitNodes(o)
+			l := o.Network().Ledger("port")
+			var rotated struct {
+				Details struct {
+					Deleted []string `json:"retired_keys_deleted"`
+					Left    []string `json:"retired_keys_left"`
+				}
+			}
+			o.Decode(o.OK("admin", "rotate", "port", "--replace", "3", "--json"), &rotated)
+			if said := rotated.Details; len(said.Deleted) != c.deleted || len(said.Left) != 3-c.deleted {
+				t.Errorf("the command says %+v", said)
+			}
+			gone := 0
+			for _, key := range l.Validators {
+				if o.Layout.Holder(l, key) < 0 {
+					gone++
+				}
+			}
+			if gone != c.deleted {
+				t.Errorf("%d keys are gone, want %d", gone, c.deleted)
+			}
+			var nodes []string
+			for _, node := range l.Nodes {
+				nodes = append(nodes, node.Name)
+			}
+			o.Stop(nodes...)
+			o.Start(nodes...)
+			o.Eventually("admin token create port later --services *", "set token later")
+		})
+	}
 }

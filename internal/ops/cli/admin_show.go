@@ -27,7 +27,7 @@ func (a *app) showCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		current.Versions = current.InForce()
+		current.Versions, current.Pace = current.InForce(), client.PaceIn(current)
 		shown := struct {
 			*registry.Registry
 			Nodes []admin.Report `json:"nodes"`
@@ -57,6 +57,15 @@ func writeVersions(w io.Writer, r *registry.Registry, reports []admin.Report) {
 func writeRegistry(w io.Writer, r *registry.Registry, traits netfile.Traits) {
 	fmt.Fprintf(w, "admin\t%s\n", r.Admin)
 	fmt.Fprintf(w, "key window\t%v\n", r.KeyWindow())
+	if e := r.Endorsers; e.Need > 0 {
+		fmt.Fprintf(w, "endorsers\t%d of %s\n", e.Need, strings.Join(e.Members, ", "))
+	}
+	if traits.Consensus {
+		fmt.Fprintf(w, "pace\t%v\n", r.Pace)
+	}
+	if r.PacePlan != nil {
+		fmt.Fprintf(w, "from block %d\t%v\n", r.PacePlan.Height, r.PacePlan.Pace)
+	}
 	if traits.Attached {
 		fmt.Fprintf(w, "trust root\t%s\n", base64.StdEncoding.EncodeToString(r.Root.Data))
 	} else {

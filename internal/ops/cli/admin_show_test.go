@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// A change to the list of nodes starts them all afresh, and an admin's next command is often to look at the result.
+// A node that is moved starts afresh, and an admin's next command is often to look at the result.
 func TestAReadWaitsForNodesThatAreStarting(t *testing.T) {
 	o := soleMember(t)
 	node := o.Network().Ledger("port").Nodes[0]

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,8 +26,9 @@ func (a *app) skipCommand() *cobra.Command {
 		Short: "Skip the handler that a ledger is stuck in, for one call",
 		Long: `Skip the handler that a ledger is stuck in, for one call. ` + "`ferry doctor`" + ` prints the arguments.
 
-HANDLER is Send, Execute, Callback or Rollback. CALL is the key for Send, and otherwise the index.
-A skipped Send refuses its call, and a skipped Execute rolls it back as failed. A skipped Callback
+CALL is the key for Send or Invoke, and otherwise a number. A skipped Timer is dropped, and a skipped
+Abandon leaves its call pending.
+A skipped Send or Invoke is refused, and a skipped Execute rolls it back as failed. A skipped Callback
 or Rollback is waived: what it would have done, such as a refund, is yours to do.
 
 The command succeeds only once a final block has skipped the handler. Run it again to ask again.`,
@@ -70,8 +72,9 @@ func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool)
 		return order, usageError{fmt.Errorf("%q is not a height", args[0])}
 	}
 	order.Handler, order.Pair.Lane = args[1], lane
-	if !slices.Contains([]string{"Send", "Execute", "Callback", "Rollback"}, order.Handler) {
-		return order, usageError{fmt.Errorf("%q is not Send, Execute, Callback or Rollback", order.Handler)}
+	handlers := []string{"Send", "Execute", "Callback", "Rollback", "Abandon", "Invoke", "Timer"}
+	if !slices.Contains(handlers, order.Handler) {
+		return order, usageError{fmt.Errorf("%q is not %s", order.Handler, strings.Join(handlers, " or "))}
 	}
 	for i, end := range []*contract.Address{&order.Pair.From, &order.Pair.To} {
 		l, service, err := findService(network, args[2+i])
@@ -81,16 +84,16 @@ func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool)
 		*end = contract.Address{Ledger: l.Name, Service: service}
 	}
 	switch {
-	case order.Handler == "Send" && inHex:
+	case order.ByKey() && inHex:
 		key, err := hex.DecodeString(args[4])
 		if err != nil {
 			return order, usageError{fmt.Errorf("%q is not hexadecimal", args[4])}
 		}
 		order.Key = string(key)
-	case order.Handler == "Send":
+	case order.ByKey():
 		order.Key = args[4]
 	case inHex:
-		return order, usageError{errors.New("--hex is for the key of a Send")}
+		return order, usageError{errors.New("--hex is for the key of a Send or Invoke")}
 	default:
 		if order.Index, err = strconv.ParseUint(args[4], 10, 64); err != nil {
 			return order, usageError{fmt.Errorf("%q is not an index", args[4])}

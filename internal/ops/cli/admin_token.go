@@ -36,18 +36,16 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 		}
 		path := s.layout().Token(args[0], args[1])
 		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
-			height, err := client.Apply(ctx, func(r *registry.Registry) (change registry.Change, err error) {
+			height, err := client.SetToken(ctx, func(r *registry.Registry) (token registry.Token, err error) {
 				for _, name := range *services {
 					if name != "*" && r.Service(name) == nil {
-						return change, fmt.Errorf("ledger %s has no service %q", args[0], name)
+						return token, fmt.Errorf("ledger %s has no service %q", args[0], name)
 					}
 				}
 				if hash == (identity.TokenHash{}) {
 					hash, err = tokenFor(path, r.Token(args[1]))
 				}
-				return registry.Change{SetToken: &registry.Token{
-					Name: args[1], Hash: registry.Key(hash), Services: *services,
-				}}, err
+				return registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}, err
 			})
 			if err == nil && holdsToken(path+identity.PendingSuffix, hash) {
 				err = identity.Confirm(path)
@@ -97,8 +95,7 @@ func (a *app) tokenRemoveCommand() *cobra.Command {
 		return s.on(args[0], "remove token "+args[1], func(client *admin.Admin) (uint64, error) {
 			path := s.layout().Token(args[0], args[1])
 			pending := path + identity.PendingSuffix
-			height, err := client.Remove(ctx, registry.Change{RemoveToken: args[1]},
-				netfile.Has(path) || netfile.Has(pending))
+			height, err := client.RemoveToken(ctx, args[1], netfile.Has(path) || netfile.Has(pending))
 			if err != nil {
 				return 0, err
 			}

@@ -1,11 +1,13 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -32,7 +34,7 @@ func TestCallingOffAnUpgradeCanBeRepeatedButNotOnceItIsInForce(t *testing.T) {
 	o := testnet.New(t)
 	o.OK(append([]string{"init", "--relays", "1"}, testnet.Quick...)...)
 	network := o.Network()
-	network.Ledger("port").Rules = 3
+	network.Ledger("port").Rules = broker.OldestRules
 	o.Must(network.Write(o.Layout.File))
 	o.Start()
 	o.Expect("admin upgrade port --at 1000000", 0)
@@ -40,7 +42,7 @@ func TestCallingOffAnUpgradeCanBeRepeatedButNotOnceItIsInForce(t *testing.T) {
 	o.Expect("admin upgrade port --cancel", 0, "final at height")
 	o.Expect("admin upgrade port --cancel", 0, "already so")
 	o.Expect("admin upgrade port", 0)
-	o.Expect("admin upgrade port --cancel", 1, "no upgrade is planned", "rules 4")
+	o.Expect("admin upgrade port --cancel", 1, "no upgrade is planned", fmt.Sprint("rules ", broker.NewestRules))
 }
 
 // O5: the first run was cut short once its record was final.

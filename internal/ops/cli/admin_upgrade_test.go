@@ -8,14 +8,14 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestALedgerWithADeadMachineLeavesRules2OnceThatIsReplaced(t *testing.T) {
+func TestALedgerWithADeadMachineLeavesRules4OnceThatIsReplaced(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
 	file := initMember(o, "port", "--engine", "comet", "--relays", "1")
 	part, err := netfile.Load(file)
 	o.Must(err)
-	part.Ledgers[0].Rules = 2
+	part.Ledgers[0].Rules = 4
 	o.Must(part.Write(file))
 	o.OK("member", "assemble", file)
 	o.Start()

@@ -42,6 +42,7 @@ func (a *app) callCommand() *cobra.Command {
 	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
 	flags.StringVar(&payloadFile,
 		"payload-file", "", "read the payload from this `file`, or from standard input if it is -")
+	flags.BoolVar(&call.Long, "long", false, "let the destination defer the call, and end it before its deadline")
 	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
 	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -168,6 +169,9 @@ func writeCall(w io.Writer, call inspect.Call) {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
+	if call.Pending {
+		fmt.Fprintln(w, "verdict\tpending")
+	}
 	if call.Verdict != "" {
 		fmt.Fprintf(w, "verdict\t%s\nresult\t%q\n", ending(call.Verdict, call.Reason), call.Result)
 	}

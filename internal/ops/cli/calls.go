@@ -42,7 +42,7 @@ func (a *app) callsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.BoolVar(&req.Incoming, "incoming", false, "list the calls to the service, not those from it")
 	flags.StringVar(&req.Peer, "peer", "", "only calls with this `ledger` or ledger/service")
-	flags.StringVar(&verdict, "verdict", "", "only calls that were `executed`, or rolled-back")
+	flags.StringVar(&verdict, "verdict", "", "only calls that were `executed`, rolled-back, or pending at first")
 	flags.StringVar(&since, "since", "",
 		"only calls that ended from this `time` on: a date in UTC, an RFC 3339 time, or an age such as 2h")
 	flags.StringVar(&until, "until", "", "only calls that ended before this `time`")
@@ -151,8 +151,10 @@ func parseVerdict(text string) (ferryv1.Verdict, error) {
 		return ferryv1.Verdict_VERDICT_EXECUTED, nil
 	case "rolled-back":
 		return ferryv1.Verdict_VERDICT_ROLLED_BACK, nil
+	case "pending":
+		return ferryv1.Verdict_VERDICT_PENDING, nil
 	}
-	return 0, fmt.Errorf("--verdict %q is neither executed nor rolled-back", text)
+	return 0, fmt.Errorf("--verdict %q is neither executed nor rolled-back, nor pending", text)
 }
 
 // parseTime returns Unix milliseconds, or 0 for no text.

@@ -46,7 +46,7 @@ func nodesOf(o *testnet.Operator, ledger string) (names []string) {
 	return names
 }
 
-const awaitsPeer = "it waits for another ledger to say whether it has seen later blocks"
+const awaitsPeer = "its start is cold, so it waits for every member to say that it has seen no later block"
 
 // Promises 1 and 6: the only witness is away when the ledger starts.
 func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
@@ -71,10 +71,10 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 
 			// The operator's word ends the wait, and so does the machine's memory of the last block.
 			latest()
-			o.Expect("vouch port", 0, strings.Join(port, ", "))
+			o.Start(port...)
+			o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
 			for index := 3; index <= 4; index++ {
 				o.Start(port...)
-				o.Expect("vouch port", 1, "stop port.node0")
 				o.Eventually(fmt.Sprint("call port/echo customs/echo next --detach --key next-", index), "saved")
 				o.Stop(port...)
 			}
@@ -133,7 +133,8 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 			defer o.LogOnFailure()
 			port := nodesOf(o, "port")
 			o.Expect("call port/echo customs/echo first", 0, "executed")
-			o.Stop(append(port, "relay-0")...)
+			// Port would show its later blocks to a peer that ran.
+			o.Stop(slices.Concat(port, nodesOf(o, "customs"), []string{"relay-0"})...)
 			// The operator's word goes into the backup, and must not count when that is put back.
 			o.OK("vouch", "port")
 			putBack := snapshot(o, port...)
@@ -141,6 +142,7 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 			o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
 			o.Stop(port...)
 			latest := snapshot(o, port...)
+			o.Start(nodesOf(o, "customs")...)
 
 			putBack()
 			if engine == "sim" {
@@ -225,7 +227,7 @@ func TestABackupFromBeforeAnOperatorsWordHeedsWhatItsMachineRemembers(t *testing
 	o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
 }
 
-// P5: the nodes have the block that their machines remember, so one peer's word is enough.
+// P5: the nodes have the block that their machines remember, so their start is not cold.
 func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {
 		t.Run(engine, func(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // maxGenerated bounds the ledgers and the relays that one command makes keys for.
@@ -95,13 +94,10 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	return plan, nil
 }
 
-// startAtNewest gives a new ledger this program's newest versions. The file need not name first ones.
+// startAtNewest gives a new ledger this program's newest versions. The file need not name a contract's first.
 func (a *app) startAtNewest(l *netfile.Ledger) {
 	newest := broker.BuildWith(a.Contracts).Newest()
-	if newest.Rules > registry.FirstRules {
-		l.Rules = newest.Rules
-	}
-	l.ContractVersions = map[string]uint32{}
+	l.Rules, l.ContractVersions = newest.Rules, map[string]uint32{}
 	for _, service := range l.Services {
 		if version := newest.Contracts[service.Contract]; version > 1 {
 			l.ContractVersions[service.Contract] = version

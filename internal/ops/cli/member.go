@@ -23,7 +23,8 @@ import (
 func (a *app) memberCommand() *cobra.Command {
 	cmd := group("member", "Form a network from members that share only public files",
 		a.memberInitCommand(), a.memberAssembleCommand(), a.memberListCommand(), a.memberJoinCommand(),
-		a.memberApproveCommand(), a.memberDropCommand(),
+		a.memberApproveCommand(), a.memberApprovalsCommand(), a.memberEndorseCommand(), a.memberAcceptCommand(),
+		a.memberDropCommand(),
 		a.memberFetchCommand(), a.memberKeyCommand(), a.memberPublishCommand(), a.memberRetireCommand(),
 		a.memberAddCommand(), a.memberExportCommand())
 	cmd.GroupID = GroupAdmin

@@ -33,18 +33,18 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		if err != nil {
 			return err
 		}
-		at := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Fingerprint() == args[1] })
-		if at < 0 {
+		entry, found := roll.Find(ctx, args[1])
+		if !found {
 			return hint.Next(fmt.Errorf("the node at %s knows no member with that fingerprint", args[0]),
 				"nothing was changed: ask the member for the one that its `ferry member list` shows now")
 		}
-		record := roll.Entries[at].Record
+		record := entry.Record
 		if known := s.network.Member(record.Name); known != nil && known.Key != record.Key && !*replace {
 			return hint.Next(fmt.Errorf("the network has a member named %s under another record key", record.Name),
 				"give --replace-key only if that very member has told you of a new key: a name is never "+
 					"given to another")
 		}
-		if err := s.admit(roll.Entries[at]); err != nil {
+		if err := s.admit(entry); err != nil {
 			return hint.Next(err, "nothing was registered: take this up with %s", record.Name)
 		}
 		ledgers, err := s.chosen()
@@ -55,12 +55,12 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		s.result.Details["member"] = record.Name
 		if peer := s.network.Ledger(record.Name); peer != nil {
 			if err := s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
-				return client.AddPeer(ctx, peer, &roll.Entries[at].Root)
+				return client.AddPeer(ctx, peer, &entry.Root)
 			}); err != nil {
 				return err
 			}
-			s.result.Next = s.afterRotations(ctx, roll, roll.Entries[at])
-			if err := s.noteApprovedRoot(roll.Entries[at]); err != nil {
+			s.result.Next = s.afterRotations(ctx, roll, entry)
+			if err := s.noteApprovedRoot(entry); err != nil {
 				return err
 			}
 		}
@@ -108,7 +108,7 @@ func (s *session) approve(ctx context.Context, ledgers []*netfile.Ledger, record
 
 // readRoll trusts nothing about the node: its caller compares a fingerprint.
 func readRoll(ctx context.Context, address string) (*directory.Roll, error) {
-	roll, err := rollOf(ctx, []netfile.Node{{Address: address}})
+	roll, err := rollOf(ctx, directory.Ledger{Nodes: []netfile.Node{{Address: address}}})
 	return roll, hint.Next(err, "give the address of a ledger's node that is running, and open to this machine")
 }
 
@@ -151,13 +151,13 @@ func (s *session) afterRotations(ctx context.Context, theirs *directory.Roll, ne
 	name, steps := newcomer.Record.Name, []string{}
 	for _, change := range s.result.Changes {
 		at := slices.IndexFunc(theirs.Entries, func(e directory.Entry) bool { return e.Record.Name == change.Ledger })
-		if change.Height == 0 || theirs.Ledger != name {
+		if theirs.Ledger != name {
 			continue
 		} else if at < 0 {
 			steps = append(steps, fmt.Sprintf("%s approves %s too", name, change.Ledger))
 			continue
 		}
-		if part, err := netfile.PartOf(newcomer.Record); err == nil &&
+		if part, err := netfile.PartOf(newcomer.Record); err == nil && change.Height > 0 &&
 			!part.TrustRoot(&part.Ledgers[0], part.Ledgers[0].Validators).Equal(newcomer.Root) {
 			steps = append(steps, fmt.Sprintf("%[1]s, which has rotated, runs `ferry admin peer reseal %[1]s %[2]s`",
 				name, change.Ledger))

@@ -2,12 +2,10 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -30,18 +28,6 @@ Its calls and relays go on, and your machines keep the addresses that they have 
 			ledgers = others
 		}
 		return s.onEach(ledgers, "drop the record of "+name, func(client *admin.Admin) (uint64, error) {
-			current, err := client.Current(ctx)
-			if err != nil {
-				return 0, err
-			}
-			needed, what := change.Rules(), "a record"
-			if current.ShutOut(name) {
-				needed, what = registry.ShutOutRules, "the record of a relay that is to stay shut out"
-			}
-			if current.InForce().Rules < needed {
-				return 0, hint.Next(fmt.Errorf("dropping %s needs rules %d", what, needed),
-					"run `ferry admin upgrade%s %s` first", s.pathFlags(), client.Ledger.Name)
-			}
 			return client.Remove(ctx, change, s.network.Member(name) != nil)
 		})
 	})

@@ -38,7 +38,7 @@ func TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine(t *testing.T) {
 	port, bank := founded(t, func(*netfile.Network) {})
 	port.Start()
 	garbled := signedByBank(bank, 1, []byte("nodes = ["))
-	answers, err := directory.Exchange(t.Context(), port.Network().Ledger("port").Nodes, nil,
+	answers, err := directory.Exchange(t.Context(), directory.Ledger{Nodes: port.Network().Ledger("port").Nodes}, nil,
 		&memberv1.ExchangeRequest{Offers: [][]byte{garbled.Encode()}})
 	port.Must(err)
 	if !answers.Agree(func(answer *memberv1.ExchangeResponse) bool {

@@ -27,8 +27,9 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 		ctx, cancel := context.WithTimeout(ctx, followEvery/2)
 		defer cancel()
 		request := &memberv1.ExchangeRequest{Held: directory.Held(network)}
+		own := directory.Of(network, network.Ledger(held[0].Name)).KeptIn(a.layout())
 		// The command reports a ledger that does not answer, and needs no copy to read one that does.
-		answers, _ := directory.Exchange(ctx, network.Ledger(held[0].Name).Nodes, nil, request)
+		answers, _ := directory.Exchange(ctx, own, nil, request)
 		_ = directory.Keep(a.layout().File, network, answers.Records())
 		return network.With(answers.Records()...)
 	}
@@ -48,8 +49,8 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 // rollPatience is short, since the address may be mistyped.
 const rollPatience = 10 * time.Second
 
-func rollOf(ctx context.Context, nodes []netfile.Node) (*directory.Roll, error) {
+func rollOf(ctx context.Context, l directory.Ledger) (*directory.Roll, error) {
 	ctx, cancel := context.WithTimeout(ctx, rollPatience)
 	defer cancel()
-	return patiently(ctx, func() (*directory.Roll, error) { return directory.ReadRoll(ctx, nodes, nil) })
+	return patiently(ctx, func() (*directory.Roll, error) { return directory.ReadRoll(ctx, l, nil) })
 }

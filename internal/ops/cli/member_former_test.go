@@ -52,15 +52,6 @@ func TestAddingAFileAgainLeavesARemovedRelayOut(t *testing.T) {
 	}
 }
 
-func TestUnderRules3ARecordIsNotDroppedWhileItsRelayIsShutOut(t *testing.T) {
-	port, _ := founded(t, func(part *netfile.Network) { part.Ledgers[0].Rules = 3 })
-	port.Start()
-	port.Expect("admin relay remove bank.relay-0", 0)
-	port.Expect("member drop bank", 1, "needs rules 4")
-	port.Expect("admin upgrade port", 0)
-	port.Eventually("member drop bank", "final at height")
-}
-
 // O13: the first approval fails, and leaves the newcomer's first validators in the file.
 func TestAnApprovalRegistersTheValidatorsOfItsFingerprint(t *testing.T) {
 	port, bank := soleMember(t), testnet.New(t)
@@ -78,21 +69,22 @@ func TestAnApprovalRegistersTheValidatorsOfItsFingerprint(t *testing.T) {
 	}
 	bank.Decode(bank.OK("member", "list", "--json"), &roll)
 	port.Expect("member approve "+roll.Address+" "+roll.Members[0].Fingerprint, 0, "add peer bank final")
-	port.Expect("member list", 0, roll.Members[0].Fingerprint)
+	port.Expect("member list --exact", 0, roll.Members[0].Fingerprint)
 	got, want := port.Network().Ledger("bank").LatestValidators(), bank.Network().Ledger("bank").LatestValidators()
 	if !slices.Contains(got, want[0]) {
 		t.Errorf("port's file has the validators %v, want %v", got, want)
 	}
 }
 
-// O18, R21: under rules 3 a ledger takes no record from a member that it has suspended.
+// O18, R21: the ledger is down meanwhile, and no relay brings it the record that says so.
 func TestNoCallIsSavedToAPeerThatRetiredWhileSuspended(t *testing.T) {
-	port, bank := founded(t, func(part *netfile.Network) { part.Ledgers[0].Rules, part.Relays = 3, nil })
+	port, bank := founded(t, func(part *netfile.Network) { part.Relays = nil })
 	port.Start()
 	bank.Start()
 	port.Expect("admin peer suspend port bank", 0)
-	bank.Expect("member retire bank --wait 3s", 1, "port")
+	port.Stop("port.gateway0", "port.node0")
 	bank.Expect("member retire bank --without port", 0, "close the routes")
+	port.Start()
 	port.Expect("admin peer resume port bank", 0, "note that bank is retired")
 	port.Expect("call port/echo bank/echo --detach", 1, "bank is retired")
 }

@@ -39,7 +39,7 @@ unless you trust that one to name the rest. To edit your terms or services first
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", path)), "give another --dir")
 		}
-		roll, err := checkedRoll(cmd.Context(), args[1], args[2])
+		roll, err := checkedRoll(cmd.Context(), args[1], args[2], true)
 		if err != nil {
 			return err
 		}
@@ -78,13 +78,14 @@ unless you trust that one to name the rest. To edit your terms or services first
 		own := directory.Entry{Record: network.Record(name), Root: network.TrustRoot(l, l.Validators)}
 		result := map[string]any{
 			"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address,
-			"fingerprint": own.Fingerprint(),
+			"fingerprint": own.ExactFingerprint(), "stable_fingerprint": own.Fingerprint(),
 		}
 		return Print(cmd, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote %s, with %s. Your secrets are in %s.\n\n", path,
 				count(len(roll.Entries), "other member"), a.layout().Keys)
 			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
 				approveLine(l, own))
+			fmt.Fprintf(w, "A member on the fourth release needs this fingerprint:\t%s\n", own.ExactFingerprint())
 		})
 	}
 	return cmd
@@ -100,7 +101,7 @@ If the file is there, bring its records up to date.
 The fingerprint is the network's, from your "ferry member list".`,
 		Args: Arguments(2, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			roll, err := checkedRoll(cmd.Context(), args[0], args[1])
+			roll, err := checkedRoll(cmd.Context(), args[0], args[1], false)
 			if err != nil {
 				return err
 			}
@@ -122,14 +123,19 @@ The fingerprint is the network's, from your "ferry member list".`,
 	}
 }
 
-func checkedRoll(ctx context.Context, address, fingerprint string) (*directory.Roll, error) {
+// checkedRoll takes the stable fingerprint only if earlier records will do. They will not for a member's own machine,
+// which would take removed nodes for its siblings.
+func checkedRoll(ctx context.Context, address, fingerprint string, earlierWillDo bool) (*directory.Roll, error) {
 	roll, err := readRoll(ctx, address)
-	if err == nil && (len(roll.Entries) == 0 || roll.Fingerprint() != fingerprint) {
-		return nil, hint.Next(fmt.Errorf("the members that the node at %s names do not have that fingerprint", address),
-			"nothing was written: it changes with every record, so ask for the network's fingerprint that `ferry "+
-				"member list` shows there now")
+	if err != nil {
+		return nil, err
 	}
-	return roll, err
+	matches := roll.ExactFingerprint() == fingerprint || earlierWillDo && roll.Fingerprint() == fingerprint
+	if len(roll.Entries) == 0 || !matches {
+		return nil, hint.Next(fmt.Errorf("the members that the node at %s names do not have that fingerprint", address),
+			"nothing was written: ask for the fingerprint that `ferry member list` now shows there for this command")
+	}
+	return roll, nil
 }
 
 // createFetched needs only the machine's own member to be sound, since its processes ask their ledger whom to trust.
@@ -142,47 +148,56 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll) error 
 	for _, reason := range unfit {
 		fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot verify the proofs of %v\n", reason)
 	}
-	if err := directory.LearnArchive(cmd.Context(), network.Ledger(roll.Ledger)); err != nil {
+	l := network.Ledger(roll.Ledger)
+	archive, err := directory.AskArchive(cmd.Context(), directory.Of(network, l), nil)
+	if err != nil {
 		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same `archive`")
 	}
-	_, err := create(path, network, roll)
+	l.Archive, l.ArchiveVersioned = archive.Place, archive.Versioned
+	_, err = create(path, network, roll)
 	return err
 }
 
 // networkOf makes a network of a roll, without the members whose records are garbled or clash with those before
 // them. The member named own comes first.
 func networkOf(roll *directory.Roll, own string) (network *netfile.Network, unfit []error) {
-	network = new(netfile.Network)
-	for _, ownTurn := range []bool{true, false} {
-		for _, entry := range roll.Entries {
-			if isOwn := entry.Record.Name == own; isOwn != ownTurn {
-				continue
-			}
-			if larger, err := withEntry(*network, entry, ownTurn); err != nil {
-				unfit = append(unfit, fmt.Errorf("%s: %w", entry.Record.Name, err))
-			} else {
-				network = larger
-			}
+	var parts []*netfile.Network
+	for _, entry := range roll.Entries {
+		switch part, err := entry.Part(); {
+		case err != nil:
+			unfit = append(unfit, fmt.Errorf("%s: %w", entry.Record.Name, err))
+		case entry.Record.Name == own:
+			// Other members' ledgers get their present validators, and the machine's own its first.
+			published, _ := netfile.PartOf(entry.Record) // Part has checked it.
+			part.Ledgers, parts = published.Ledgers, slices.Insert(parts, 0, part)
+		default:
+			parts = append(parts, part)
 		}
 	}
-	return network, unfit
+	network, clashes := withParts(new(netfile.Network), parts)
+	return network, append(unfit, clashes...)
 }
 
-// withEntry gives a member's ledger its present validators, or if it is the machine's own, its first.
-func withEntry(network netfile.Network, entry directory.Entry, own bool) (*netfile.Network, error) {
-	part, err := entry.Part()
-	if err != nil {
-		return nil, err
+// withParts validates all the parts together, and halves them only to find those that clash.
+func withParts(network *netfile.Network, parts []*netfile.Network) (_ *netfile.Network, clashes []error) {
+	if len(parts) == 0 {
+		return network, nil
 	}
-	if own {
-		published, _ := netfile.PartOf(entry.Record) // Part has checked it.
-		part.Ledgers = published.Ledgers
+	larger := *network
+	larger.Name = cmp.Or(larger.Name, parts[0].Name)
+	var err error
+	for _, part := range parts {
+		err = cmp.Or(err, larger.Add(part, part.Members[0].Joined))
 	}
-	network.Name = cmp.Or(network.Name, part.Name)
-	if err := network.Add(part, part.Members[0].Joined); err != nil {
-		return nil, err
+	if err = cmp.Or(err, larger.Validate()); err == nil {
+		return &larger, nil
 	}
-	return &network, network.Validate()
+	if len(parts) == 1 {
+		return network, []error{fmt.Errorf("%s: %w", parts[0].Members[0].Name, err)}
+	}
+	network, clashes = withParts(network, parts[:len(parts)/2])
+	network, later := withParts(network, parts[len(parts)/2:])
+	return network, append(clashes, later...)
 }
 
 // create writes a network file and the records that it was made from, and loads them.
@@ -191,10 +206,8 @@ func create(path string, network *netfile.Network, roll *directory.Roll) (*netfi
 		return nil, err
 	}
 	// Even a record that changes no machine names its ledger's first validators, for `ferry verify`.
-	for _, record := range roll.Records() {
-		if err := netfile.Keep(path, record); err != nil {
-			return nil, err
-		}
+	if err := netfile.Keep(path, roll.Records()...); err != nil {
+		return nil, err
 	}
 	return netfile.Load(path)
 }

@@ -9,20 +9,23 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // memberLine is a line of the result of `member list`.
 type memberLine struct {
-	Name        string `json:"name"`
-	Standing    string `json:"standing"`
-	Record      uint64 `json:"record"`
-	Relays      int    `json:"relays"`
-	Fingerprint string `json:"fingerprint"`
+	Name     string `json:"name"`
+	Standing string `json:"standing"`
+	Record   uint64 `json:"record"`
+	Relays   int    `json:"relays"`
+	Exact    string `json:"fingerprint"`
+	Stable   string `json:"stable_fingerprint"`
 }
 
 func (a *app) memberListCommand() *cobra.Command {
-	return &cobra.Command{
+	var exact bool
+	cmd := &cobra.Command{
 		Use:   "list [LEDGER]",
 		Short: "Show the members that a ledger has approved, with their fingerprints",
 		Args:  Arguments(0, 1),
@@ -36,18 +39,26 @@ func (a *app) memberListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			roll, err := rollOf(cmd.Context(), l.Nodes)
+			roll, err := rollOf(cmd.Context(), directory.Of(network, l).KeptIn(a.layout()))
 			if err != nil {
 				return hint.Next(err, "see whether the ledger runs with `ferry doctor%s`", a.pathFlags())
 			}
 			members := []memberLine{}
 			for _, e := range roll.Entries {
 				members = append(members, memberLine{
-					e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays), e.Fingerprint(),
+					e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays),
+					e.ExactFingerprint(), e.Fingerprint(),
 				})
 			}
+			all := memberLine{Exact: roll.ExactFingerprint(), Stable: roll.Fingerprint()}
+			shown := func(m memberLine) string {
+				if exact {
+					return m.Exact
+				}
+				return m.Stable
+			}
 			return Print(cmd, map[string]any{
-				"members": members, "address": roll.Address, "fingerprint": roll.Fingerprint(),
+				"members": members, "address": roll.Address, "fingerprint": all.Exact, "stable_fingerprint": all.Stable,
 			}, func(w io.Writer) {
 				if len(members) == 0 {
 					fmt.Fprintf(w, "%s has no member's record. `ferry member publish%s %[1]s` makes its own.\n", l.Name,
@@ -56,11 +67,14 @@ func (a *app) memberListCommand() *cobra.Command {
 				}
 				fmt.Fprintln(w, "MEMBER\tSTANDING\tRECORD\tRELAYS\tFINGERPRINT")
 				for _, m := range members {
-					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, m.Fingerprint)
+					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, shown(m))
 				}
-				fmt.Fprintf(w, "\nThe network, for `ferry member join` and `fetch`: %s %s\n", roll.Address,
-					roll.Fingerprint())
+				fmt.Fprintf(w, "\nThe network, for `ferry member join`: %s %s\n", roll.Address, shown(all))
+				fmt.Fprintf(w, "Its present records, for `fetch`: %s %s\n", roll.Address, all.Exact)
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&exact, "exact", false,
+		"show fingerprints that change with each record, which the fourth release needs")
+	return cmd
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -25,6 +27,7 @@ import (
 // draftRecord is a member's next record, while a command edits it.
 type draftRecord struct {
 	*netfile.Network
+	member.Appendix
 	Standing member.Standing
 	// NewKey allows a record key other than the approved one.
 	NewKey bool
@@ -105,7 +108,8 @@ func (s *session) publisher(process string) (string, error) {
 func (s *session) catchUp(ctx context.Context, name string) (err error) {
 	if l := s.network.Ledger(name); l != nil {
 		// A ledger that cannot be reached here may be on the move, and enter tells if it has a later record.
-		if answers, err := directory.Exchange(ctx, l.Nodes, nil, new(memberv1.ExchangeRequest)); err == nil {
+		own := directory.Of(s.network, l).KeptIn(s.layout())
+		if answers, err := directory.Exchange(ctx, own, nil, new(memberv1.ExchangeRequest)); err == nil {
 			return s.keep(answers.Records()...)
 		}
 	}
@@ -136,6 +140,13 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	if held != nil {
 		next.Standing = held.Standing
 	}
+	// A thief of the former key may have written the endorsements.
+	if held != nil && held.Key == identity.Public(key) {
+		next.Appendix = held.Appendix()
+		next.Endorsements = slices.DeleteFunc(next.Endorsements, func(e member.Endorsement) bool {
+			return !e.Stands(time.Now().UnixMilli())
+		})
+	}
 	if err := edit(next); err != nil {
 		return err
 	}
@@ -144,6 +155,13 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	}
 	record := next.Part(name).Describe(name)
 	record.Standing, record.Number = next.Standing, 1
+	record.Append(next.Appendix)
+	if n := len(next.Endorsements); n > member.MostEndorsements || n > 0 && len(record.Encode()) > limit.RecordBytes {
+		return hint.Next(fmt.Errorf("a record has room for %d endorsements and %d bytes", member.MostEndorsements,
+			limit.RecordBytes),
+			"nothing was published: make room with `ferry member endorse%s %s %s --withdraw`", s.pathFlags(), name,
+			next.Endorsements[0].Record.Name)
+	}
 	if held != nil {
 		if held.Key != identity.Public(key) && !next.NewKey {
 			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s",
@@ -211,7 +229,7 @@ func (s *session) approval(ctx context.Context, name string) (string, error) {
 	var entry directory.Entry
 	// The nodes that answer may be a block behind the one that took the record.
 	if err := until(ctx, func() error {
-		roll, err := rollOf(ctx, l.Nodes)
+		roll, err := rollOf(ctx, directory.Of(s.network, l).KeptIn(s.layout()))
 		if err != nil {
 			return err
 		}
@@ -225,7 +243,8 @@ func (s *session) approval(ctx context.Context, name string) (string, error) {
 	}); err != nil {
 		return "", hint.Next(err, "run `ferry member list%s` for its fingerprint", s.pathFlags())
 	}
-	s.result.Details["fingerprint"] = entry.Fingerprint()
+	s.result.Details["fingerprint"] = entry.ExactFingerprint()
+	s.result.Details["stable_fingerprint"] = entry.Fingerprint()
 	return approveLine(l, entry), nil
 }
 

@@ -87,9 +87,11 @@ func TestRecordKeyIsReplacedByHand(t *testing.T) {
 	old := readFile(bank, bank.Layout.RecordKey("bank"))
 	approve := approveIn(bank.OK("member", "publish", "bank", "--new-key"))
 	bank.Expect("admin relay add bank.relay-1", 0, "not_yet_at: [port]")
-	port.Expect(approve, 1, "no member with that fingerprint")
+	port.Expect(approve, 1, "--replace-key")
 
+	replaced := approve
 	approve = approveIn(bank.OK("member", "publish", "bank", "--new-key"))
+	port.Expect(replaced+" --replace-key", 1, "no member with that fingerprint")
 	port.Expect(approve, 1, "--replace-key")
 	port.Expect(approve+" --replace-key", 0, "approve bank final")
 	bank.Expect("admin relay remove bank.relay-0", 0)

@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/ops/telemetry"
 )
 
 func (a *app) ledgerCommand() *cobra.Command {
@@ -31,6 +34,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 		"certificate", "", "also serve the certificate chain in this PEM `file`, for browsers")
 	cmd.Flags().StringVar(&config.CertificateKeyFile,
 		"certificate-key", "", "the PEM `file` with that certificate's key")
+	cmd.Flags().BoolVar(&config.PreferCertificate, "prefer-certificate", false,
+		"serve it at the gateway's own host too, where clients then cannot trust the gateway's own certificate")
 	cmd.Flags().StringSliceVar(&config.Origins, "allow-origin", nil,
 		"let pages from these `origins` call the gateway, such as https://app.example.com")
 	cmd.MarkFlagsRequiredTogether("certificate", "certificate-key")
@@ -54,9 +59,13 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 		GroupID: GroupRun,
 		Args:    Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if config.Logger, err = a.logger(logLevel); err != nil {
+			log := &telemetry.Log{Out: os.Stderr, Dropped: func(lines int) {
+				config.Logger.Warn("log lines were dropped, since nobody read them", "process", args[0], "lines", lines)
+			}}
+			if config.Logger, err = a.logger(log, logLevel); err != nil {
 				return err
 			}
+			defer log.Flush(time.Second)
 			config.Layout, config.LoadNetwork = a.layout(), a.network
 			config.Contracts, config.Engines, config.Verifiers = a.Contracts, a.Engines, a.verifiers()
 			return process.Run(cmd.Context(), role, args[0], *config)
@@ -74,16 +83,16 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 	return cmd
 }
 
-func (a *app) logger(levelName string) (*slog.Logger, error) {
+func (a *app) logger(out io.Writer, levelName string) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return nil, usageError{fmt.Errorf("--log-level: %w", err)}
 	}
 	options := &slog.HandlerOptions{Level: level}
 	if a.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewJSONHandler(out, options)), nil
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	return slog.New(slog.NewTextHandler(out, options)), nil
 }
 
 // verifiers returns Ferry's own and the binary's.

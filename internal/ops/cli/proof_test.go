@@ -34,15 +34,27 @@ func TestAProofVerifiesOfflineAcrossARotation(t *testing.T) {
 	o.Expect("proof customs/echo --caller port/echo --index 1", 2, "--height")
 	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
 
+	o.Expect("verify "+proof, 1, "nothing here shows", "--validators")
+	o.Expect("verify "+proof+" --validators "+validatorsOf(o, "customs"), 1, "NOT proven")
+	named := " --validators " + validatorsOf(o, "port")
+	proof, jsonProof, verdict = proof+named, jsonProof+named, verdict+" --validators "+validatorsOf(o, "customs")
 	o.Expect("verify "+proof+" --payload "+file("sent", "tea"), 0, "proven", "verdict executed", "payload matches")
 	o.Expect("verify "+proof+" --payload "+file("other", "rum"), 1, "NOT proven")
 	o.Expect("verify "+jsonProof+" --payload "+file("sent.json", "{ \"b\": \"\\u003c\", \"a\": 1.50 }\n"), 0,
 		"payload matches")
 	o.Expect("verify "+jsonProof+" --payload "+file("other.json", `{"b": "<", "a": 1.50000000000000000001}`), 1,
 		"NOT proven")
-	o.Expect("verify "+proof+" --validators "+o.Network().Ledger("customs").Validators[0].String(), 1, "NOT proven")
 	o.Expect("verify "+verdict, 0, "port/echo -> customs/echo", "verdict executed",
 		decided.Time.Format("2006-01-02T15:04:05.000"))
 	o.Expect("verify "+verdict+" --payload "+file("sent", "tea"), 2, "--payload is for")
 	o.Expect("verify "+file("junk", "tea"), 1, "is not a proof")
+}
+
+// validatorsOf lists a ledger's latest, as a flag takes them.
+func validatorsOf(o *testnet.Operator, ledger string) string {
+	var keys []string
+	for _, key := range o.Network().Ledger(ledger).LatestValidators() {
+		keys = append(keys, key.String())
+	}
+	return strings.Join(keys, ",")
 }

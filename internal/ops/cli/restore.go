@@ -14,11 +14,14 @@ import (
 )
 
 func (a *app) restoreCommand() *cobra.Command {
-	return &cobra.Command{
+	var named process.Generation
+	cmd := &cobra.Command{
 		Use:   "restore LEDGER DIR",
 		Short: "Bring a CometBFT ledger back from the data directory of one node",
 		Long: `Give the data in DIR, which may be a spare's, to each node of the ledger whose key is on this machine.
-Stop those nodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a later block.`,
+Stop those nodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a later block.
+
+This begins a generation, which must be the same on every machine.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(2, 2),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -26,18 +29,20 @@ Stop those nodes first. Nothing changes if a node, a watermark, the archive or a
 			if err != nil {
 				return err
 			}
-			config := process.Config{Layout: a.layout(), Verifiers: a.verifiers()}
-			done, err := process.Restore(cmd.Context(), config, network, ledger, args[1])
+			done, err := process.Restore(cmd.Context(), a.recoveryConfig(), network, ledger, args[1], named)
 			if err != nil {
 				return err
 			}
 			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done) })
 		}),
 	}
+	generationFlag(cmd, &named)
+	return cmd
 }
 
 func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) {
 	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
+	fmt.Fprintf(w, "The ledger goes on in generation %s.\n", done.Generation)
 	for _, dir := range done.Replaced {
 		fmt.Fprintf(w, "The earlier data is kept in %s.\n", dir)
 	}
@@ -49,8 +54,8 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) 
 		share, needed = "Over a third", len(ledger.Nodes)/3+1
 	}
 	if len(done.Here) < needed {
-		fmt.Fprintf(w, "%s of the nodes need this data. Until then, run this on the machines of %s.\n", share,
-			strings.Join(done.Elsewhere, ", "))
+		fmt.Fprintf(w, "%s of the nodes need this data. Until then, run this with that --generation on the machines "+
+			"of %s.\n", share, strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")
 }

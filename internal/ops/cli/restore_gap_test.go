@@ -6,19 +6,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/testkit/testnet"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // copyStateAlone makes the data of a node that has copied another's state, and none of its history yet.
 func copyStateAlone(o *testnet.Operator, from, to string) {
 	o.Helper()
-	copyDir(o, filepath.Join(from, "consensus"), filepath.Join(to, "consensus"))
 	whole, errWhole := store.Open(filepath.Join(from, "ledger"), store.Options{})
 	young, errYoung := store.Open(filepath.Join(to, "ledger"), store.Options{})
 	o.Must(errors.Join(errWhole, errYoung))
@@ -28,27 +23,13 @@ func copyStateAlone(o *testnet.Operator, from, to string) {
 	chunk, _, errChunk := state.Chunk(nil, 1<<20)
 	state.Release()
 	incoming, errImport := young.BeginImport(record)
-	o.Must(errors.Join(errChunk, errImport))
+	entries, errJournal := whole.Journaled(whole.Attested())
+	o.Must(errors.Join(errChunk, errImport, errJournal, young.Journal(whole.Attested(), entries)))
 	o.Must(errors.Join(incoming.Add(chunk), incoming.Install(), whole.Close(), young.Close()))
-}
-
-// quorumPrecommitted reports whether so many of the stopped nodes have precommitted a block at this height, or gone on.
-func quorumPrecommitted(o *testnet.Operator, nodes []string, height uint64) bool {
-	count, empty := 0, bft.Log{Disk: vfs.Default, Path: filepath.Join(o.TempDir(), "log")}
-	for _, node := range nodes {
-		last, err := bft.OpenLastSigned(vfs.Default, o.Layout.NodeState(node))
-		o.Must(err)
-		precommitted, err := last.Outruns(empty, int64(height))
-		if o.Must(errors.Join(err, last.Close())); precommitted {
-			count++
-		}
-	}
-	return count >= quorum.Threshold(len(nodes))
 }
 
 // stopAttested stops the nodes at a moment when one has the attestation of the last block that any has, and names it.
 // A copy of the state is of an attested block, and restore rightly refuses it if a node has signed a later one.
-// A quorum's precommits for a later one are a known issue, which the engine's tests show.
 func stopAttested(o *testnet.Operator, nodes []string) (latest string, attested uint64) {
 	for {
 		o.Stop(nodes...)
@@ -61,7 +42,7 @@ func stopAttested(o *testnet.Operator, nodes []string) (latest string, attested 
 			}
 			o.Must(blocks.Close())
 		}
-		if attested == signed && !quorumPrecommitted(o, nodes, attested+1) {
+		if attested == signed {
 			return latest, attested
 		}
 		o.Start(nodes...)

@@ -17,7 +17,7 @@ const (
 )
 
 // patiently repeats a request, which must be safe to repeat, while nobody is available and ctx lasts. The
-// last change to a ledger's machines may have set them all starting afresh.
+// nodes may be starting.
 func patiently[Answer any](ctx context.Context, ask func() (Answer, error)) (Answer, error) {
 	for {
 		answer, err := ask()

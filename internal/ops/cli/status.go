@@ -76,6 +76,8 @@ func ledgerState(l *inspect.Ledger) string {
 	switch {
 	case l.Unreachable != "":
 		return fmt.Sprintf("unreachable: %q", l.Unreachable)
+	case l.Unasked:
+		return "not asked; no call to or from it is known"
 	case !l.Own:
 		return "answers; its admin key is not here"
 	case l.StuckHandler != "":
@@ -139,15 +141,21 @@ func writeRoutes(w io.Writer, routes []inspect.Route) {
 	fmt.Fprintln(w, "ROUTE\tSAVED\tSETTLED\tWINDOW\tUNSEALED\tHEAD\tACKED\tCURSOR\tDECIDED\tUNDECIDED\tRELAY")
 	for _, r := range routes[:min(listed, len(routes))] {
 		source, destination := "-\t-\t-\t-\t-\t-", "-\t-\t-\t-"
+		var pending uint64
 		if e := r.Source; e != nil {
+			pending = e.Deferred
 			source = fmt.Sprintf("%d\t%d\t%d/%d\t%d\t%d\t%d", e.Saved, e.Settled, e.Window.Calls, e.Window.MaxCalls,
 				e.Unsealed, e.Head, e.Acked)
 		}
 		if e := r.Destination; e != nil {
+			pending = e.Deferred
 			destination = fmt.Sprintf("%d\t%d\t%d\t%s", e.Cursor, e.Decided, e.Undecided, cmp.Or(e.Carrier, "-"))
 			if e.Frozen != "" {
 				destination += fmt.Sprintf("  FROZEN: %q", e.Frozen)
 			}
+		}
+		if pending > 0 {
+			destination += fmt.Sprint("  PENDING: ", pending)
 		}
 		if r.Source != nil && r.Source.Suspended {
 			destination += "  SUSPENDED"

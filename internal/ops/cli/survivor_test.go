@@ -3,33 +3,22 @@ package cli_test
 import (
 	"slices"
 	"testing"
-	"time"
 
-	"tidewater.example/ferry/internal/relay/decide"
+	"tidewater.example/ferry/internal/relay"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/testkit/testnet"
-	"tidewater.example/ferry/internal/wire/sweep"
 )
 
-// R16: the one survivor of 300 relays watches neither route, and its own turn to sweep comes after the call's deadline.
-func TestALoneSurvivorDoesNotWaitForItsTurn(t *testing.T) {
+// R16: the one survivor of 300 relays is on neither ledger's team.
+func TestALoneSurvivorIsPutOnDuty(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
 	o.OK(slices.Concat([]string{"init", "--relays", "300"}, testnet.Quick)...)
-	var names []string
-	for _, relay := range o.Network().Relays {
-		names = append(names, relay.Name)
-	}
-	slices.Sort(names)
 	o.Start("port.node0", "port.gateway0", "customs.node0")
-	roster, now := rank.NewRoster(names), time.Duration(time.Now().UnixNano())
-	for place, name := range names {
-		watches := min(roster.Rank(rank.Route("port", "customs"), name),
-			roster.Rank(rank.Route("customs", "port"), name)) < decide.Watchers
-		if !watches && sweep.Turn(now, place, len(names)) > time.Minute {
-			o.Start(name)
-			break
-		}
-	}
+	names := relay.TopologyOf(o.Network()).Roster
+	roster := rank.NewRoster(names)
+	o.Start(names[slices.IndexFunc(names, func(name string) bool {
+		return min(roster.Rank("port", name), roster.Rank("customs", name)) >= rank.Team
+	})])
 	o.Expect("call port/echo customs/echo --timeout 30s --wait 80s", 0, "executed")
 }

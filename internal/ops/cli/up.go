@@ -92,16 +92,18 @@ func (a *app) upCommand() *cobra.Command {
 // newcomers yields each process that comes to be this machine's to run, until ctx ends.
 func (a *app) newcomers(ctx context.Context, host string, running []netfile.Process) iter.Seq[launch.Spec] {
 	return func(yield func(launch.Spec) bool) {
-		for seen := ""; wake.Sleep(ctx, followEvery); {
+		// No file has the zero stamp, so the first look loads all.
+		var seen netfile.Stamps
+		for network := new(netfile.Network); wake.Sleep(ctx, followEvery); {
 			stamp := netfile.Stamp(a.layout().File)
-			if stamp == seen {
+			if stamp.Equal(seen) {
 				continue
 			}
-			network, err := a.network()
+			later, err := network.Reload(a.layout().File, seen, stamp)
 			if err != nil {
 				continue // Each process logs what is wrong with the file.
 			}
-			seen = stamp
+			network, seen = later, stamp
 			mine, _ := a.share(network, host) // It fails only when there are none.
 			for i, spec := range launch.Specs(a.layout(), mine) {
 				if slices.ContainsFunc(running, func(p netfile.Process) bool { return p.Name == spec.Name }) {

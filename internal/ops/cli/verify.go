@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
@@ -45,8 +45,8 @@ type provenCall struct {
 
 func provenCallOf(source, destination string, pair route.Pair, index uint64, reason contract.Reason) provenCall {
 	named := inspect.Pair{From: source + "/" + pair.From, To: destination + "/" + pair.To, Lane: pair.Lane}
-	if reason == contract.Executed {
-		return provenCall{named, index, "executed", ""}
+	if reason == contract.Executed || reason == contract.Pending {
+		return provenCall{named, index, reason.String(), ""}
 	}
 	return provenCall{named, index, "rolled back", reason.String()}
 }
@@ -61,7 +61,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		"", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
 			"stores that")
 	cmd.Flags().StringSlice("validators", nil,
-		"trust these `keys` as the ledger's validators, instead of the latest in the network file")
+		"trust these `keys` as the ledger's validators, instead of asking the ledger")
 	cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
 	cmd.Flags().Bool(trustRetired, false,
 		"also trust validators who have retired or may have unbonded, although their keys could sign anything")
@@ -120,7 +120,7 @@ func (a *app) verifyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if stored, isJSON := gateway.StoredJSON(payload); !proven.Sent(payload) &&
+			if stored, isJSON := content.StoredJSON(payload); !proven.Sent(payload) &&
 				(!isJSON || !proven.Sent(stored)) {
 				return hint.Next(errors.New("NOT proven: the call had another payload"),
 					"compare the file with what was sent, to the last newline")

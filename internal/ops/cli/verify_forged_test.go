@@ -93,7 +93,7 @@ func TestValidatorsStayRetiredWhenTheirPredecessorsReturn(t *testing.T) {
 	o.Expect("verify "+f.genuine, 0, `result "tea"`)
 }
 
-// R14: only the admin's file hears of a rotation.
+// R14: only the file on the machine that rotates hears of it, so an admin's second machine is as stale as any.
 func TestAFileThatMissedARotationDoesNotVouchForItsValidators(t *testing.T) {
 	f := newForger(testnet.Running(t))
 	stale := filepath.Join(t.TempDir(), "network.toml")
@@ -110,9 +110,9 @@ func TestAFileThatMissedARotationDoesNotVouchForItsValidators(t *testing.T) {
 	f.Expect("verify "+later+stranger, 0, `result "gin"`)
 
 	f.Stop("port.gateway0", "port.node0")
-	f.Expect("verify "+forged+peer, 1, "who have retired")
-	f.Expect("verify "+later+peer, 0, `result "gin"`)
-	f.Expect("verify "+forged+stranger, 1, "nothing here shows that", "--validators")
+	for _, machine := range []string{stranger, peer, " --network " + stale} {
+		f.Expect("verify "+forged+machine, 1, "nothing here shows that", "--validators")
+	}
 }
 
 // A member's own validators can sign any bytes as a name, such as those with which a terminal erases a line.

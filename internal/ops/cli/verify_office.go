@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/proof"
@@ -64,6 +64,8 @@ const (
 	unheardOf standing = iota
 	inOffice
 	retired
+	// forgotten is any set, once this machine's anchor has expired.
+	forgotten
 )
 
 // doubt returns nil if the signatures of a root are enough by themselves.
@@ -77,6 +79,9 @@ func (a *app) doubt(cmd *cobra.Command, known *validators, signer route.TrustRoo
 	case retired:
 		return hint.Next(fmt.Errorf("NOT proven: it rests on validators of %s who have retired or may have unbonded",
 			name), retiredAdvice)
+	case forgotten:
+		return hint.Next(fmt.Errorf("NOT proven: for ledger %s, %w", name, light.ErrExpired),
+			"renew it with `ferry trust %s`, give the present ones as --%s, or %s", name, known.flag, retiredAdvice)
 	default:
 		return hint.Next(fmt.Errorf("NOT proven: nothing here shows that the validators of %s who signed it are still "+
 			"in office", name),
@@ -96,35 +101,16 @@ func (a *app) standingOf(ctx context.Context, known *validators, signer route.Tr
 	case !signer.Equal(latest) && slices.ContainsFunc(known.roots, signer.Equal):
 		return retired
 	}
-	if said := askStanding(ctx, known.ledger, known.ledger.Name, signer); said != unheardOf {
-		return said
-	}
-	own := admin.Held(known.network, a.layout())
-	// The admin's file hears of each rotation, unless the ledger makes its own.
-	if slices.Contains(own, known.ledger) && !known.ledger.Traits().Attached && signer.Equal(latest) {
+	// No file and no other ledger can tell that there has been no rotation since it last heard.
+	asked := directory.Of(known.network, known.ledger).KeptIn(a.layout())
+	answers, err := directory.Exchange(ctx, asked, nil, &memberv1.ExchangeRequest{Roots: true})
+	switch root, named := answers.InOffice(known.ledger.Name); {
+	case errors.Is(err, light.ErrExpired):
+		return forgotten
+	case !named:
+		return unheardOf
+	case root.Equal(signer):
 		return inOffice
 	}
-	for _, peer := range without(own, known.ledger.Name) {
-		if said := askStanding(ctx, peer, known.ledger.Name, signer); said != unheardOf {
-			return said
-		}
-	}
-	return unheardOf
-}
-
-// askStanding compares a root with the one that a ledger's nodes have in use for it or for a peer.
-func askStanding(ctx context.Context, asked *netfile.Ledger, about string, signer route.TrustRoot) standing {
-	// Nodes that do not answer agree on nothing.
-	answers, _ := directory.Exchange(ctx, asked.Nodes, nil, &memberv1.ExchangeRequest{Roots: true})
-	same := func(answer *memberv1.ExchangeResponse) bool {
-		return bytes.Equal(answer.GetRoots()[about], signer.Encode())
-	}
-	another := func(answer *memberv1.ExchangeResponse) bool { return answer.GetRoots()[about] != nil && !same(answer) }
-	switch {
-	case answers.Agree(another):
-		return retired
-	case answers.Agree(same):
-		return inOffice
-	}
-	return unheardOf
+	return retired
 }

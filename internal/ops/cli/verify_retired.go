@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/proof"
@@ -52,6 +53,10 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	client, err := admin.Dial(known.network, a.layout(), known.ledger)
 	if err == nil {
 		defer client.Close()
+		// Confirm would wait for a ledger that is down.
+		_, err = client.Info(ctx, &ledgerv1.InfoRequest{})
+	}
+	if err == nil {
 		block.Time, err = proof.Confirm(ctx, client, block.Height, statement)
 	}
 	switch {

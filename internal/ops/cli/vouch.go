@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,12 +13,16 @@ import (
 )
 
 func (a *app) vouchCommand() *cobra.Command {
-	return &cobra.Command{
+	var named process.Generation
+	cmd := &cobra.Command{
 		Use:   "vouch LEDGER",
 		Short: "Declare that a stopped ledger's data is its latest",
-		Long: `Let the ledger's nodes on this machine start although no other ledger answers, or although one shows
-blocks of a false history. Stop those nodes first. If the data is not the latest, saved calls are lost, and peers
-freeze the ledger.`,
+		Long: `Let the ledger's nodes on this machine go on from the last block that any of them has, although a false
+history has later ones. Stop those nodes first. If the data is not the latest, saved calls are lost, and peers freeze
+the ledger.
+
+On CometBFT this begins a generation. Run it first where the latest true data is, and then on the other machines with
+the --generation that it prints.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, 1),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -25,17 +30,39 @@ freeze the ledger.`,
 			if err != nil {
 				return err
 			}
-			done, err := process.Vouch(process.Config{Layout: a.layout()}, network, ledger)
+			done, err := process.Vouch(a.recoveryConfig(), network, ledger, named)
 			if err != nil {
 				return err
 			}
 			return Print(cmd, done, func(w io.Writer) {
-				fmt.Fprintf(w, "No block made so far counts against the data of %s.\n", strings.Join(done.Here, ", "))
-				if len(done.Elsewhere) > 0 {
-					fmt.Fprintf(w, "Run this on the machines of %s too.\n", strings.Join(done.Elsewhere, ", "))
+				fmt.Fprintf(w, "Vouched for the data of %s.\n", strings.Join(done.Here, ", "))
+				if !done.Generation.IsZero() {
+					fmt.Fprintf(w, "The ledger goes on from block %d, in generation %s.\n", done.Generation.Height,
+						done.Generation)
+				}
+				if len(done.Elsewhere) > 0 && named.IsZero() {
+					fmt.Fprintf(w, "On the machines of %s, run:\n  ferry vouch %s --generation %s\n",
+						strings.Join(done.Elsewhere, ", "), ledger.Name, done.Generation)
 				}
 				fmt.Fprintln(w, "Then start every node within an hour, and before a boot or a new container.")
 			})
 		}),
 	}
+	generationFlag(cmd, &named)
+	return cmd
+}
+
+func generationFlag(cmd *cobra.Command, named *process.Generation) {
+	cmd.Flags().Func("generation", "join the generation of this `name`, which was begun on another machine",
+		func(name string) (err error) {
+			if err = named.UnmarshalText([]byte(name)); err == nil && named.IsZero() {
+				err = errors.New("no recovery began generation 0")
+			}
+			return err
+		})
+}
+
+// recoveryConfig has the contracts, since a node may have stopped before it ran its last block.
+func (a *app) recoveryConfig() process.Config {
+	return process.Config{Layout: a.layout(), Contracts: a.Contracts, Verifiers: a.verifiers()}
 }

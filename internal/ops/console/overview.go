@@ -87,13 +87,13 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 func cellOf(route inspect.Route, before, now *inspect.Snapshot) cell {
 	c, old := cell{From: route.From, To: route.To}, before.Route(route.From, route.To)
 	if end := route.Destination; end != nil {
-		c.Open = new(end.Undecided)
+		c.Open = new(end.Undecided + end.Deferred)
 		if old.Destination != nil {
 			c.Rate = new(rate(old.Destination.Decided, end.Decided, before.Ledger(route.To), now.Ledger(route.To)))
 		}
 	}
 	if end := route.Source; end != nil {
-		c.Open = new(end.Saved - end.Settled)
+		c.Open = new(end.Saved - end.Settled + end.Deferred)
 		if old.Source != nil {
 			c.Rate = new(rate(old.Source.Saved, end.Saved, before.Ledger(route.From), now.Ledger(route.From)))
 		}

@@ -63,6 +63,8 @@ func plan() netfile.Plan {
 		return netfile.LedgerPlan{Ledger: netfile.Ledger{
 			Name: service.Ledger, BlockMS: 200, JitterMS: 20, FinalityMS: 100, Rules: broker.NewestRules,
 			Services: []netfile.Service{{Name: service.Service, Contract: service.Ledger, Callers: callers}},
+			// A ledger that names no version of a contract runs its first.
+			ContractVersions: broker.BuildWith(trade.Contracts()).Newest().Contracts,
 		}}
 	}
 	return netfile.Plan{Name: "demo", Relays: 3, Ledgers: []netfile.LedgerPlan{

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -9,32 +10,31 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 )
 
-// LearnArchive gives a ledger from a record the archive that over a third of its nodes run with. That is set by hand
-// and published by no command, so the record's stands only if no node says otherwise.
-func LearnArchive(ctx context.Context, l *netfile.Ledger) error {
-	answers, err := Exchange(ctx, l.Nodes, nil, &memberv1.ExchangeRequest{Roots: true})
-	type archive struct {
-		place     string
-		versioned bool
-	}
-	votes, doubted := map[archive]int{}, len(answers.list) == 0
-	var agreed []archive
-	for _, answer := range answers.list {
-		if answer.GetArchive() == nil {
-			continue
+// Archive has a ledger's `archive` and `archive_versioned`.
+type Archive struct {
+	Place     string `json:"archive"`
+	Versioned bool   `json:"archive_versioned"`
+}
+
+// AskArchive returns the archive that over a third of a ledger's seats run with. Unless the key is that of one of
+// its nodes, they give netfile.WithheldArchive for any that they have.
+func AskArchive(ctx context.Context, l Ledger, key ed25519.PrivateKey) (Archive, error) {
+	answers, err := Exchange(ctx, l, key, &memberv1.ExchangeRequest{Roots: true})
+	votes := map[Archive]int{}
+	var agreed []Archive
+	for _, answer := range answers.seated {
+		said := Archive{answer.GetArchive().GetPlace(), answer.GetArchive().GetVersioned()}
+		// Nodes of the release before tell anyone, and must not seem to disagree with those that have been upgraded.
+		if key == nil && said.Place != "" {
+			said = Archive{Place: netfile.WithheldArchive}
 		}
-		said := archive{answer.GetArchive().GetPlace(), answer.GetArchive().GetVersioned()}
-		votes[said]++
-		if votes[said] == believed(l.Nodes) {
+		if votes[said]++; votes[said] == answers.set.Enough() {
 			agreed = append(agreed, said)
 		}
-		doubted = doubted || said.place != l.Archive
 	}
-	if len(agreed) == 1 {
-		l.Archive, l.ArchiveVersioned = agreed[0].place, agreed[0].versioned
-	} else if doubted {
-		return errors.Join(fmt.Errorf("no one archive is named by %d of the %d nodes of %s", believed(l.Nodes),
-			len(l.Nodes), l.Name), err)
+	if len(agreed) != 1 {
+		return Archive{}, errors.Join(
+			fmt.Errorf("no one archive is named by %d of the ledger's nodes", answers.set.Enough()), err)
 	}
-	return nil
+	return agreed[0], nil
 }

@@ -13,8 +13,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -30,7 +32,10 @@ const (
 // Link is a connection to one node's MemberService.
 type Link struct {
 	memberv1connect.MemberServiceClient
-	Close func()
+	Close  func()
+	office light.Ask
+	// place is that of its node among those that AskEach was given.
+	place int
 }
 
 // Dial returns a link, on which the caller is known by key. A node with no key is not pinned. It does no I/O.
@@ -45,7 +50,10 @@ func dial(node netfile.Node, key ed25519.PrivateKey, answerBytes int) (*Link, er
 	if err != nil {
 		return nil, err
 	}
-	return &Link{memberv1connect.NewMemberServiceClient(client.Client), client.Close}, nil
+	return &Link{
+		MemberServiceClient: memberv1connect.NewMemberServiceClient(client.Client), Close: client.Close,
+		office: lightv1connect.NewLightServiceClient(client.Client).Office,
+	}, nil
 }
 
 // AskEach puts one question to all the nodes at once. A node that gives no answer has nil in its place, and
@@ -57,13 +65,14 @@ func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key ed25519.
 	defer cancel()
 	room := semaphore.NewWeighted(ledgerBytes)
 	// askWithin gives back room that its caller has taken.
-	askWithin := func(node netfile.Node, bytes int) (*Answer, error) {
+	askWithin := func(place, bytes int) (*Answer, error) {
 		defer room.Release(int64(bytes))
-		link, err := dial(node, key, bytes)
+		link, err := dial(nodes[place], key, bytes)
 		if err != nil {
 			return nil, err
 		}
 		defer link.Close()
+		link.place = place
 		return ask(ctx, link)
 	}
 	share := ledgerBytes / max(len(nodes), 1)
@@ -72,11 +81,11 @@ func AskEach[Answer any](ctx context.Context, nodes []netfile.Node, key ed25519.
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
-			answer, err := askWithin(node, share)
+			answer, err := askWithin(i, share)
 			for bytes := share; connect.CodeOf(err) == connect.CodeResourceExhausted && bytes < ledgerBytes; {
 				bytes = min(4*bytes, ledgerBytes)
 				if err = room.Acquire(ctx, int64(bytes)); err == nil {
-					answer, err = askWithin(node, bytes)
+					answer, err = askWithin(i, bytes)
 				}
 			}
 			if err != nil {

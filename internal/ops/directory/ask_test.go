@@ -16,7 +16,7 @@ func keptOf(t *testing.T, nodes int, numberOf func(node int) uint64) (kept map[*
 	for node := range nodes {
 		records = append(records, &member.Record{Name: strings.Repeat("x", 3<<20), Number: numberOf(node)})
 	}
-	ledger, deadline := serve(t, records...), time.Now().Add(time.Minute)
+	ledger, deadline := directory.Ledger{Nodes: serve(t, records...)}, time.Now().Add(time.Minute)
 	answers, err := directory.Exchange(t.Context(), ledger, nil, new(memberv1.ExchangeRequest))
 	for err != nil && time.Now().Before(deadline) { // A busy machine may outlast the patience.
 		answers, err = directory.Exchange(t.Context(), ledger, nil, new(memberv1.ExchangeRequest))

@@ -6,7 +6,7 @@
 // Invariants:
 //   - Who is a member, and under which key, comes only from this machine's files or from the process's own ledger.
 //     A relay that has no ledger takes the first record of one in its file from that ledger.
-//   - More of that ledger's nodes must say so than may lie. One is enough for a later record under an
+//   - More of that ledger's seats must say so than may lie. One is enough for a later record under an
 //     approved key, so a process with an old file needs only one node that is still there.
 //   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
 package directory
@@ -21,56 +21,59 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Answers is what some of a ledger's nodes said.
 type Answers struct {
-	list []*memberv1.ExchangeResponse
-	// needed is how many must say a thing for it to be believed.
-	needed int
+	poll[memberv1.ExchangeResponse]
 }
 
 // Exchange sends one request to all of a ledger's nodes. Unless enough answer to be believed, it returns an error too.
 func Exchange(
-	ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
+	ctx context.Context, l Ledger, key ed25519.PrivateKey, request *memberv1.ExchangeRequest,
 ) (Answers, error) {
 	var kept keptAnswers
-	all, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
+	p, err := askSeats(ctx, l, key, func(ctx context.Context, link *Link) (*memberv1.ExchangeResponse, error) {
 		answer, err := link.Exchange(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		return kept.add(answer)
 	})
-	answers := Answers{
-		slices.DeleteFunc(all, func(answer *memberv1.ExchangeResponse) bool { return answer == nil }), believed(nodes),
+	if !p.enough(len(p.seated)) {
+		return Answers{p}, err
 	}
-	if !answers.enough(len(answers.list)) {
-		return answers, err
-	}
-	return answers, nil
+	return Answers{p}, nil
 }
 
-// believed takes nodes with no consensus address for adapters. A simulated ledger has only one.
-func believed(nodes []netfile.Node) int {
-	return quorum.Believed(len(nodes), len(nodes) > 0 && nodes[0].ConsensusAddress == "")
-}
+func (p poll[Answer]) enough(seats int) bool { return seats >= p.set.Enough() }
 
-func (a Answers) enough(nodes int) bool { return nodes >= max(a.needed, 1) }
-
-// Agree reports whether enough nodes gave an answer of which this holds.
+// Agree reports whether enough seats gave an answer of which this holds.
 func (a Answers) Agree(holds func(*memberv1.ExchangeResponse) bool) bool {
-	return a.enough(len(slices.DeleteFunc(slices.Clone(a.list), func(answer *memberv1.ExchangeResponse) bool {
+	return a.enough(len(slices.DeleteFunc(slices.Clone(a.seated), func(answer *memberv1.ExchangeResponse) bool {
 		return !holds(answer)
 	})))
 }
 
-// Records returns those that enough nodes gave, by name. Of a member's two it takes the later.
+// InOffice returns the trust root that a quorum of the seats have in use for their own ledger, whose name is given.
+func (a Answers) InOffice(ledger string) (_ route.TrustRoot, named bool) {
+	votes := map[string]int{}
+	for _, answer := range a.seated {
+		encoded := answer.GetRoots()[ledger]
+		if votes[string(encoded)]++; votes[string(encoded)] == a.set.Quorum() {
+			root, err := route.DecodeTrustRoot(encoded)
+			return root, err == nil
+		}
+	}
+	return route.TrustRoot{}, false
+}
+
+// Records returns those that enough seats gave, by name. Of a member's two it takes the later.
 func (a Answers) Records() []*member.Record {
 	votes, agreed := map[string]int{}, map[string]*member.Record{}
-	for _, answer := range a.list {
+	for _, answer := range a.seated {
 		voted := map[string]bool{}
 		for _, raw := range answer.GetRecords() {
 			record, err := member.Decode(raw)
@@ -91,7 +94,7 @@ func (a Answers) Records() []*member.Record {
 // Later returns the records that any node gave which are later than a network's, and signed by the same keys.
 func (a Answers) Later(network *netfile.Network) []*member.Record {
 	var untrusted [][]byte
-	for _, answer := range a.list {
+	for _, answer := range a.all {
 		untrusted = append(untrusted, answer.GetRecords()...)
 	}
 	return later(network, untrusted)
@@ -141,7 +144,7 @@ func Survey(ctx context.Context, network *netfile.Network, own string, key ed255
 			continue
 		}
 		asking.Go(func() {
-			if answers, err := Exchange(ctx, l.Nodes, key, request); err != nil || !answers.Agree(wanted) {
+			if answers, err := Exchange(ctx, Of(network, &l), key, request); err != nil || !answers.Agree(wanted) {
 				names[i] = l.Name
 			}
 		})
@@ -152,8 +155,8 @@ func Survey(ctx context.Context, network *netfile.Network, own string, key ed255
 
 // Held lists the IDs of a network's records.
 func Held(network *netfile.Network) (ids []uint64) {
-	for _, m := range network.Members {
-		ids = append(ids, network.Record(m.Name).ID())
+	for _, record := range network.Records() {
+		ids = append(ids, record.ID())
 	}
 	return ids
 }

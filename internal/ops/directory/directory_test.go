@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
-	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -19,9 +19,10 @@ func TestRecordNeedsOverAThirdOfTheNodes(t *testing.T) {
 		1: {{forged, forged, stranger, stranger}, {older}, {older}, {later}},
 		2: {{older}, {older}, {later}, {later}},
 	} {
-		answers := Answers{needed: believed(make([]netfile.Node, 4))}
+		var answers Answers
+		answers.set = light.Named("a", "b", "c", "d")
 		for _, records := range said {
-			answers.list = append(answers.list, &memberv1.ExchangeResponse{Records: records})
+			answers.seated = append(answers.seated, &memberv1.ExchangeResponse{Records: records})
 		}
 		if got := answers.Records(); len(got) != 1 || got[0].Number != want {
 			t.Errorf("got %v, want record %d of bank alone", got, want)

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -8,18 +9,21 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
 const (
-	// pollEvery is how often a process looks at its files and asks its own ledger.
+	// pollEvery is how often a process looks at its files, and asks its own ledger unless that keeps a vigil.
 	// Linux gives a user 128 inotify instances, fewer than one machine may have processes.
-	pollEvery = 2 * time.Second
+	pollEvery = wake.Beat
 	// Spreading is how long a ledger's processes may take to hear of its record.
 	Spreading = 2*pollEvery + time.Second
 	// handshakesPerPoll is about the most that a process spends, on average, because one node was silent.
@@ -34,7 +38,7 @@ type Config struct {
 	// File is the network file. Network is what Load returned for it, and Stamp was taken before that.
 	File    string
 	Network *netfile.Network
-	Stamp   string
+	Stamp   netfile.Stamps
 	// Name and Key are the process's own, and Listen is where a node listens, if not on its address.
 	Name   string
 	Key    ed25519.PrivateKey
@@ -60,8 +64,21 @@ type follower struct {
 	// approved are the records of the process's own ledger, and heard the later ones that others had.
 	approved, heard map[string]*member.Record
 	// ids are those of current's records.
-	ids   []uint64
-	links map[endpoint]*Link
+	ids         []uint64
+	links       map[endpoint]*Link
+	approvedIDs map[string]uint64
+	// digests has what each node of its own ledger gave when it had no record beyond those approved.
+	digests map[endpoint][]byte
+	// vigils last while nodes hold the process's requests.
+	vigils  map[endpoint]context.Context
+	waiting sync.WaitGroup
+	// failedItself is when a node last got no answer at its own address.
+	failedItself time.Time
+	// glance is the last at the files, and settled says that a full look has followed the one at which it changed.
+	glance  netfile.Glance
+	settled bool
+	// kept says that the approved records are on disk.
+	kept bool
 	// answered is the last list of its own ledger's nodes at which the process got an answer.
 	answered []netfile.Node
 	// contact is the node with which a relay last swapped records, unless that failed.
@@ -75,13 +92,13 @@ func Follow(ctx context.Context, config Config) {
 	f := &follower{
 		Config: config, trusted: config.Network, current: config.Network,
 		approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
-		links: map[endpoint]*Link{}, complaints: map[string]string{},
+		approvedIDs: map[string]uint64{}, digests: map[endpoint][]byte{},
+		links: map[endpoint]*Link{}, complaints: map[string]string{}, vigils: map[endpoint]context.Context{},
 	}
+	defer f.waiting.Wait()
 	defer f.closeLinks(nil)
-	ticker := time.NewTicker(pollEvery)
-	defer ticker.Stop()
-	for poll := 1; ; poll++ {
-		err := f.reload()
+	for poll := 1; poll == 1 || wake.Sleep(ctx, wake.NextBeat()); poll++ {
+		err := f.reload(poll)
 		f.complain("ignoring the network file until it can be read", err)
 		if f.Read != nil {
 			f.Read(err)
@@ -91,11 +108,6 @@ func Follow(ctx context.Context, config Config) {
 			f.gossip(ctx, poll)
 		} else {
 			f.complain("cannot keep members' records, so a restart begins with older addresses", f.keep())
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
 		}
 	}
 }
@@ -110,25 +122,47 @@ func (f *follower) complain(task string, err error) {
 }
 
 // reload notes the stamp only once the file has been read, so a failure that passes needs no edit.
-func (f *follower) reload() error {
-	stamp := netfile.Stamp(f.File)
-	if stamp == f.Stamp {
+func (f *follower) reload(poll int) (err error) {
+	glance := netfile.GlanceAt(f.File)
+	if glance == f.glance && f.settled && poll%quietPolls != 0 {
 		return nil
 	}
-	network, err := netfile.Load(f.File)
+	defer func() { f.glance, f.settled = glance, glance == f.glance && err == nil }()
+	stamp := netfile.Stamp(f.File)
+	if stamp.Equal(f.Stamp) {
+		return nil
+	}
+	network, err := f.Network.Reload(f.File, f.Stamp, stamp)
 	if err != nil {
 		return err
 	}
 	if network.Name != f.Network.Name {
 		return fmt.Errorf("it is for the network %q, not %q", network.Name, f.Network.Name)
 	}
-	f.Network, f.Stamp = network, stamp
+	f.Network, f.Stamp, f.kept = network, stamp, false
+	f.trusted = network.With(sorted(f.approved)...)
 	f.rebuild()
 	return nil
 }
 
+// approve takes records that the process may trust, unless it has later ones.
+func (f *follower) approve(records ...*member.Record) {
+	changed := map[string]*member.Record{}
+	for _, record := range records {
+		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
+			f.approved[record.Name], changed[record.Name], f.kept = record, record, false
+			f.approvedIDs[record.Name] = record.ID()
+			clear(f.digests)
+		}
+	}
+	if records = sorted(changed); f.trusted.With(records...) != f.trusted {
+		f.trusted = f.trusted.Undo(f.Network, slices.Collect(maps.Keys(changed))...).With(records...)
+		f.rebuild()
+	}
+}
+
+// rebuild follows a change to trusted or heard.
 func (f *follower) rebuild() {
-	f.trusted = f.Network.With(sorted(f.approved)...)
 	maps.DeleteFunc(f.heard, func(_ string, record *member.Record) bool { return !follows(f.trusted, record) })
 	if network := f.trusted.With(sorted(f.heard)...); network != f.current {
 		f.current, f.ids = network, nil
@@ -148,12 +182,32 @@ func follows(network *netfile.Network, record *member.Record) bool {
 	return present != nil && record.Follows(present) == nil
 }
 
-func (f *follower) keep() error { return Keep(f.File, f.Network, sorted(f.approved)) }
+func (f *follower) keep() (err error) {
+	if !f.kept {
+		err = Keep(f.File, f.Network, sorted(f.approved))
+		f.kept = err == nil
+	}
+	return err
+}
+
+func (f *follower) isOf(l netfile.Ledger) bool {
+	return l.Gateway(f.Name) != nil || member.Owns(l.Name, f.Name)
+}
+
+// origin is that of the process's own ledger, which it must have.
+func (f *follower) origin() light.Origin {
+	ledgers := slices.Concat(f.trusted.Ledgers, f.current.Ledgers)
+	origin := light.OriginOf(f.current.Name, &ledgers[slices.IndexFunc(ledgers, f.isOf)])
+	if f.Relay {
+		return origin
+	}
+	return origin.KeptIn(netfile.Layout{File: f.File})
+}
 
 // home lists the nodes of the process's own ledger in a network, if it has one.
 func (f *follower) home(network *netfile.Network) []netfile.Node {
 	for _, l := range network.Ledgers {
-		if l.Gateway(f.Name) == nil && !member.Owns(l.Name, f.Name) {
+		if !f.isOf(l) {
 			continue
 		}
 		l.Nodes = slices.Clone(l.Nodes)
@@ -196,7 +250,7 @@ func (f *follower) moved(ctx context.Context, own []netfile.Node, turn int) []ne
 		return nil
 	}
 	nodes := others[turn%len(others)].Nodes
-	answers, _ := Exchange(ctx, []netfile.Node{nodes[turn/len(others)%len(nodes)]}, f.Key,
+	answers, _ := Exchange(ctx, Ledger{Nodes: []netfile.Node{nodes[turn/len(others)%len(nodes)]}}, f.Key,
 		&memberv1.ExchangeRequest{Held: Held(f.trusted)}) // The next turn asks another.
 	heard := f.home(f.trusted.With(answers.Later(f.trusted)...))
 	moved := slices.Clone(own)
@@ -213,32 +267,54 @@ func (f *follower) moved(ctx context.Context, own []netfile.Node, turn int) []ne
 
 // askNodes asks one node in turn whether anything is new, and all of them only if so. It reports whether they answered.
 func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int) bool {
-	request := new(memberv1.ExchangeRequest)
-	for _, record := range f.approved {
-		request.Held = append(request.Held, record.ID())
-	}
-	answer, err := f.ask(ctx, nodes[turn%len(nodes)], request)
-	if err == nil && len(answer.GetRecords()) == 0 {
+	unwatched := f.unwatched(nodes)
+	if len(unwatched) == 0 {
 		return true
+	}
+	node := unwatched[turn%len(unwatched)]
+	news, err := f.hasNews(ctx, node)
+	if err == nil && !news {
+		f.keepVigil(ctx, node)
+		return true
+	}
+	if err != nil && node.Name == f.Name {
+		f.failedItself = time.Now()
 	}
 	// Nodes that are slow for want of CPU must not each bring a handshake with all the others on themselves.
 	if err != nil && turn%max(1, len(nodes)/handshakesPerPoll) != 0 {
 		return false
 	}
-	answers, err := Exchange(ctx, nodes, f.Key, request)
+	answers, err := Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, f.beyondApproved())
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
 	}
-	records := slices.Concat(answers.Later(f.trusted), answers.Records())
-	for _, record := range records {
-		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
-			f.approved[record.Name] = record
+	f.approve(slices.Concat(answers.Later(f.trusted), answers.Records())...)
+	return err == nil
+}
+
+// hasNews reports whether a node has records that are not among those approved. While the node's digest stays the same,
+// the process need not list them.
+func (f *follower) hasNews(ctx context.Context, node netfile.Node) (bool, error) {
+	to := endpoint{node.Address, node.Key}
+	if digest := f.digests[to]; len(digest) > 0 {
+		answer, err := f.ask(ctx, node, &memberv1.ExchangeRequest{DigestOnly: true})
+		if err != nil || bytes.Equal(answer.GetDigest(), digest) {
+			return false, err
 		}
 	}
-	if f.trusted.With(records...) != f.trusted {
-		f.rebuild()
+	answer, err := f.ask(ctx, node, f.beyondApproved())
+	if err != nil {
+		return false, err
 	}
-	return err == nil
+	news := len(answer.GetRecords()) > 0
+	if delete(f.digests, to); !news {
+		f.digests[to] = answer.GetDigest()
+	}
+	return news, nil
+}
+
+func (f *follower) beyondApproved() *memberv1.ExchangeRequest {
+	return &memberv1.ExchangeRequest{Held: slices.Collect(maps.Values(f.approvedIDs))}
 }
 
 func (f *follower) ask(
@@ -261,6 +337,7 @@ func (f *follower) closeLinks(except []netfile.Node) {
 		if !slices.ContainsFunc(except, func(n netfile.Node) bool { return to == endpoint{n.Address, n.Key} }) {
 			link.Close()
 			delete(f.links, to)
+			delete(f.digests, to)
 		}
 	}
 }

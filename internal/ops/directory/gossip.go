@@ -96,7 +96,7 @@ func (f *follower) tellWaiting(ctx context.Context, ledger string) {
 		}
 	}
 	if l := f.current.Ledger(ledger); l != nil && len(offer.Offers) > 0 {
-		_, _ = Exchange(ctx, l.Nodes, f.Key, offer) // What is lost is offered again.
+		_, _ = Exchange(ctx, Ledger{Nodes: l.Nodes}, f.Key, offer) // What is lost is offered again.
 	}
 }
 
@@ -106,11 +106,11 @@ func (f *follower) askFirstRecord(ctx context.Context, name string) {
 	if l == nil {
 		return
 	}
-	answers, _ := Exchange(ctx, l.Nodes, f.Key, new(memberv1.ExchangeRequest)) // Too few answers have no records.
+	// Too few answers have no records.
+	answers, _ := Exchange(ctx, Of(f.trusted, l), f.Key, new(memberv1.ExchangeRequest))
 	for _, record := range answers.Records() {
 		if record.Name == name {
-			f.approved[name] = record
-			f.rebuild()
+			f.approve(record)
 		}
 	}
 }

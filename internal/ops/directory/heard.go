@@ -11,12 +11,17 @@ import (
 // Heard keeps the records that a node was offered while its ledger could take none. They say where to look, and not
 // whom to believe. The zero value is ready, and it is safe for concurrent use.
 type Heard struct {
+	Newcomers Newcomers
+	// Absent has the name of each member that the node's operator has said not to wait for.
+	Absent sync.Map
+
 	mu      sync.Mutex
 	records map[string]*member.Record
 }
 
 // Take keeps those that follow a network's, under its keys.
 func (h *Heard) Take(network *netfile.Network, untrusted [][]byte) {
+	h.Newcomers.Hear(untrusted)
 	records := later(h.Over(network), untrusted)
 	h.mu.Lock()
 	defer h.mu.Unlock()

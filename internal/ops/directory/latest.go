@@ -15,7 +15,7 @@ func Latest(ctx context.Context, network *netfile.Network) *netfile.Network {
 	answers := make([]Answers, len(network.Ledgers))
 	var asking sync.WaitGroup
 	for i, l := range network.Ledgers {
-		asking.Go(func() { answers[i], _ = Exchange(ctx, l.Nodes, nil, request) }) // One answer is enough.
+		asking.Go(func() { answers[i], _ = Exchange(ctx, Ledger{Nodes: l.Nodes}, nil, request) }) // One is enough.
 	}
 	asking.Wait()
 	for _, said := range answers {

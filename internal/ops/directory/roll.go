@@ -3,12 +3,8 @@ package directory
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -36,12 +32,6 @@ type Roll struct {
 	Entries         []Entry
 }
 
-// Fingerprint is short enough to read out, and covers all that an approval takes on trust.
-func (e Entry) Fingerprint() string { return fingerprint("ferry/member-fingerprint/v1", e) }
-
-// Fingerprint covers every entry. Ledgers that know the same members alike have the same one.
-func (r *Roll) Fingerprint() string { return fingerprint("ferry/roll-fingerprint/v1", r.Entries...) }
-
 // Records lists the entries' records.
 func (r *Roll) Records() (records []*member.Record) {
 	for _, e := range r.Entries {
@@ -50,37 +40,20 @@ func (r *Roll) Records() (records []*member.Record) {
 	return records
 }
 
-func fingerprint(domain string, entries ...Entry) string {
-	content := []byte(domain)
-	for _, e := range entries {
-		content = codec.AppendBytes(codec.AppendBytes(content, e.Record.Encode()), e.Root.Encode())
-	}
-	digest := sha256.Sum256(content)
-	var groups []string
-	for group := range slices.Chunk(digest[:20], 4) {
-		groups = append(groups, hex.EncodeToString(group))
-	}
-	return strings.Join(groups, "-")
-}
-
-// ReadRoll returns the roll on which over a third of these nodes agree. Nothing vouches for that of a node
+// ReadRoll returns the roll on which over a third of a ledger's seats agree. Nothing vouches for that of a node
 // with no key, until a fingerprint has been compared.
-func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey) (*Roll, error) {
-	rolls, err := AskEach(ctx, nodes, key, func(ctx context.Context, link *Link) (*Roll, error) {
+func ReadRoll(ctx context.Context, l Ledger, key ed25519.PrivateKey) (*Roll, error) {
+	rolls, err := askSeats(ctx, l, key, func(ctx context.Context, link *Link) (*Roll, error) {
 		answer, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
 		if err != nil {
 			return nil, err
 		}
-		return rollIn(answer)
+		return rollIn(answer, l.Nodes[link.place].Address)
 	})
 	alike, agreed := map[[2]string][]*Roll{}, []*Roll{}
-	for i, roll := range rolls {
-		if roll == nil {
-			continue
-		}
-		said := [2]string{roll.Ledger, roll.Fingerprint()}
-		roll.Address, alike[said] = nodes[i].Address, append(alike[said], roll)
-		if len(alike[said]) == believed(nodes) {
+	for _, roll := range rolls.seated {
+		said := [2]string{roll.Ledger, roll.ExactFingerprint()}
+		if alike[said] = append(alike[said], roll); len(alike[said]) == rolls.set.Enough() {
 			agreed = append(agreed, alike[said][0])
 		}
 	}
@@ -92,12 +65,14 @@ func ReadRoll(ctx context.Context, nodes []netfile.Node, key ed25519.PrivateKey)
 	}
 	// Two rolls can both have the votes while a change spreads. That passes, like a node that is down.
 	return nil, connect.Errorf(connect.CodeUnavailable, "%v", errors.Join(fmt.Errorf(
-		"no one list of members comes from %d of the ledger's %d nodes", believed(nodes), len(nodes)), err))
+		"no one list of members comes from %d of the ledger's nodes", rolls.set.Enough()), err))
 }
 
-func rollIn(answer *memberv1.ExchangeResponse) (*Roll, error) {
-	roll := &Roll{Ledger: answer.GetLedger()}
-	for _, record := range (Answers{[]*memberv1.ExchangeResponse{answer}, 1}).Records() {
+func rollIn(answer *memberv1.ExchangeResponse, address string) (*Roll, error) {
+	roll := &Roll{Ledger: answer.GetLedger(), Address: address}
+	var alone Answers
+	alone.seated = append(alone.seated, answer)
+	for _, record := range alone.Records() {
 		entry := Entry{Record: record}
 		if encoded := answer.GetRoots()[record.Name]; encoded != nil {
 			in := codec.NewReader(encoded)

@@ -45,8 +45,10 @@ func (s *scripted) serve(t *testing.T) netfile.Node {
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
 	t.Cleanup(serving.Wait)
-	return netfile.Node{Address: listener.Addr().String(), Key: identity.Public(key)}
+	return netfile.Node{Name: listener.Addr().String(), Address: listener.Addr().String(), Key: identity.Public(key)}
 }
+
+func named(nodes []netfile.Node) directory.Ledger { return directory.Ledger{Nodes: nodes} }
 
 // serve starts a node for each record.
 func serve(t *testing.T, records ...*member.Record) (nodes []netfile.Node) {
@@ -62,7 +64,7 @@ func TestR20ARollNeedsOverAThirdOfTheNodes(t *testing.T) {
 	sound, later := &member.Record{Name: "port", Number: 1}, &member.Record{Name: "port", Number: 2}
 	forged := &member.Record{Name: "port", Key: [32]byte{1}}
 	nodes := serve(t, forged, sound, sound, later)
-	roll, err := directory.ReadRoll(t.Context(), nodes, nil)
+	roll, err := directory.ReadRoll(t.Context(), named(nodes), nil)
 	if err != nil || roll.Entries[0].Record.ID() != sound.ID() || roll.Address != nodes[1].Address {
 		t.Errorf("got %+v: %v", roll, err)
 	}
@@ -70,25 +72,25 @@ func TestR20ARollNeedsOverAThirdOfTheNodes(t *testing.T) {
 		"none agree":      {forged, sound, later, nil},
 		"two pairs agree": {sound, sound, later, later},
 	} {
-		roll, err := directory.ReadRoll(t.Context(), serve(t, records...), nil)
+		roll, err := directory.ReadRoll(t.Context(), named(serve(t, records...)), nil)
 		if connect.CodeOf(err) != connect.CodeUnavailable {
 			t.Errorf("when %s, got %+v: %v", what, roll, err)
 		}
 	}
 }
 
-// R20: nodes with no consensus address are an attached ledger's adapters.
+// R20: an attached ledger's adapters are a named set.
 func TestR20OneOfAFewAdaptersIsNotBelieved(t *testing.T) {
 	sound, forged := &member.Record{Name: "port", Number: 1}, &member.Record{Name: "port", Key: [32]byte{1}}
 	three := serve(t, forged, sound, sound)
-	answers, err := directory.Exchange(t.Context(), three, nil, new(memberv1.ExchangeRequest))
+	answers, err := directory.Exchange(t.Context(), named(three), nil, new(memberv1.ExchangeRequest))
 	if got := answers.Records(); err != nil || len(got) != 1 || got[0].ID() != sound.ID() {
 		t.Errorf("three adapters give the records %+v: %v", got, err)
 	}
-	if roll, err := directory.ReadRoll(t.Context(), three, nil); err != nil || roll.Address != three[1].Address {
+	if roll, err := directory.ReadRoll(t.Context(), named(three), nil); err != nil || roll.Address != three[1].Address {
 		t.Errorf("three adapters give the roll %+v: %v", roll, err)
 	}
-	answers, _ = directory.Exchange(t.Context(), three[:2], nil, new(memberv1.ExchangeRequest))
+	answers, _ = directory.Exchange(t.Context(), named(three[:2]), nil, new(memberv1.ExchangeRequest))
 	if got := answers.Records(); len(got) != 0 {
 		t.Errorf("two adapters that differ give the records %+v", got)
 	}

@@ -1,32 +1,41 @@
 // Package headroom sets how much garbage a process's heap may hold between two collections.
 //
-// A fixed GOGC suits one size of heap. A ledger's heap follows the size of its blocks, and is nearly
-// all bytes without pointers, so a large one is little more work to collect than a small one.
+// More room means fewer collections, so it is worth most where garbage comes fast and a collection has much to scan.
+// The two costs together are least when the room is the square root of those. A quiet process then holds a few
+// megabytes of garbage, however large its heap. See journal/quiet-memory.md.
 package headroom
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 const (
-	// usualBytes of garbage are allowed, so long as that is between these shares of the live heap.
-	usualBytes             = 128 << 20
-	minPercent, maxPercent = 20, 200
-	// A goal falls by one part in fadeParts at each collection. If it followed the live heap down, the
-	// runtime would give back pages that the next block needs, and faulting them in costs more than collecting.
-	fadeParts = 128
+	// worthSeconds weighs CPU against memory, at about a core for 8 GiB.
+	worthSeconds = 80
+	// The room is within these bounds, and never over maxPercent of the live heap.
+	leastBytes, mostBytes = 4 << 20, 128 << 20
+	maxPercent            = 200
+	// A busy heap that is too large for mostBytes may have largePercent, or twice what a collection scans.
+	largePercent = 20
+	// The rate of garbage is remembered for about fadeTime. If the room followed it down at once, the runtime would
+	// give back pages that the next block needs, and faulting them in costs more than collecting.
+	fadeTime = 10 * time.Second
+	// Huge pages save more than clearing and holding them costs once the room has been hugeFromBytes for fadeTime.
+	hugeFromBytes = mostBytes / 2
 )
 
-// Limit adjusts the collector after each collection, for the rest of the process, and puts the heap in huge
-// pages. A GOGC in the environment turns both off.
+// Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the environment turns
+// that off.
 var Limit = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		useHugePages()
-		adjust(0)
+		(&governor{at: time.Now(), smallAt: time.Now(), allocated: readHeap().allocated}).adjust()
 	}
 })
 
@@ -37,13 +46,73 @@ func Fix(percent int) {
 	}
 }
 
-func adjust(lastGoal uint64) {
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(sample)
-	live := max(sample[0].Value.Uint64(), 1)
-	goal := max(live+usualBytes, lastGoal-lastGoal/fadeParts)
-	percent := min(maxPercent, max(minPercent, 100*(goal-live)/live))
-	debug.SetGCPercent(int(percent))
+// heap is in bytes. Its allocated counts from the process's start.
+type heap struct{ live, scanned, allocated float64 }
+
+func readHeap() heap {
+	s := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	metrics.Read(s)
+	return heap{float64(max(s[0].Value.Uint64(), 1)), float64(s[1].Value.Uint64()), float64(s[2].Value.Uint64())}
+}
+
+// A governor is as the last collection left it.
+type governor struct {
+	at        time.Time
+	allocated float64
+	// rate is in bytes a second.
+	rate float64
+	// smallAt is when the room was last under hugeFromBytes.
+	smallAt time.Time
+	huge    bool
+	// lull collects if the work has stopped, since the runtime would keep a burst's memory for minutes.
+	lull   *time.Timer
+	lulled atomic.Bool
+}
+
+// observe takes the heap after a collection, and returns the room for garbage.
+func (g *governor) observe(now time.Time, h heap) float64 {
+	elapsed := max(now.Sub(g.at), time.Millisecond).Seconds()
+	rate, memory := (h.allocated-g.allocated)/elapsed, fadeTime
+	if rate > g.rate {
+		memory = time.Second
+	}
+	g.at, g.allocated, g.rate = now, h.allocated, rate+(g.rate-rate)*math.Exp(-elapsed/memory.Seconds())
+	room := max(leastBytes, math.Sqrt(g.rate*h.scanned*worthSeconds))
+	if room > mostBytes {
+		room = max(mostBytes, h.live*largePercent/100, 2*h.scanned)
+	}
+	return min(room, h.live*maxPercent/100)
+}
+
+func (g *governor) giveBack() {
+	g.lulled.Store(true)
+	runtime.GC() // Pools keep their buffers through one collection.
+	debug.FreeOSMemory()
+}
+
+func (g *governor) adjust() {
+	h := readHeap()
+	if g.lulled.Swap(false) {
+		g.rate = 0
+	}
+	room := g.observe(time.Now(), h)
+	debug.SetGCPercent(int(math.Ceil(100 * room / h.live)))
+	if g.lull != nil {
+		g.lull.Stop()
+	}
+	if room > 2*leastBytes {
+		filled := time.Duration(room / g.rate * float64(time.Second))
+		g.lull = time.AfterFunc(max(fadeTime, 3*filled), g.giveBack)
+	}
+	if room < hugeFromBytes {
+		g.smallAt = g.at
+	} else if !g.huge && g.at.Sub(g.smallAt) > fadeTime {
+		g.huge = true
+		useHugePages()
+		g.allocated = readHeap().allocated
+	}
 	// Nothing refers to this object, so the next collection runs its cleanup.
-	runtime.AddCleanup(new(*byte), adjust, live+live*percent/100)
+	runtime.AddCleanup(new(*byte), (*governor).adjust, g)
 }

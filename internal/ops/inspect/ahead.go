@@ -13,7 +13,6 @@ func (v *visit) ahead(l *Ledger) {
 	if lead := l.Time.Sub(v.snapshot.Taken); lead > aheadBy {
 		v.add(ledgerFinding(LedgerAhead, l,
 			fmt.Sprintf("its block time is %v ahead of this machine's clock, and never falls", lead.Round(time.Second)),
-			"put right whichever clocks are wrong; under rules 4 calls then work, and block time slows until it is "+
-				"right; under earlier rules calls to it expire until you run `ferry admin upgrade`"))
+			"put right whichever clocks are wrong; calls then work, and block time slows until it is right"))
 	}
 }

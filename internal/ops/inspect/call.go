@@ -83,6 +83,7 @@ type Call struct {
 	Deadline      time.Time `json:"deadline,omitzero"`
 	SettledHeight uint64    `json:"settled_height,omitempty"`
 	Settled       time.Time `json:"settled,omitzero"`
+	Pending       bool      `json:"pending,omitempty"`
 	CancelSent    bool      `json:"cancel_sent,omitempty"`
 	Waived        bool      `json:"waived,omitempty"`
 	Parent        *Parent   `json:"parent,omitempty"`
@@ -111,7 +112,7 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		Stage: words(s.Stage), Verdict: words(s.Verdict), Reason: words(s.Reason), Result: s.Result,
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
-		Parent: ParentOf(s.Parent),
+		Parent: ParentOf(s.Parent), Pending: s.Pending,
 	}
 }
 

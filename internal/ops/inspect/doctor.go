@@ -41,6 +41,8 @@ type wait struct {
 	late   bool
 	// reported says that the wait is a finding however young it is, because it continues one that was.
 	reported bool
+	// head and round are those of a pair at the last look.
+	head, round uint64
 }
 
 // Diagnosis is what a Doctor makes of the snapshots so far.
@@ -133,7 +135,7 @@ func (v *visit) leg(ledger string) time.Duration {
 	l := v.network.Ledger(ledger)
 	if !l.Traits().Simulated {
 		// A proposer that fails at its slot is waited for, and a node that has just started sits out two blocks.
-		return 4*l.Interval() + 3*time.Second
+		return 4*v.snapshot.Ledger(ledger).interval(l) + 3*time.Second
 	}
 	return 2*(l.Interval()+l.Jitter()) + l.Finality()
 }
@@ -187,6 +189,11 @@ func (v *visit) route(r *Route) {
 	if r.Destination != nil && r.Destination.Frozen != "" {
 		v.add(frozen(r))
 		return
+	}
+	if r.Destination != nil && r.Destination.Overdue > 0 {
+		v.add(routeFinding(OverdueCalls, r,
+			fmt.Sprintf("pending past their deadlines, because Abandon failed: %d calls", r.Destination.Overdue),
+			"find them with `ferry pending`, and have their contract complete them"))
 	}
 	destination := v.snapshot.Ledger(r.To)
 	endStopped := v.Stopped[r.From] != "" || v.Stopped[r.To] != ""
@@ -254,17 +261,26 @@ func (v *visit) pair(e *PairEnd) {
 	// A worker sees a call once it is final, and its vote needs a block of its own.
 	patience := 2*v.leg(e.Pair.Destination()) + slack
 	key, progress := waitKey{StalledPair, e.Pair.String()}, e.Head()
-	// When the head of a stalled pair is rolled back and the next call is held in turn, the stall goes on.
-	// A worker that is merely refusing calls looks the same, so its pair must have been stalled already.
-	before, lastRolledBack := v.waits[key], e.Inbound > 0 && e.Rollback == e.Inbound
-	if before != nil && lastRolledBack && (e.Hold == HoldNotReady || before.reported) {
+	if before := v.waits[key]; before != nil && before.goesOnAt(e) {
 		progress = before.progress
 	}
 	// A young hold is watched, so that a look just after a stall began does not report health.
 	conclusive := v.Conclusive
 	w := v.watch(key, progress, patience)
+	w.head, w.round = e.Head(), e.Round
 	if w.late || w.reported || e.HeldFor() >= patience {
 		w.reported, v.Conclusive = true, conclusive
-		v.add(hold(e))
+		f := hold(e)
+		if e.Head() > w.progress {
+			f.Problem += fmt.Sprintf("; for %v, one call after another has waited and been rolled back", w.waited)
+		}
+		v.add(f)
 	}
+}
+
+// goesOnAt reports whether a pair is in the stall that it was in at the last look: its head is the same, or was rolled
+// back and the next call is held in turn. A worker that refuses calls is at work, and ends no round by that (W3).
+func (w *wait) goesOnAt(e *PairEnd) bool {
+	unanswered := e.Hold == HoldNotReady || e.Round > w.round
+	return e.Head() == w.head || e.Rollback == e.Inbound && (unanswered || w.reported)
 }

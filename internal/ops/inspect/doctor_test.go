@@ -47,6 +47,9 @@ func TestDoctor(t *testing.T) {
 		"a ledger is ahead": {func(s *inspect.Snapshot, _ uint64) {
 			s.Ledgers[0].Time, s.Ledgers[1].Time = s.Taken.Add(time.Minute), s.Taken.Add(8*time.Hour)
 		}, "ledger ahead b"},
+		"Abandon has failed": {func(s *inspect.Snapshot, _ uint64) {
+			s.Routes[0].Destination.Overdue = 1
+		}, "overdue calls a -> b"},
 		"not a peer": {func(s *inspect.Snapshot, _ uint64) {
 			s.Routes[0].Destination = nil
 		}, "unregistered peer a -> b"},
@@ -92,6 +95,16 @@ func TestDoctor(t *testing.T) {
 				Pair: pair, Inbound: n / 20, Rollback: n / 20, Hold: inspect.HoldWorker, HeldMS: 1000 * int64(n%20),
 			}}
 		}, "stalled pair a/x -> b/y"},
+		"worker gone, a call expires every other second": {func(s *inspect.Snapshot, n uint64) {
+			s.Held = []inspect.PairEnd{{
+				Pair: pair, Inbound: n / 2, Rollback: n / 2, Round: n / 2, Hold: inspect.HoldWorker, HeldMS: 900,
+			}}
+		}, "stalled pair a/x -> b/y"},
+		"worker at work, and every third call expires": {func(s *inspect.Snapshot, n uint64) {
+			s.Held = []inspect.PairEnd{{
+				Pair: pair, Inbound: n, Rollback: n - n%3, Round: n / 3, Hold: inspect.HoldWorker, HeldMS: 900,
+			}}
+		}, ""},
 		"own relay gone": {func(s *inspect.Snapshot, _ uint64) {
 			s.Relays = []inspect.Relay{
 				{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}},

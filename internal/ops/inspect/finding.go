@@ -2,9 +2,11 @@ package inspect
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -25,17 +27,24 @@ const (
 	NeglectedRoute    Kind = "neglected route"
 	FailingHandler    Kind = "failing handler"
 	StalledPair       Kind = "stalled pair"
+	StuckWorker       Kind = "stuck worker"
 	UnansweredRoute   Kind = "unanswered route"
+	OverdueCalls      Kind = "overdue calls"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
 	LostRedundancy    Kind = "lost redundancy"
 	DoubleSigner      Kind = "double signer"
+	FewEndorsers      Kind = "few endorsers"
 
 	// Processes report these of themselves.
 	FullDisk            Kind = "full disk"
 	BlockedAdapter      Kind = "blocked adapter"
 	ExpiredRoot         Kind = "expired trust root"
 	OutdatedNode        Kind = "outdated node"
+	LostBlock           Kind = "lost block"
+	FewCopies           Kind = "few copies"
+	UnversionedArchive  Kind = "unversioned archive"
+	WaitingArchive      Kind = "waiting archive"
 	FillingDisk         Kind = "filling disk"
 	LowFunds            Kind = "low funds"
 	ExpiringRoot        Kind = "expiring trust root"
@@ -46,8 +55,9 @@ const (
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
 	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair,
-	UnansweredRoute, FullRoute, LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
-	ExpiringCertificate,
+	UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
+	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
+	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,
 }
 
 // Finding is one problem, with what to do about it.
@@ -87,10 +97,17 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 	if waiting > 0 {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
+	cold := slices.IndexFunc(l.Down, func(down Down) bool { return strings.Contains(down.Cause, "its start is cold") })
 	switch silent := l.silentNodes(); {
 	case l.Refused:
 		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every "+
 			"earlier copy", l.Name)
+	case strings.Contains(l.Unreachable, light.ErrExpired.Error()):
+		f.Next = fmt.Sprintf("renew this machine's trust with `ferry trust %s`", l.Name)
+	case cold >= 0:
+		f.Problem = fmt.Sprintf("%s says: %q", l.Down[cold].Name, l.Down[cold].Cause)
+		f.Next = fmt.Sprintf("start or reconnect those members; if its data is the latest, its operator can name the "+
+			"absent ones with `ferry proceed %s --without MEMBER,...`", l.Name)
 	case len(silent) > 0:
 		f.Next = startAdvice(silent)
 	case l.Own:
@@ -193,7 +210,7 @@ func hold(e *PairEnd) Finding {
 		f.Next = "give the contract what it waits for, or have the caller cancel the call; otherwise it is rolled " +
 			"back at its deadline or the stall limit"
 	}
-	if behind > 0 {
+	if behind > 0 && e.HeldIndex == 0 {
 		f.Problem += fmt.Sprintf("; waiting behind it: %d", behind)
 	}
 	return f

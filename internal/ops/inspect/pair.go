@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -35,6 +36,8 @@ type PairEnd struct {
 	Hold       string `json:"hold,omitempty"`
 	HeldMS     int64  `json:"held_ms,omitempty"`
 	HoldDetail string `json:"hold_detail,omitempty"`
+	// HeldIndex is set if what is held is the outcome of a call that was pending.
+	HeldIndex uint64 `json:"held_index,omitempty"`
 }
 
 func pairEndOf(s *ferryv1.PairStatus, blockTime time.Time) *PairEnd {
@@ -42,7 +45,7 @@ func pairEndOf(s *ferryv1.PairStatus, blockTime time.Time) *PairEnd {
 		Pair: pairOf(s.Pair), AtSource: s.Source, Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound,
 		Rollback: s.Rollback,
 		Received: s.Received, Unsealed: s.Unsealed, Round: s.Round, Window: windowOf(s.Window), Hold: words(s.Hold),
-		HoldDetail: s.HoldDetail,
+		HoldDetail: s.HoldDetail, HeldIndex: s.HeldIndex,
 	}
 	if end.Hold != "" && s.HeldSinceUnixMs != 0 {
 		end.HeldMS = max(0, blockTime.UnixMilli()-s.HeldSinceUnixMs)
@@ -53,7 +56,7 @@ func pairEndOf(s *ferryv1.PairStatus, blockTime time.Time) *PairEnd {
 // Head is the index that this end deals with next.
 func (e *PairEnd) Head() uint64 {
 	if e.AtSource {
-		return e.Callback + 1
+		return cmp.Or(e.HeldIndex, e.Callback+1)
 	}
 	return e.Inbound + 1
 }

@@ -2,11 +2,14 @@ package inspect
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/relay"
+	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/wire/member"
 )
 
@@ -18,30 +21,45 @@ type Relay struct {
 	Name string `json:"name"`
 	// Own is false if it belongs to a member whose admin key is not here.
 	Own bool `json:"own"`
-	// Reaches and Misses list the ledgers to which it is connected, and is not.
+	// Reaches and Misses list the ledgers to which it is connected, and those that it should attend and does not.
 	Reaches []string `json:"reaches,omitempty"`
 	Misses  []string `json:"misses,omitempty"`
 }
 
 func relaysOf(network *netfile.Network, readings []*reading) []Relay {
-	relays := []Relay{}
+	relays, own := []Relay{}, map[string]bool{}
+	var read []*reading
+	for _, r := range readings {
+		own[r.Name] = r.Own && !network.Ledger(r.Name).Retired
+		if own[r.Name] && r.Read() {
+			read = append(read, r)
+		}
+	}
+	attends := postsIn(network)
 	for _, listed := range network.Relays {
 		relay := Relay{Name: listed.Name, Own: true}
-		for _, r := range readings {
-			if member.Owns(r.Name, relay.Name) {
-				relay.Own = r.Own && !network.Ledger(r.Name).Retired
+		for name := range member.Owners(relay.Name) {
+			if isOwn, listed := own[name]; listed {
+				relay.Own = isOwn
 			}
-			switch {
-			case !r.Read() || network.Ledger(r.Name).Retired:
-			case slices.Contains(r.relays, relay.Name):
+		}
+		for _, r := range read {
+			if slices.Contains(r.relays, relay.Name) {
 				relay.Reaches = append(relay.Reaches, r.Name)
-			default:
+			} else if attends(relay.Name, r.Name) {
 				relay.Misses = append(relay.Misses, r.Name)
 			}
 		}
 		relays = append(relays, relay)
 	}
 	return relays
+}
+
+// postsIn returns a test of whether a relay always attends a ledger.
+func postsIn(network *netfile.Network) func(relay, ledger string) bool {
+	topology := relay.TopologyOf(network)
+	roster, ledgers := rank.NewRoster(topology.Roster).In(topology.Sites), slices.Collect(maps.Keys(topology.Ledgers))
+	return func(relay, ledger string) bool { return roster.Attends(relay, ledger, ledgers) }
 }
 
 // relay reports a relay that is gone. It gets time to come back, unless some route has waited too long already.

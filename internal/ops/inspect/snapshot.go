@@ -19,6 +19,9 @@ import (
 // heldLimit bounds the held pairs that one ledger lists.
 const heldLimit = 1000
 
+// askAllUpTo is the largest network in which a snapshot asks ledgers that have had no call to or from an own one.
+const askAllUpTo = 64
+
 // Snapshot is the network at about one moment. Ledgers are read at once, but not atomically.
 type Snapshot struct {
 	Network string    `json:"network"`
@@ -41,6 +44,8 @@ type Ledger struct {
 	Own bool `json:"own"`
 	// Unreachable says why none of its nodes could be read.
 	Unreachable string `json:"unreachable,omitempty"`
+	// Unasked says that nothing is known of it: the network is large, and no own ledger is seen to deal with it.
+	Unasked bool `json:"unasked,omitempty"`
 	// Refused says that it is unreachable because it does not know the admin key.
 	Refused bool `json:"refused,omitempty"`
 	// Down lists the nodes and gateways that do not serve, the silent first.
@@ -62,6 +67,16 @@ type Ledger struct {
 	Troubles []Finding `json:"troubles,omitempty"`
 	// Validators is nil unless the ledger is replicated.
 	Validators *Validators `json:"validators,omitempty"`
+	// pace is zero unless its admin has set one.
+	pace registry.Pace
+}
+
+// interval is the listed one, unless the ledger was read and has another.
+func (l *Ledger) interval(listed *netfile.Ledger) time.Duration {
+	if l == nil || l.pace.BlockMS == 0 {
+		return listed.Interval()
+	}
+	return l.pace.Interval()
 }
 
 // Read reports whether the ledger's state is in the snapshot.
@@ -115,6 +130,8 @@ type RouteSource struct {
 	OldestUnacked time.Time `json:"oldest_unacked,omitzero"`
 	// Suspended says that the source's admin has stopped new calls both ways (R21).
 	Suspended bool `json:"suspended,omitempty"`
+	// Deferred counts the long calls that are pending.
+	Deferred uint64 `json:"deferred,omitempty"`
 }
 
 // Unanswered counts the calls that wait for the destination. The others wait for the source's own handlers.
@@ -134,6 +151,9 @@ type RouteDestination struct {
 	Carrier string `json:"carrier,omitempty"`
 	// Frozen is why the destination has frozen the source (R15).
 	Frozen string `json:"frozen,omitempty"`
+	// Deferred counts the long calls that are pending.
+	Deferred uint64 `json:"deferred,omitempty"`
+	Overdue  uint64 `json:"overdue,omitempty"`
 }
 
 // Lag is how many final segments no relay has delivered. It is zero unless both ends were read.
@@ -146,8 +166,10 @@ func (r *Route) Lag() uint64 {
 
 // Ledger returns the named ledger, or nil.
 func (s *Snapshot) Ledger(name string) *Ledger {
-	if at := slices.IndexFunc(s.Ledgers, func(l Ledger) bool { return l.Name == name }); at >= 0 {
-		return &s.Ledgers[at]
+	for i := range s.Ledgers {
+		if s.Ledgers[i].Name == name {
+			return &s.Ledgers[i]
+		}
 	}
 	return nil
 }
@@ -173,6 +195,8 @@ type reading struct {
 	held   *ledgerv1.HeldResponse
 	// relays are those connected to any of its nodes.
 	relays []string
+
+	registry *registry.Registry
 }
 
 // Snapshot reads the named ledgers, or all if none is named. It returns within ReadTimeout.
@@ -184,6 +208,12 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	}
 	var readings []*reading
 	var running sync.WaitGroup
+	starts := map[string]func(){}
+	ask := func(ledger string) {
+		if start := starts[ledger]; start != nil {
+			start()
+		}
+	}
 	for _, l := range in.network.Ledgers {
 		if len(ledgers) == 0 || slices.Contains(ledgers, l.Name) {
 			r := &reading{Ledger: Ledger{Name: l.Name, Engine: l.Engine, Own: in.admins[l.Name] != nil}}
@@ -192,7 +222,15 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 				r.Unreachable = retired
 				continue
 			}
-			running.Go(func() { in.read(ctx, r) })
+			r.Unasked, starts[l.Name] = true, sync.OnceFunc(func() {
+				r.Unasked = false
+				running.Go(func() { in.read(ctx, r, ask) })
+			})
+		}
+	}
+	for name := range starts {
+		if in.admins[name] != nil || len(starts) <= askAllUpTo {
+			ask(name)
 		}
 	}
 	running.Wait()
@@ -218,19 +256,28 @@ func (s *Snapshot) dropRetired() {
 	})
 }
 
-func (in *Inspector) read(ctx context.Context, r *reading) {
+// read tells dealsWith of each peer that has had a call to or from the ledger, as soon as it knows.
+func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer string)) {
 	answers := make([]probed, len(in.probes[r.Name]))
 	var requests errgroup.Group
 	for i, p := range in.probes[r.Name] {
 		requests.Go(func() error { answers[i] = p.ask(ctx); return nil })
 	}
 	if client := in.admins[r.Name]; client != nil {
-		requests.Go(func() (err error) { r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{}); return err })
+		requests.Go(func() (err error) {
+			r.routes, err = client.Routes(ctx, &ledgerv1.RoutesRequest{})
+			for _, status := range r.routes.GetRoutes() {
+				if status.Saved+status.Decided+status.Undecided > 0 {
+					dealsWith(status.Peer)
+				}
+			}
+			return err
+		})
 		requests.Go(func() (err error) { r.survey, err = client.Survey(ctx, &ledgerv1.SurveyRequest{}); return err })
 		requests.Go(func() error {
 			current, err := client.Current(ctx)
 			if err == nil {
-				r.Retiring = retiringIn(current)
+				r.registry, r.Retiring, r.pace = current, retiringIn(current), current.Pace
 			}
 			return err
 		})
@@ -241,6 +288,8 @@ func (in *Inspector) read(ctx context.Context, r *reading) {
 	}
 	err := requests.Wait()
 	r.noteStuck(answers)
+	r.noteUnapplied(in.network.Ledger(r.Name))
+	r.noteEndorsers()
 	var silent, refusing []Down
 	for _, answer := range answers {
 		r.relays = append(r.relays, answer.said.GetRelays()...)
@@ -253,7 +302,7 @@ func (in *Inspector) read(ctx context.Context, r *reading) {
 	}
 	r.Down = append(silent, refusing...)
 	if err != nil {
-		r.Unreachable, r.Refused = explain(err), refused(err)
+		r.Unreachable, r.Refused = explain(err)+ownWords(answers), refused(err)
 	} else if !r.Own && len(r.Down) == len(answers) {
 		r.Unreachable = answers[0].Cause
 	}
@@ -287,16 +336,18 @@ func (s *Snapshot) merge(readings []*reading) {
 		}
 		for _, status := range r.routes.Routes {
 			r.Saved += status.Saved
-			r.Unsettled += status.Saved - status.Settled
+			r.Unsettled += status.Saved - status.Settled + status.Pending
 			r.Undecided += status.Undecided
 			route(r.Name, status.Peer).Source = &RouteSource{
 				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
 				Unsealed: status.Unsealed, Answered: status.Answered, Suspended: status.Suspended,
-				Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
+				Deferred: status.Pending,
+				Window:   windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
 			}
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,
 				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: status.Frozen,
+				Deferred: status.Deferred, Overdue: status.Overdue,
 			}
 		}
 		for _, cursor := range r.survey.Cursors {

@@ -35,7 +35,7 @@ func skipCommand(encoded []byte) string {
 		words = append(words, fmt.Sprint("--lane ", order.Pair.Lane))
 	}
 	call := strconv.FormatUint(order.Index, 10)
-	if order.Handler == "Send" {
+	if order.ByKey() {
 		call = order.Key
 	}
 	// No argument can hold a NUL, and a backtick would seem to end the command in doctor's report.

@@ -141,12 +141,25 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 			t.Steps[i].State = Waiting
 		}
 	}
-	index := t.Call.Index
+	index, there := t.Call.Index, s.Route(source, destination)
 	switch {
+	case t.Call.Pending:
+		waitFrom("decided")
+		t.WaitsFor = fmt.Sprintf("word that %s has ended it, after deferring it", t.Call.Pair.To)
+		t.Next = "wait for that or the call's deadline, or ask for a rollback with `ferry cancel`"
+	case index <= pair.Source.Callback && t.Call.Stage == "decided":
+		waitFrom("settled")
+		t.WaitsFor, t.Next = "its handler", "if it does not move, run `ferry doctor`"
 	case index <= pair.Source.Callback:
 	case index <= pair.Source.Received:
 		waitFrom("settled")
 		t.waitOnPair(pair.Source, "room in a block of "+source+" to apply its outcome")
+	case pair.Destination != nil && index <= pair.Destination.Received &&
+		there.Destination != nil && there.Destination.Frozen != "":
+		// The destination's call of that index may be of another history of the source.
+		waitFrom("receipt")
+		t.Steps[2].State, t.Steps[3].State = Unknown, Unknown
+		t.blame(frozen(&there))
 	case pair.Destination != nil && index <= pair.Destination.Inbound:
 		waitFrom("receipt")
 		t.waitOnRoute(s, destination, source, "its receipt")
@@ -155,7 +168,7 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 		t.waitOnPair(pair.Destination, "room in a block of "+destination+" to decide it")
 	case index+pair.Source.Unsealed > pair.Source.Outbound:
 		waitFrom("sealed")
-		t.WaitsFor = fmt.Sprintf("its turn to be sealed: the route keeps to the intake rate of %s", destination)
+		t.WaitsFor = fmt.Sprintf("its turn to be sealed: the route keeps to the pace of %s", destination)
 		t.Next = fmt.Sprintf("watch the backlog with `ferry status %s %s`", source, destination)
 	case pair.Destination != nil:
 		waitFrom("delivered")

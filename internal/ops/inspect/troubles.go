@@ -19,6 +19,13 @@ var remedies = map[Kind]string{
 		"LEDGER PEER --root DATA`, and that of PEER `ferry admin peer reseal PEER LEDGER`",
 	ExpiringRoot: "make sure that PEER runs and that a relay carries this route, which renews the root",
 	OutdatedNode: "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
+	LostBlock: "restore the object or the data directory that had the block, from a backup or the bucket's versions; " +
+		"the nodes then mend the rest",
+	FewCopies: "replace no disk until this has passed; start the nodes that are down, bring the archive back, or " +
+		"grow the disk, and the node mends the rest",
+	UnversionedArchive: "use a bucket with versions, and let the nodes list and get those but not delete them; or " +
+		"remove `archive_versioned`",
+	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",
 }
 
 func remedy(kind Kind, ledger, peer string) string {

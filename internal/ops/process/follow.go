@@ -10,11 +10,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -73,16 +75,14 @@ func (p *process) in(network *netfile.Network) (netfile.Process, bool) {
 	return all[at], true
 }
 
-// staysIn reports whether a network leaves alone all that the process read when it started. A relay follows
-// every change as it runs, and hands its routes over when it is taken off the roster.
-func (p *process) staysIn(network *netfile.Network) bool {
-	now, listed := p.in(network)
-	return p.Role == netfile.RoleRelay ||
-		listed && now.Address == p.Address && slices.EqualFunc(now.Ledger.Nodes, p.Ledger.Nodes, netfile.Node.Same)
+// staysAt reports whether the process would listen where it does now.
+func (p *process) staysAt(place netfile.Process) bool {
+	return place.Address == p.Address &&
+		(p.Role != netfile.RoleLedger || place.Ledger.Nodes[place.Index].Same(p.Ledger.Nodes[p.Index]))
 }
 
-// follow runs the process whenever the network lists it, and starts it afresh when its address or its
-// ledger's nodes change, its disk has stalled, or it has fallen behind what its ledger can give.
+// follow runs the process whenever the network lists it, and starts it afresh when its own address or its
+// ledger's generation changes, its disk has stalled, or it has fallen behind what its ledger can give.
 func (p *process) follow(ctx context.Context, run runner) error {
 	metrics := new(runMetrics)
 	p.Metrics.MustRegister(metrics)
@@ -123,9 +123,13 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		metrics.Store(nil)
 		switch {
 		case replaced:
-			p.Logger.Info("following a change to its ledger's machines")
+			p.Logger.Info("starting afresh, since its own address or key has changed")
 		case errors.Is(err, errStalled):
 			p.Logger.Warn("the disk answers again, so this node starts afresh")
+		case errors.Is(err, comet.ErrNewGeneration):
+			p.Logger.Warn("its ledger was recovered, so this node starts afresh in the new generation")
+		case errors.As(err, &p.Repaced):
+			p.Logger.Info("starting afresh at another pace", "reason", err)
 		case errors.Is(err, gateway.ErrStranded):
 			p.Logger.Warn("starting afresh from the ledger's latest block", "reason", err)
 		default:
@@ -145,22 +149,36 @@ func (p *process) runOnce(ctx context.Context, run runner) (replaced bool, err e
 	defer watcher.Wait()
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	watcher.Go(func() {
-		for network := p.Network; network != nil; network = p.Latest.after(running, network) {
-			if !p.staysIn(network) {
-				if _, listed := p.in(network); !listed && p.Role == netfile.RoleLedger && len(p.Ledger.Nodes) == 1 {
-					// Only this node can tell the ledger's gateways of its next key.
-					wake.Sleep(running, directory.Spreading)
-				}
-				stop(errReplaced)
-			}
-		}
-	})
+	// A relay follows every change by itself, and hands its routes over when it is taken off the roster.
+	if p.Role != netfile.RoleRelay {
+		p.Place = live.Of(p.Process)
+		watcher.Go(func() { stop(p.keepPlace(running)) })
+	}
 	err = run(running, p)
 	if running.Err() != nil && errors.Is(err, context.Canceled) {
 		err = nil
 	}
 	return err == nil && errors.Is(context.Cause(running), errReplaced), err
+}
+
+// keepPlace tells the run of each change to its ledger's nodes, until ctx ends or the process is replaced.
+func (p *process) keepPlace(ctx context.Context) error {
+	for network := p.Network; network != nil; network = p.Latest.after(ctx, network) {
+		nodes := p.Place.Get().Ledger.Nodes
+		place, listed := p.in(network)
+		if !listed && p.Role == netfile.RoleLedger && len(nodes) == 1 {
+			// Only this node can tell the ledger's gateways of its next key.
+			wake.Sleep(ctx, directory.Spreading)
+		}
+		if !listed || !p.staysAt(place) {
+			return errReplaced
+		}
+		if !slices.EqualFunc(place.Ledger.Nodes, nodes, netfile.Node.Same) {
+			p.Place.Set(place)
+			p.Logger.Info("its ledger has another list of nodes", "nodes", len(place.Ledger.Nodes))
+		}
+	}
+	return nil
 }
 
 // runMetrics serves the metrics of the present run, each of which registers its own.

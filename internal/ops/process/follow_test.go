@@ -3,22 +3,24 @@ package process
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-func TestThreeOfFourValidatorsGoOnWhenASpareIsAdded(t *testing.T) {
+func TestAChangeToTheListStopsOnlyTheNodesThatItNames(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var nodes []netfile.Node
 		var processes []*process
 		heard := new(latest)
 		for i := range 5 {
 			p := &process{PrivateKey: identity.NewKey(), Latest: heard}
+			p.Logger = slog.New(slog.DiscardHandler)
 			p.Role, p.Name = netfile.RoleLedger, fmt.Sprint("port.node", i)
 			nodes = append(nodes, netfile.Node{Name: p.Name, Key: identity.Public(p.PrivateKey)})
 			processes = append(processes, p)
@@ -47,10 +49,15 @@ func TestThreeOfFourValidatorsGoOnWhenASpareIsAdded(t *testing.T) {
 		}
 
 		heard.set(networkOf(nodes))
-		var wrong error
-		if synctest.Wait(); running.Load() < 3 {
-			wrong = fmt.Errorf("%d still run, and none is back yet", running.Load())
+		if synctest.Wait(); running.Load() != 4 || len(siblingsOf(processes[0]).Get()) != 4 {
+			t.Errorf("%d still run, and one has the siblings %v", running.Load(), siblingsOf(processes[0]).Get())
 		}
-		openbug.Shows(t, "A change to a ledger's list of nodes restarts them all at once", wrong)
+
+		moved := slices.Clone(nodes)
+		moved[1].ConsensusAddress = "elsewhere:7001"
+		heard.set(networkOf(moved[1:]))
+		if synctest.Wait(); running.Load() != 2 {
+			t.Errorf("%d of four run, after one was removed and another moved", running.Load())
+		}
 	})
 }

@@ -7,6 +7,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/threads"
@@ -14,17 +17,26 @@ import (
 )
 
 func runGateway(ctx context.Context, p *process) error {
-	headroom.Fix(200)
+	headroom.Limit()
 	defer threads.Fit()()
 	l := p.Ledger
 	if err := p.Layout.WriteCertificate(l.Gateways[p.Index]); err != nil {
 		p.Logger.Warn("cannot write the certificate that curl and Node take", "error", err)
 	}
+	limits := gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality())
+	if p.Repaced != nil {
+		limits = p.Repaced.Limits
+	}
 	err := gateway.Run(ctx, gateway.Config{
-		Network: p.Network.Name, Ledger: l.Name, Nodes: ledger.NodesOf(l),
-		Key: p.PrivateKey, Listener: p.Listener, Host: p.Host,
-		CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile, Origins: p.Origins,
-		Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
+		Network: p.Network.Name, Ledger: l.Name,
+		Nodes:      ofNodes(p, func(place netfile.Process) []ledger.Node { return ledger.NodesOf(place.Ledger) }),
+		Validators: light.OriginOf(p.Network.Name, l).KeptIn(p.Layout),
+		Key:        p.PrivateKey, Listener: p.Listener,
+		Front: front.Options{
+			Host: p.Host, CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile,
+			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
+		},
+		Limits: limits,
 		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {

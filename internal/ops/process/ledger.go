@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 
@@ -16,12 +15,13 @@ import (
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/host/keyring"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/threads"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 // An engine runs one node of a ledger.
@@ -58,11 +58,15 @@ func runLedger(ctx context.Context, p *process) error {
 	if err := keepName(p); err != nil {
 		return err
 	}
+	if err := p.learnArchive(ctx); err != nil {
+		return err
+	}
 	past, err := historyOf(p)
 	if err != nil {
 		return err
 	}
 	headroom.Limit()
+	defer threads.FitLight()()
 	node := func(ctx context.Context) error { return afterLedger(run(ctx, p, past)) }
 	return abandonIfStuck(ctx, p, func() error { return leaveWhileStalled(ctx, p, node) })
 }
@@ -95,6 +99,9 @@ func afterLedger(err error) error {
 		return hint.Next(err, "stop whatever removes its files, put them back, and start it again; a node "+
 			"whose ledger goes on without it may instead have what is left moved aside")
 	}
+	if errors.Is(err, light.ErrExpired) {
+		return hint.Next(err, "renew that trust as docs/trust.md shows, and start it again")
+	}
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return hint.Next(err, "let this user write to the data directory and to the node's key directory; "+
 			"to keep the keys read-only, give that a link named state, as docs/deployment.md shows")
@@ -106,6 +113,5 @@ func afterLedger(err error) error {
 
 // keyringOf describes where a node of a replicated ledger finds the ledger's decryption key.
 func keyringOf(p *process) keyring.Config {
-	siblings := slices.Delete(ledger.NodesOf(p.Ledger), p.Index, p.Index+1)
-	return keyring.Config{Dir: p.Layout.DecryptionKeys(p.Name), Siblings: siblings, Key: p.PrivateKey}
+	return keyring.Config{Dir: p.Layout.DecryptionKeys(p.Name), Siblings: siblingsOf(p), Key: p.PrivateKey}
 }

@@ -15,7 +15,7 @@ func runAdapter(ctx context.Context, p *process, past history.Config, engine cha
 	config := chain.Config{
 		Spec: adapter.SpecOf(p.Network, l, p.Contracts, p.Verifiers), Nodes: adapter.NodesOf(l),
 		Index: p.Index, Key: p.PrivateKey, KeysDir: p.Layout.ProcessKeys(p.Name), DataDir: p.Layout.NodeData(p.Name),
-		Logger: p.Logger, Metrics: p.Metrics,
+		StateDir: p.Layout.NodeState(p.Name), Logger: p.Logger, Metrics: p.Metrics,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -6,7 +6,10 @@ import (
 	"net"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
@@ -19,46 +22,39 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	if err != nil {
 		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
 	}
-	var nodes []comet.Node
-	for _, node := range l.Nodes {
+	cfg := storedConfig(p)
+	cfg.OldPhase, cfg.EmptyBlocks = oldPhaseOf(p.Network, l), l.MakesEmptyBlocks()
+	if l.PhaseMS != nil {
+		cfg.Phase = new(time.Duration(*l.PhaseMS) * time.Millisecond)
+	}
+	cfg.Nodes, cfg.Later = cometNodes(p.place()), ofNodes(p, cometNodes)
+	cfg.Key, cfg.ValidatorKeys = p.PrivateKey, p.Layout.SigningKeys(l, p.Index)
+	cfg.Keyring, cfg.History, cfg.Sightings = keyringOf(p), past, sightingsOf(p)
+	cfg.Sources, cfg.Trace = sourcesOf(p, past, past.Siblings), traceOf(p)
+	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
+	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
+	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics
+	cfg.Answering, cfg.Waiting, cfg.Stuck = p.Ready, p.Waiting, p.Stuck
+	// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
+	cfg.Listening = func() { p.Ready(true); p.Ready(false) }
+	return comet.Run(ctx, cfg)
+}
+
+func cometNodes(place netfile.Process) (nodes []comet.Node) {
+	for _, node := range place.Ledger.Nodes {
 		nodes = append(nodes,
 			comet.Node{Name: node.Name, Address: node.Address, ConsensusAddress: node.ConsensusAddress, Key: node.Key})
 	}
-	mostValidators := len(l.Validators)
-	for _, rotation := range l.Rotations {
-		mostValidators = max(mostValidators, len(rotation.Validators))
-	}
-	return comet.Run(ctx, comet.Config{
-		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
-		GenesisTime: time.UnixMilli(l.GenesisUnixMS),
-		Contracts:   p.Contracts, Verifiers: p.Verifiers,
-		Interval: l.Interval(), Phase: phaseOf(p.Network, l), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
-		EmptyBlocks: l.MakesEmptyBlocks(),
-		Nodes:       nodes, Key: p.PrivateKey, ValidatorKeys: p.Layout.SigningKeys(l, p.Index),
-		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: p.Disk,
-		Keyring: keyringOf(p), History: past, Sightings: sightingsOf(p),
-		Sources: sourcesOf(p, past, past.Siblings), Trace: traceOf(p),
-		MostValidators: mostValidators, Waiting: p.Waiting,
-		AllowFaults: p.AllowFaults, Listener: p.Listener, ConsensusListener: consensus, Logger: p.Logger,
-		Metrics: p.Metrics,
-		// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
-		Listening: func() { p.Ready(true); p.Ready(false) }, Answering: p.Ready, Stuck: p.Stuck,
-	})
+	return nodes
 }
 
-// phaseOf spreads ledgers over the interval in the order in which they joined. It leaves out one that is known only
-// from its record, since that came later whatever it says, and nodes that started before it came must keep in step.
-func phaseOf(network *netfile.Network, l *netfile.Ledger) time.Duration {
-	if l.PhaseMS != nil {
-		return time.Duration(*l.PhaseMS) * time.Millisecond
+// storedConfig is as much as it takes to read a node's files and run its blocks.
+func storedConfig(p *process) comet.Config {
+	l := p.Ledger
+	return comet.Config{
+		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
+		GenesisTime: time.UnixMilli(l.GenesisUnixMS), Contracts: p.Contracts, Verifiers: p.Verifiers,
+		Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
+		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: cmp.Or(p.Disk, vfs.Default),
 	}
-	earlier := 0
-	for _, other := range network.Written().Ledgers {
-		// Members' files may list ledgers in different orders.
-		if other.Engine == comet.Name &&
-			cmp.Or(cmp.Compare(other.Joined, l.Joined), cmp.Compare(other.Name, l.Name)) < 0 {
-			earlier++
-		}
-	}
-	return comet.Phase(earlier, l.Interval())
 }

@@ -3,6 +3,7 @@ package process
 import (
 	"context"
 	"log/slog"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
@@ -49,7 +51,7 @@ func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
 	p.Ledger = &netfile.Ledger{Name: "port"}
 	siblings := []ledger.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}}
 	var shown []byte
-	for _, source := range sourcesOf(p, history.Config{}, siblings)() {
+	for _, source := range sourcesOf(p, history.Config{}, live.Of(siblings))() {
 		attestations, _ := source.Ask(t.Context(), hindsight.Tip{Height: 8})
 		for _, attestation := range attestations {
 			shown = append(shown, attestation...)
@@ -63,6 +65,9 @@ func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
 func TestOneOfAFewAdaptersDoesNotAnswerForItsLedger(t *testing.T) {
 	for adapters, want := range map[int]int{1: 1, 2: 2, 3: 2, 4: 2, 7: 3} {
 		peer := &netfile.Ledger{TrustRoot: new(netfile.TrustRoot), Nodes: make([]netfile.Node, adapters)}
+		for i := range peer.Nodes {
+			peer.Nodes[i].Name = strconv.Itoa(i)
+		}
 		if got := quorumOf(peer); got != want {
 			t.Errorf("%d of %d adapters are enough, want %d", got, adapters, want)
 		}

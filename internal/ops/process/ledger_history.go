@@ -15,21 +15,25 @@ import (
 
 // historyOf says where a node keeps its index, and opens its ledger's archive if there is one.
 func historyOf(p *process) (history.Config, error) {
+	p, err := p.withArchive()
+	if err != nil {
+		return history.Config{}, err
+	}
 	data := p.Layout.NodeData(p.Name)
 	config := history.Config{
-		IndexDir: filepath.Join(data, "index"), PinDir: filepath.Join(data, "pins"), Rank: p.Index,
+		IndexDir: filepath.Join(data, "index"), NotesDir: filepath.Join(data, "pins"),
+		Rank:  func() int { return p.place().Index },
 		Place: p.Ledger.Archive, Versioned: p.Ledger.ArchiveVersioned,
-		Siblings: keyringOf(p).Siblings, Key: p.PrivateKey, Follows: catchup.Follows,
+		Siblings: siblingsOf(p), Key: p.PrivateKey, Follows: catchup.Follows,
 	}
 	if p.Ledger.Archive == "" {
 		return config, nil
 	}
 	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
 	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
-	for _, node := range p.Ledger.Nodes {
+	for _, node := range p.place().Ledger.Nodes {
 		place.Nodes = append(place.Nodes, node.Key)
 	}
-	var err error
 	if place.Dir, err = filepath.Abs(p.Layout.ArchiveDir(p.Ledger)); err != nil {
 		return config, err
 	}

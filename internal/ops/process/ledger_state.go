@@ -6,13 +6,14 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
-	"watermark", "last-signed", "last-signed.json", "last-passed", hindsight.File,
+	"watermark", "last-signed", "last-signed.json", "last-passed", hindsight.File, generation.File,
 	"network", "decryption", "decryption-shared-with",
 }
 

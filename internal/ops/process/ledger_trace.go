@@ -3,6 +3,7 @@ package process
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,9 @@ import (
 
 // traceLife bounds what nodes that are gone leave behind. A node that is idle for so long only has to ask a peer.
 const traceLife = 7 * 24 * time.Hour
+
+// tracesAged is about how many traces' ages a start looks at. A machine that runs many networks has thousands.
+const tracesAged = 64
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
 func traceOf(p *process) string {
@@ -55,8 +59,11 @@ func traceIn(dir, key string, genesisMs int64) string {
 	own := traceName(key, genesisMs)
 	traces, _ := os.ReadDir(dir) // Whatever stays does no harm.
 	for _, trace := range traces {
-		info, err := trace.Info()
-		stale := err == nil && time.Since(info.ModTime()) > traceLife
+		stale := false
+		if rand.N(len(traces)) < tracesAged {
+			info, err := trace.Info()
+			stale = err == nil && time.Since(info.ModTime()) > traceLife
+		}
 		if name := trace.Name(); !strings.HasPrefix(name+"@", own+"@") && (stale || strings.HasPrefix(name, key+"-")) {
 			_ = os.Remove(filepath.Join(dir, name))
 		}

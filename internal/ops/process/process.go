@@ -1,6 +1,6 @@
 // Package process assembles a ledger's node, a gateway or a relay from the network file, and runs it.
 //
-// It loads the process's key, serves its metrics, and starts it afresh when its place in the network
+// It loads the process's key, serves its metrics, and starts it afresh when its own address or key
 // changes. The command line only fills in a Config.
 package process
 
@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -27,6 +28,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/ops/telemetry"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -52,8 +54,9 @@ type Config struct {
 	// ConsensusListen and AllowFaults are for a CometBFT node, as in its engine's Config.
 	ConsensusListen string
 	AllowFaults     bool
-	// CertificateFile, CertificateKeyFile and Origins are for a gateway, as in its Config.
+	// CertificateFile, CertificateKeyFile, PreferCertificate and Origins are for a gateway, as in its Config.
 	CertificateFile, CertificateKeyFile string
+	PreferCertificate                   bool
 	Origins                             []string
 }
 
@@ -72,6 +75,8 @@ type process struct {
 	Network    *netfile.Network
 	Latest     *latest
 	PrivateKey ed25519.PrivateKey
+	// Place is Process, with each later list of its ledger's nodes. Each run has its own.
+	Place *live.Value[netfile.Process]
 	// Listener is open on the process's address. A relay has none.
 	Listener net.Listener
 	Metrics  prometheus.Registerer
@@ -86,6 +91,8 @@ type process struct {
 	Waiting func(reason string)
 	// Stuck.Tell makes /readyz fail and name a handler that has not returned, until it is given "".
 	Stuck host.Stuck
+	// Repaced is set once a gateway has found that its ledger has another pace than the network file says.
+	Repaced *gateway.RepacedError
 }
 
 // Run runs the process of a role and name until ctx ends. A ledger's name will do if it has only one such process.
@@ -101,6 +108,9 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 		return err
 	}
 	p.Logger = p.Logger.With("process", p.Name)
+	if wake.BeatWith(p.Name); p.Ledger != nil {
+		wake.BeatWith(p.Ledger.Name)
+	}
 	server, err := telemetry.Start(p.MetricsAddress)
 	if err != nil {
 		return hint.Next(err, "%s may be running already; if not, give --metrics a free address", p.Name)

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 )
 
 // Nodes names those of a ledger, by whether their keys are on this machine.
@@ -31,7 +32,7 @@ type Nodes struct {
 type Restored struct {
 	Height uint64 `json:"height"`
 	// The nodes that are Here now have the data.
-	Nodes
+	Recovered
 	// Replaced are the directories that keep what the nodes had before.
 	Replaced []string `json:"replaced"`
 	// Unasked says why each place that might have seen later blocks gave no answer.
@@ -40,10 +41,12 @@ type Restored struct {
 
 // Restore gives one node's data directory to each node of a CometBFT ledger whose key is on this machine. They must
 // all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a peer ledger shows a later
-// block, and never the source.
-func Restore(ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string) (
-	_ *Restored, err error,
-) {
+// block, and never the source, unless that is one of those nodes' own. They enter the generation that is named, or if
+// that is zero one that begins after the data's last block.
+func Restore(
+	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string,
+	named Generation,
+) (_ *Restored, err error) {
 	if !l.Traits().Consensus {
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"put its node's latest data directory in place, and start it")
@@ -63,14 +66,16 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
-	tip, release, err := readCopy(reader, from)
+	end, release, err := readCopy(reader, from)
 	if err != nil {
 		return nil, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
 			config.Layout.NodeData(l.Nodes[0].Name))
 	}
 	defer release()
+	tip := end.Tip
 	done.Height = tip.Height
 	var remembered error
+	var nodes []comet.Stopped
 	for _, p := range local {
 		// The watermark's lock keeps the node from starting meanwhile.
 		signed, err := watermark.Open(vfs.Default, p.Layout.Watermark(p.Name), true)
@@ -82,50 +87,55 @@ func Restore(ctx context.Context, config Config, network *netfile.Network, l *ne
 			return nil, err
 		}
 		remembered = cmp.Or(remembered, checkNotTraced(p, signed, tip))
+		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
 	}
 	// A proof says more than a trace, which may be of a false history.
 	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
 		return nil, err
 	}
-	if err := checkCanGoOn(reader, tip); err != nil {
-		return nil, err
+	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
+		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
 	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
 	}
-	return done, giveCopies(takers, done)
+	if err := giveCopies(takers, done); err != nil {
+		return nil, err
+	}
+	// The source may be a node's own data, whose last block must be run in the generation that decided it.
+	for _, node := range nodes {
+		if isSameDir(node.Config.DataDir, from) {
+			if _, err := comet.EndOf(node.Config); err != nil {
+				return nil, fmt.Errorf("read the data of %s: %w", node.Name, err)
+			}
+		}
+	}
+	return done, enterAll(nodes, done.Generation)
 }
 
 // readCopy stages a node's copy of the source, and returns where that ends. No node can open the source until release.
-func readCopy(p *process, from string) (tip hindsight.Tip, release func(), err error) {
+func readCopy(p *process, from string) (end comet.End, release func(), err error) {
 	noBlock := fmt.Errorf("%s holds no block of ledger %s", from, p.Ledger.Name)
 	if _, err := os.Stat(filepath.Join(from, filepath.Dir(storeLock))); errors.Is(err, fs.ErrNotExist) {
-		return tip, nil, noBlock
+		return end, nil, noBlock
 	}
 	if release, err = holdStill(from); err != nil {
-		return tip, nil, err
+		return end, nil, err
 	}
 	dir := p.Layout.NodeData(p.Name)
 	if err = stage(dir, from); err == nil {
-		tip, err = comet.TipOf(filepath.Join(dir, incomingDir), p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS)
+		staged := storedConfig(p)
+		staged.DataDir = filepath.Join(dir, incomingDir)
+		end, err = comet.EndOf(staged)
 	}
-	if err == nil && tip.Height > 0 {
-		return tip, release, nil
+	if err == nil && end.Height > 0 {
+		return end, release, nil
 	}
 	release()
 	if err != nil {
-		return tip, nil, fmt.Errorf("read a copy of %s: %w", from, err)
+		return end, nil, fmt.Errorf("read a copy of %s: %w", from, err)
 	}
-	return tip, nil, noBlock
-}
-
-// checkCanGoOn refuses a staged copy on which nodes would answer, and never make a block.
-func checkCanGoOn(p *process, tip hindsight.Tip) error {
-	if lacks, err := comet.LacksVotes(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)); err != nil || !lacks {
-		return err
-	}
-	return hint.Next(errors.New("this data lacks the votes for its last block, so no block could follow it"),
-		"restore from the whole data directory of another node that has block %d", tip.Height)
+	return end, nil, noBlock
 }
 
 // giveCopies installs the copy that the first of the nodes has staged, on each of them.
@@ -186,9 +196,9 @@ func localNodes(config Config, network *netfile.Network, l *netfile.Ledger, name
 func checkNotPast(p *process, signed uint64, tip hindsight.Tip, hasOtherData bool) error {
 	if dir := p.Layout.NodeData(p.Name); hasOtherData {
 		// Data that cannot be read is what a restore is for, and is kept.
-		if own, _ := comet.TipOf(dir, p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS); own.Height > tip.Height {
+		if own, _ := comet.ReachOf(storedConfig(p)); own > tip.Height {
 			return hint.Next(
-				fmt.Errorf("%s has block %d, and this data ends at block %d", p.Name, own.Height, tip.Height),
+				fmt.Errorf("%s has block %d, and this data ends at block %d", p.Name, own, tip.Height),
 				"restore from %s instead", hint.Quote(dir))
 		}
 	}
@@ -230,7 +240,8 @@ func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, done *
 	siblings := slices.DeleteFunc(ledger.NodesOf(p.Ledger), func(node ledger.Node) bool {
 		return slices.Contains(done.Here, node.Name)
 	})
-	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers, sourcesOf(p, past, siblings))
+	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers,
+		sourcesOf(p, past, live.Of(siblings)))
 	if err != nil {
 		return err
 	}

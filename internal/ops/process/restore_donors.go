@@ -91,6 +91,29 @@ func (all donors) dropped(from uint64) (last uint64) {
 	return last
 }
 
+// refill adds what they have of the blocks that a store has left to the archive, which may have lost them since.
+func (all donors) refill(ctx context.Context, blocks *store.Store, covered uint64) error {
+	if blocks.Lacking(1) > covered {
+		return nil
+	}
+	for _, d := range all.sharing(blocks, covered) {
+		for height := blocks.Lacking(d.First()); height <= covered && ctx.Err() == nil; {
+			var records []*ledgerv1.Block
+			for ; height <= covered && len(records) < blocksAtOnce; height = blocks.Lacking(height + 1) {
+				if record, err := d.Block(height); err == nil {
+					records = append(records, record)
+				}
+			}
+			if err := blocks.Refill(records); errors.Is(err, store.ErrNoRoom) {
+				return nil // The rest stay in the data that is set aside.
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 // mend replaces those damaged blocks of a store that any of them can read.
 func (all donors) mend(ctx context.Context, blocks *store.Store) error {
 	if len(all) == 0 {

@@ -1,9 +1,11 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -26,37 +28,46 @@ func completeHistory(ctx context.Context, reader *process, takers []*process) (e
 	defer func() { err = errors.Join(err, blocks.Close()) }()
 	others := openDonors(takers)
 	defer others.close()
-	if err := closeGaps(ctx, reader, staged, blocks, others); err != nil {
+	config, err := historyOf(reader)
+	if _, _, gap := blocks.Gap(); err != nil && gap {
+		return err
+	} else if err != nil {
+		return others.mend(ctx, blocks) // Whole data needs no credentials for the archive.
+	}
+	config.IndexDir = filepath.Join(staged, filepath.Base(config.IndexDir))
+	config.NotesDir = filepath.Join(staged, filepath.Base(config.NotesDir))
+	past, err := history.OpenIdle(config, blocks, cmp.Or(reader.Logger, slog.Default()))
+	if err != nil {
+		return err
+	}
+	defer past.Close()
+	if err := closeGaps(ctx, past, blocks, others); err != nil {
+		return err
+	}
+	if err := others.refill(ctx, blocks, past.Covered()); err != nil {
 		return err
 	}
 	return others.mend(ctx, blocks)
 }
 
 // closeGaps is for data whose node was still copying its history. Nodes that all lack a block make new ones, and never
-// answer. So this adds such blocks from the others, and fails unless the archive has the rest.
-func closeGaps(ctx context.Context, reader *process, staged string, blocks *store.Store, others donors) error {
-	if _, _, found := blocks.Gap(); !found {
-		return nil
-	}
-	past, err := historyOf(reader)
-	if err != nil {
-		return err
-	}
-	past.PinDir = filepath.Join(staged, filepath.Base(past.PinDir))
-	if err := past.Cover(blocks, 0, reader.Logger); err != nil {
-		return err
-	}
-	for first, last, found := blocks.Gap(); found && ctx.Err() == nil; first, last, found = blocks.Gap() {
+// answer. So this adds such blocks from the others, and fails unless the archive has every one of the rest.
+func closeGaps(ctx context.Context, past *history.History, blocks *store.Store, others donors) error {
+	for _, last, found := blocks.Gap(); found && ctx.Err() == nil; _, last, found = blocks.Gap() {
 		alike := others.sharing(blocks, last)
-		switch {
-		case fillFrom(ctx, blocks, alike, last, false):
-		case isArchived(ctx, past, last):
-			if err := past.Cover(blocks, last, reader.Logger); err != nil {
+		if fillFrom(ctx, past, blocks, alike, last, false) {
+			continue
+		}
+		first, _, _ := blocks.Gap()
+		unarchived := past.CheckArchived(ctx, first, last)
+		if unarchived == nil {
+			if err := past.Cover(last); err != nil {
 				return err
 			}
-		case !fillFrom(ctx, blocks, alike, last, true):
+		} else if !fillFrom(ctx, past, blocks, alike, last, true) {
 			return hint.Next(errors.Join(blocks.Err(), ctx.Err(), fmt.Errorf("this data lacks blocks %d to %d, which "+
-				"its node had yet to copy, and neither a node here nor the archive gives them", first, last)),
+				"its node had yet to copy, and neither a node here nor the archive gives them: %w", first, last,
+				unarchived)),
 				"restore from data that has them; if that is older, make it the data directory of a node here, run "+
 					"this again, and restore the other machines from that node")
 		}
@@ -74,7 +85,9 @@ func openBlocks(dataDir string) (*store.Store, error) {
 
 // fillFrom adds what the others have of the gap that ends at a block, and reports whether that closed it. It stops at a
 // block that none can give, unless that is damaged and withHoles is set.
-func fillFrom(ctx context.Context, blocks *store.Store, others donors, last uint64, withHoles bool) bool {
+func fillFrom(
+	ctx context.Context, past *history.History, blocks *store.Store, others donors, last uint64, withHoles bool,
+) bool {
 	for first, end, _ := blocks.Gap(); end == last; first, end, _ = blocks.Gap() {
 		var records []*ledgerv1.Block
 		for height := first; height <= min(last, first+blocksAtOnce-1); height++ {
@@ -90,7 +103,7 @@ func fillFrom(ctx context.Context, blocks *store.Store, others donors, last uint
 		if len(records) > 0 {
 			err = blocks.Backfill(records)
 		} else if dropped := others.dropped(first); dropped > 0 {
-			_, err = blocks.Cover(dropped) // A node lets go only of what the archive has.
+			err = past.Cover(dropped) // A node lets go only of what the archive has.
 		} else {
 			return false
 		}
@@ -99,13 +112,4 @@ func fillFrom(ctx context.Context, blocks *store.Store, others donors, last uint
 		}
 	}
 	return true
-}
-
-func isArchived(ctx context.Context, past history.Config, height uint64) bool {
-	for block, err := range past.Archived(ctx, height) {
-		if err == nil && block.GetHeight() >= height {
-			return block.GetHeight() == height
-		}
-	}
-	return false
 }

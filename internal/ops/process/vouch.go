@@ -2,32 +2,52 @@ package process
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
+// Generation is what a recovery of a CometBFT ledger begins.
+type Generation = generation.Generation
+
+// Recovered says which nodes a recovery has reached, and the generation that they are in if the ledger has those.
+type Recovered struct {
+	Nodes
+	Generation Generation `json:"generation,omitzero"`
+}
+
 // Vouch records, for each node of a ledger whose key is on this machine, that its data is the ledger's latest. They
-// must all be stopped.
-func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes, err error) {
+// must all be stopped. On CometBFT they enter the generation that is named, or if that is zero one that begins after
+// the last block that any of them has.
+func Vouch(config Config, network *netfile.Network, l *netfile.Ledger, named Generation) (
+	_ *Recovered, err error,
+) {
 	if l.TrustRoot != nil {
 		return nil, errors.New("an attached ledger keeps its own blocks, and its adapters look for no later ones")
 	}
-	var nodes Nodes
-	local, err := localNodes(config, network, l, &nodes)
+	if !l.Traits().Consensus && !named.IsZero() {
+		return nil, hint.Next(fmt.Errorf("ledger %s has no generations", l.Name), "leave out --generation")
+	}
+	done := new(Recovered)
+	local, err := localNodes(config, network, l, &done.Nodes)
 	if err != nil {
 		return nil, err
 	}
-	marks, traces := make([]uint64, len(local)), make([][]string, len(local))
+	nodes, traces := make([]comet.Stopped, len(local)), make([][]string, len(local))
 	for i, p := range local {
 		defer func() { err = errors.Join(err, handBack(p)) }()
+		nodes[i] = comet.Stopped{Name: p.Name, Config: storedConfig(p)}
 		var held io.Closer
-		if marks[i], held, err = holdWatermark(p.Layout.Watermark(p.Name)); err != nil {
+		if nodes[i].Mark, held, err = holdWatermark(p.Layout.Watermark(p.Name)); err != nil {
 			return nil, hint.Next(err, "stop %s, and run this again", p.Name)
 		}
 		defer held.Close()
@@ -36,19 +56,45 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger) (_ *Nodes
 				"set $FERRY_MEMORY to one, for this command and for %s", p.Name)
 		}
 	}
+	vouchedMs := time.Now().UnixMilli()
+	if l.Traits().Consensus {
+		if done.Generation, err = comet.AfterVouch(nodes, named, vouchedMs); err != nil {
+			return nil, hint.Next(err, "move aside the data directory and the watermark of each node here whose "+
+				"history is false or damaged, and leave out --generation only where the latest true data is")
+		}
+		if named.IsZero() && done.Generation.Height == 0 && len(done.Elsewhere) > 0 {
+			return nil, hint.Next(errors.New("no node on this machine has any block"),
+				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
+				l.Name, done.Generation)
+		}
+		if err := enterAll(nodes, done.Generation); err != nil {
+			return nil, err
+		}
+		vouchedMs = done.Generation.VouchedMs
+	}
 	for i, p := range local {
-		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name), marks[i], traces[i]...); err != nil {
+		word := watermark.Word{TimeMs: vouchedMs, Marked: nodes[i].Mark.Height}
+		if err := hindsight.Vouch(vfs.Default, p.Layout.NodeState(p.Name), word, traces[i]...); err != nil {
 			return nil, err
 		}
 	}
-	return &nodes, nil
+	return done, nil
+}
+
+func enterAll(nodes []comet.Stopped, g Generation) error {
+	for _, node := range nodes {
+		if err := comet.Enter(node.Config, g, node.Mark.Height); err != nil {
+			return hint.Next(fmt.Errorf("%s: %w", node.Name, err), "remove the cause, and run this again")
+		}
+	}
+	return nil
 }
 
 // holdWatermark keeps a node from starting. A watermark that cannot be read has height zero, and is left as it is.
-func holdWatermark(path string) (height uint64, held io.Closer, err error) {
+func holdWatermark(path string) (mark watermark.Mark, held io.Closer, err error) {
 	if signed, err := watermark.Open(vfs.Default, path, false); err == nil {
-		return signed.Mark().Height, signed, nil
+		return signed.Mark(), signed, nil
 	}
 	held, err = watermark.Lock(vfs.Default, path)
-	return 0, held, err
+	return mark, held, err
 }

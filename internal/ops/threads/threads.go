@@ -11,14 +11,18 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
 	// period is how long a burst can be kept to one thread. A look wakes two threads, which a process under
-	// idleCores would notice in its cost, so that one looks only once in idlePeriod.
+	// idleCores would notice in its cost, so that one looks only once in idlePeriod. Under quietCores it waits for
+	// the beat, or for a collection.
 	period     = 50 * time.Millisecond
 	idlePeriod = 250 * time.Millisecond
 	idleCores  = 0.1
+	quietCores = 0.02
 	// One thread is too few once it is this busy, or this many goroutines wait for it. The second
 	// shows on a machine too busy to give the thread a whole core.
 	busyCores = 0.8
@@ -49,25 +53,40 @@ func (g *governor) observe(cores float64, waiting uint64) {
 
 // pause is the time until the next look, after a period that used so many cores.
 func (g *governor) pause(cores float64) time.Duration {
-	if !g.all && cores < idleCores {
+	switch {
+	case g.all || cores >= idleCores:
+		return period
+	case cores >= quietCores:
 		return idlePeriod
 	}
-	return period
+	now := time.Now()
+	return wake.BeatAfter(now.Add(idlePeriod)).Sub(now)
 }
 
 // Fit moves the process between one thread and as many as it has now. When stop returns it has them all again,
 // so a later Fit finds them.
-func Fit() (stop func()) {
+func Fit() (stop func()) { return start(govern) }
+
+// start runs a governor, and tells it of each garbage collection, which any rush of work soon brings.
+func start(govern func(context.Context, wake.Signal)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
+	collected := wake.NewSignal()
+	var watch func(struct{})
+	watch = func(struct{}) {
+		if wake.Raise(collected); ctx.Err() == nil {
+			runtime.AddCleanup(new(*byte), watch, struct{}{})
+		}
+	}
+	watch(struct{}{})
 	var running sync.WaitGroup
-	running.Go(func() { govern(ctx) })
+	running.Go(func() { govern(ctx, collected) })
 	return func() {
 		cancel()
 		running.Wait()
 	}
 }
 
-func govern(ctx context.Context) {
+func govern(ctx context.Context, collected wake.Signal) {
 	most := runtime.GOMAXPROCS(0)
 	if most == 1 {
 		return
@@ -77,6 +96,7 @@ func govern(ctx context.Context) {
 	defer timer.Stop()
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	var g governor
+	var rush wake.Signal // nil unless the process is quiet
 	for began, used := time.Now(), cpuTime(); ; {
 		if g.all {
 			runtime.GOMAXPROCS(most)
@@ -87,13 +107,22 @@ func govern(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
+		case <-rush:
+			began, used, rush = time.Now(), cpuTime(), nil
+			timer.Reset(period)
+			continue
 		}
 		now, total := time.Now(), cpuTime()
 		metrics.Read(waiting)
 		cores := float64(total-used) / float64(now.Sub(began))
-		g.observe(cores, waiting[0].Value.Uint64())
-		timer.Reset(g.pause(cores))
-		began, used = now, total
+		if rush == nil { // At a beat, every chore waits at once.
+			g.observe(cores, waiting[0].Value.Uint64())
+		}
+		pause := g.pause(cores)
+		timer.Reset(pause)
+		if began, used, rush = now, total, nil; pause > idlePeriod {
+			rush = collected
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ func TestGovernorRisesAtOnceAndFallsSlowly(t *testing.T) {
 
 func TestOnlyAnIdleProcessOnOneThreadLooksSeldom(t *testing.T) {
 	one, all := governor{}, governor{all: true}
+	if quiet := one.pause(0); quiet <= idlePeriod {
+		t.Errorf("it pauses for %v when quiet", quiet)
+	}
 	if idle, working, wide := one.pause(0.02), one.pause(0.3), all.pause(0.02); idle != idlePeriod ||
 		working != period || wide != period {
 		t.Errorf("it pauses for %v when idle, %v at work and %v on all threads", idle, working, wide)

@@ -9,15 +9,15 @@
 // destination's cursor and closes the gap. Every request has a timeout, after
 // which the route asks the destination where it stands. So any request or
 // answer may be lost, and any read may be stale. The one thing that a route
-// cannot notice is a lost notice followed by silence; the sweep reports that
-// through [Route.Neglected]. Nothing here bears on safety, which rests on the
+// cannot notice is a lost notice followed by silence; a ledger reports that
+// through [Route.Summoned]. Nothing here bears on safety, which rests on the
 // destination's cursor (R12).
 //
 // # Who delivers
 //
 // A relay is either carrying a route, when it asks the source for deliveries
 // and forwards each at once, or waiting, when it hears only heads and cursors.
-// The owner starts out carrying, and the standbys waiting. Four rules move a
+// The owner starts out carrying, and the standby waiting. Four rules move a
 // relay between the two:
 //
 //   - Step in. The cursor is behind and has not moved for the relay's wait, and
@@ -29,10 +29,8 @@
 //   - Reclaim. A lower-ranked relay carries the route. After a yield, this is
 //     tried ever more rarely.
 //
-// Two refinements have files of their own. A standby leaves most cursors
-// unwatched while a sibling route vouches for the carrier (lean.go). And it
-// waits longer while machines are busy (lateness.go).
+// A standby waits longer while machines are busy (lateness.go).
 //
-// A relay ranked below the standbys is an adopter. It knows of a route only
-// from the sweep, and is done with it as soon as it would go back to waiting.
+// A relay ranked below the standby is an adopter. It knows of a route only from
+// a summons (check.go), and is done with it once the route is seen to move.
 package decide

@@ -1,9 +1,6 @@
 package decide
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A Parcel is one delivery. The route never looks inside it.
 type Parcel struct {
@@ -19,6 +16,8 @@ type Head struct {
 	Link [32]byte
 	// Size is the length of that segment's delivery, if known.
 	Size int
+	// Beside is the size of the rest of the block, which the same relay may have to forward first.
+	Beside int
 	// Busy is how long the source's node took to execute that segment's block, if known.
 	Busy time.Duration
 	// Delivery is the delivery of that one segment, if the source pushed it.
@@ -78,11 +77,6 @@ type Effects struct {
 	WatchSource Interest
 	// WatchDestination asks the destination for its cursor, now and as it moves.
 	WatchDestination bool
-	// UnwatchDestination ends that, until the next WatchDestination.
-	UnwatchDestination bool
-	// Vouch, if not zero, is for [Route.Vouched] on the other routes of the unit.
-	// It only saves notices, so it may be ignored.
-	Vouch time.Duration
 	// Late, if not zero, is by how much a higher-ranked relay's delivery took longer than its distance
 	// and size explain. It is for [Lateness.Observe].
 	Late time.Duration
@@ -102,13 +96,12 @@ type Effects struct {
 	Done bool
 }
 
-// SetRank reports this relay's new rank after a change of the roster. A former
-// owner carries on until the new one is seen to deliver.
+// SetRank reports the rank that this relay now acts in. One that has become the first takes the route as
+// soon as it is behind. A former owner carries on until another is seen to deliver.
 func (r *Route) SetRank(rank int) {
-	if rank == 0 && r.role.rank != 0 {
-		r.role.carrying = true
+	if rank != r.role.rank {
+		r.role.rank, r.role.promoted = rank, rank == 0
 	}
-	r.role.rank = rank
 }
 
 // SetRoundTrips reports the sum of the measured round trips to both ledgers.
@@ -178,20 +171,6 @@ func (r *Route) Fetching(now time.Duration) {
 // Delivering reports that the link to the destination is moving, so what is on its way has a whole timeout again.
 func (r *Route) Delivering(now time.Duration) { r.pipe.heardAt = now }
 
-// Hesitation is how long to put a Fetch off, in case the cursor moves. An adopter has seen it rest for only a moment,
-// which says little if the next delivery is large and a link may be slow. The first adopters wait less.
-func (r *Route) Hesitation() time.Duration {
-	if !r.role.adopter() || r.role.carrying || r.head.Segment <= r.cursor.Pending {
-		return 0
-	}
-	bytes := min(r.head.Segment-r.cursor.Pending, slowPieceBytes) * uint64(min(r.toldSize, slowPieceBytes))
-	crossing := slowPerKiB * time.Duration(min(bytes, slowPieceBytes)>>10)
-	return min(crossing, time.Duration(r.role.rank-Watchers)*slowPerRank)
-}
-
-// Informed is false while an adopter that steps in awaits the source's answer, without which Hesitation is a guess.
-func (r *Route) Informed() bool { return !r.role.adopter() || r.role.carrying || !r.source.open }
-
 // WantsFetch is false once another relay has moved the route, and what a Fetch brings would be dropped.
 func (r *Route) WantsFetch() bool { return r.role.carrying || r.steppingIn || r.fork.fetching }
 
@@ -215,6 +194,9 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	}
 	if cursor.Pending > old.Pending {
 		r.failures = 0
+		if cursor.Carrier != Nobody {
+			r.checkUntil = 0
+		}
 	} else if cursor.Pending < old.Pending {
 		r.pipe.spoil()
 	}
@@ -222,19 +204,20 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 	if expected := r.pipe.spoiled; cursor.Answer != NoAnswer && r.pipe.answer(now, cursor.Offered) {
 		r.answered(now, cursor.Answer, flying-r.pipe.flightBytes, expected)
 	}
+	if cursor.Blocked {
+		r.role.blocked()
+	}
 	switch cursor.Carrier {
 	case Higher:
 		cameFirst := cursor.Pending > old.Pending || cursor.Offered > r.head.Segment
 		if cameFirst || cursor.Offered == r.head.Segment && now-r.headAt <= r.inTime(now) {
 			r.role.standDown(now)
 		}
-		if cursor.Pending > old.Pending {
-			r.sawProgress(now)
+		if cursor.Pending > old.Pending && r.behindAt != 0 {
+			r.slowness.observe(now-r.behindAt, r.head.Size)
 		}
-		// After one wait, a later standby may be seeing a takeover. Learning from that would lengthen the next one.
-		wait := r.wait(now, r.head.Size)
-		mayBeTakeover := r.role.turn() > 1 && now >= Due(r.holding(r.head.Size), r.behindAt, wait, 1)
-		if cursor.Pending > old.Pending && waited && !mayBeTakeover {
+		// An adopter may be seeing a takeover, and does not know since when the route has been behind.
+		if wait := r.wait(now, r.head.Size); cursor.Pending > old.Pending && waited && !r.role.adopter() {
 			r.late = now - r.owedAt(wait) - (Wait(r.roundTrips, min(r.head.Size, maxDeliveryBytes)) - baseWait)
 			r.late = max(r.late, 0)
 		}
@@ -242,12 +225,10 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 		if cursor.Pending > old.Pending {
 			r.role.reclaim(now)
 		}
-	case Nobody:
-		// The answer to a route that leaned names no carrier. It spares the siblings the same question.
-		if r.lean.roused && r.steppingIn && cursor.Pending > old.Pending {
-			r.sawProgress(now)
-		}
-	case Self:
+	case Nobody, Self:
+	}
+	if cursor.Pending != old.Pending {
+		r.behindAt = 0
 	}
 }
 
@@ -256,14 +237,6 @@ func (r *Route) Cursor(now time.Duration, cursor Cursor) {
 func (r *Route) Unsent(now time.Duration, parcel Parcel) {
 	r.pipe.unsend(parcel.Last)
 	r.fail(now)
-}
-
-// Neglected reports that a sweep found the cursor resting behind this head.
-// The route stops trusting what it remembers, and does not wait its turn.
-func (r *Route) Neglected(now time.Duration, segment uint64) {
-	r.raiseHead(now, Head{Segment: segment})
-	r.source.wanted, r.destination.wanted = true, true
-	r.steppingIn, r.restingAt = true, math.MaxUint64
 }
 
 func (r *Route) raiseHead(now time.Duration, head Head) {

@@ -14,15 +14,6 @@ type fork struct {
 	evidence []Parcel
 }
 
-// Doubted reports that two sweeps found the head contradicting the cursor. The
-// route asks both ledgers again, and shows the head at once if that holds. An
-// adopter stays for as long as this may take; the next sweep repeats it.
-func (r *Route) Doubted(now time.Duration) {
-	// The remembered head may be from the lost history, and no notice would lower it.
-	r.head, r.source.wanted, r.destination.wanted = Head{}, true, true
-	r.doubtedUntil = now + forkWait + r.timeout(maxDeliveryBytes)
-}
-
 func (r *Route) accuse(now time.Duration, fx *Effects) {
 	var unknown [32]byte
 	head, cursor := r.head, r.cursor
@@ -37,7 +28,7 @@ func (r *Route) accuse(now time.Duration, fx *Effects) {
 		r.fork.dueAt = 0
 		return
 	}
-	if behind && r.fork.dueAt == 0 && now >= r.doubtedUntil {
+	if behind && r.fork.dueAt == 0 {
 		r.fork.dueAt = now + forkWait + r.roundTrips + r.leeway()
 	}
 	if now >= r.fork.dueAt && !r.fetch.open && now >= r.retryAt {

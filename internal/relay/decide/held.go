@@ -23,7 +23,7 @@ func Due(timetable hold.Timetable, since, wait, waits time.Duration) time.Durati
 	if release == arrival {
 		return since + waits*wait
 	}
-	spare := min(waits, Watchers-1)*timetable.Spare(release) + waits*min(onward, NodeSpread)
+	spare := min(waits, Watchers)*timetable.Spare(release) + waits*min(onward, NodeSpread)
 	return max(since+waits*wait, release+max(waits*max(onward, wait-longestWay), spare))
 }
 

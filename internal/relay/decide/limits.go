@@ -2,9 +2,9 @@ package decide
 
 import "time"
 
-// Watchers is the number of relays that follow each route: its owner and two
-// standbys. A relay of this rank or a later one is an adopter.
-const Watchers = 3
+// Watchers is the number of relays that follow each route: its owner and its
+// standby. A relay of this rank or a later one is an adopter.
+const Watchers = 2
 
 // NodeSpread is what a wait allows for each ledger that has several nodes. A standby's node may publish a
 // block before the owner's does, and hears of a delivery only when the owner's node has passed it on.
@@ -33,11 +33,8 @@ const (
 	minHoldOff    = 10 * time.Second
 	maxHoldOff    = 160 * time.Second
 
-	// secondedToLean keeps a sparse route, whose siblings often have no segment
-	// to vouch with, from leaning and watching by turns.
-	secondedToLean = 3
-	// leanBytes is the size of a delivery from which a route is busy.
-	leanBytes = 48 << 10
+	// lastTurn is the most waits that any relay lets pass.
+	lastTurn = 8
 
 	// baseTimeout is how long a request may go unanswered, beyond round trips.
 	baseTimeout = 2 * time.Second
@@ -49,11 +46,6 @@ const (
 	// it cannot move. Otherwise every relay would come to retry it for ever.
 	failuresToGiveUp = 8
 
-	// An adopter lets a piece of a backlog cross a link of 2 Mbit/s, beside both standbys' copies.
-	slowPieceBytes = 512 << 10
-	slowPerKiB     = 16 * time.Millisecond
-	slowPerRank    = 2 * time.Second
-
 	// forkWait is how long a head may trail the cursor for an innocent reason:
 	// the destination's notice often overtakes the source's.
 	forkWait = 2 * time.Second
@@ -62,6 +54,8 @@ const (
 	maxFlightBytes = 16 << 20
 	// firstFlightBytes bounds them for a relay that has just stepped in.
 	firstFlightBytes = 64 << 10
+	// Once the destination has been without room, they are bound to one part in fullParts of what it has taken since.
+	fullParts = 16
 	// maxHeldBytes and maxHeldParcels bound what waits for its turn. The rest
 	// is dropped, and read from the source again.
 	maxHeldBytes   = 8 << 20

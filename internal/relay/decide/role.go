@@ -6,6 +6,8 @@ import "time"
 type role struct {
 	rank     int
 	carrying bool
+	// promoted says that the relay has become the first, and has seen no other deliver since.
+	promoted bool
 	// losses counts the races in a row that another relay won.
 	losses int
 	// After a yield, the relay does not reclaim the route before reclaimAt.
@@ -15,12 +17,15 @@ type role struct {
 	waryUntil time.Duration
 	// wonBytes is what the destination has accepted from the relay since it last stood down or lost a race.
 	wonBytes int
+	// filled says that the destination has been without room, and has taken sinceFull from the relay since.
+	filled    bool
+	sinceFull int
 }
 
 func (r *role) adopter() bool { return r.rank >= Watchers }
 
 // turn is the multiple of the wait that this relay lets pass. See journal/ownership.md.
-func (r *role) turn() time.Duration { return time.Duration(min(max(r.rank, 1), Watchers)) }
+func (r *role) turn() time.Duration { return time.Duration(min(max(r.rank, 1), lastTurn)) }
 
 // patience is the factor by which recent false alarms lengthen the wait.
 func (r *role) patience(now time.Duration) time.Duration {
@@ -41,24 +46,31 @@ func (r *role) standDown(now time.Duration) {
 	if r.carrying && r.steppedInAt != 0 && now-r.steppedInAt < forgetAlarm {
 		r.falseAlarm(now)
 	}
-	r.carrying, r.wonBytes = false, 0
+	r.carrying, r.promoted, r.wonBytes = false, false, 0
 }
 
 func (r *role) won(bytes int) {
 	r.losses, r.holdOff, r.wonBytes = 0, 0, min(r.wonBytes+bytes, maxFlightBytes)
+	r.sinceFull = min(r.sinceFull+bytes, fullParts*maxFlightBytes)
 }
 
+func (r *role) blocked() { r.filled, r.sinceFull = true, 0 }
+
 // window bounds the unanswered bytes. Any relay but the owner earns it, since it may be adding its duplicates to a
-// slow link that it took for a dead carrier.
+// slow link that it took for a dead carrier. And what is on its way when a mempool fills is refused.
 func (r *role) window() int {
-	if r.rank == 0 {
-		return maxFlightBytes
+	window := maxFlightBytes
+	if r.filled {
+		window = min(window, firstFlightBytes+r.sinceFull/fullParts)
 	}
-	return min(firstFlightBytes+r.wonBytes, maxFlightBytes)
+	if r.rank > 0 {
+		window = min(window, firstFlightBytes+r.wonBytes)
+	}
+	return window
 }
 
 func (r *role) lost(now time.Duration) {
-	r.losses, r.wonBytes = r.losses+1, 0
+	r.losses, r.promoted, r.wonBytes = r.losses+1, false, 0
 	if r.losses < lossesToYield || !r.carrying {
 		return
 	}

@@ -31,9 +31,9 @@ type Route struct {
 	toldSize int
 	cursor   Cursor
 	fork     fork
-	lean     lean
-	// doubtedUntil ends the inquiry that a sweep asked for.
-	doubtedUntil time.Duration
+	// checkUntil is zero unless a summons is being followed up.
+	checkUntil time.Duration
+	slowness   slowness
 
 	// behind means that the cursor has rested behind the head since behindAt.
 	behind   bool
@@ -58,8 +58,8 @@ type request struct {
 func (q *request) start(now time.Duration) { *q = request{open: true, sentAt: now} }
 
 // New returns the route as seen by the relay of this rank, 0 being the owner.
-// Both ledgers start out disconnected. Tell an adopter [Route.Neglected]
-// or [Route.Doubted] before the first Next, or it is done at once.
+// Both ledgers start out disconnected. Tell an adopter [Route.Summoned]
+// before the first Next, or it is done at once.
 func New(rank int) *Route {
 	return &Route{role: role{rank: rank, carrying: rank == 0}}
 }
@@ -70,10 +70,9 @@ type Status struct {
 	// Carrying is false while the relay waits for others to deliver.
 	Carrying      bool
 	Head, Pending uint64
+	HeadLink      [32]byte
 	// HeldBytes is the memory that waiting parcels take.
 	HeldBytes int
-	// Leaning says that the cursor is not watched.
-	Leaning bool
 	// Failures counts the attempts that have failed since the cursor last rose.
 	Failures int
 }
@@ -83,7 +82,7 @@ func (r *Route) Status() Status {
 	return Status{
 		Rank: r.role.rank, Carrying: r.role.carrying,
 		Head: r.head.Segment, Pending: r.cursor.Pending, HeldBytes: r.pipe.heldBytes,
-		Leaning: r.lean.leaning, Failures: r.failures,
+		HeadLink: r.head.Link, Failures: r.failures,
 	}
 }
 
@@ -93,15 +92,13 @@ func (r *Route) Next(now time.Duration) Effects {
 	fx := Effects{Deliver: r.deliver[:0], Late: r.late}
 	r.late = 0
 	r.expire(now, &fx)
+	r.followPace(now)
 	if r.sourceUp && r.destinationUp {
-		r.leanOrWatch(&fx)
 		r.watchProgress(now, &fx)
 		r.forward(now, &fx)
 		r.accuse(now, &fx)
 	}
-	if now < r.doubtedUntil {
-		fx.wake(r.doubtedUntil)
-	} else if r.finished() {
+	if r.finished(now, &fx) {
 		return Effects{Done: true}
 	}
 	r.watch(now, &fx)
@@ -110,11 +107,11 @@ func (r *Route) Next(now time.Duration) Effects {
 	return fx
 }
 
-func (r *Route) finished() bool {
+func (r *Route) finished(now time.Duration, fx *Effects) bool {
 	if !r.role.adopter() {
 		return false
 	}
-	return r.failures >= failuresToGiveUp || !r.role.carrying && !r.steppingIn && r.pipe.idle()
+	return r.failures >= failuresToGiveUp || !r.role.carrying && !r.steppingIn && r.pipe.idle() && !r.checking(now, fx)
 }
 
 // expire gives up on requests that went unanswered.
@@ -146,8 +143,7 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	}
 	lagging := r.head.Segment > r.cursor.Pending && !r.cursor.Blocked
 	overtaken := r.steppingIn && r.cursor.Pending > r.restingAt
-	// A route that leaned has only asked. Its sibling's word may have been held for longer than its own delivery.
-	if overtaken && !r.lean.roused {
+	if overtaken {
 		r.role.falseAlarm(now)
 	}
 	if !lagging || overtaken {
@@ -162,28 +158,26 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	if !r.behind {
 		r.behind, r.behindAt = true, now
 	}
-	if due := Due(r.holding(r.head.Size), r.behindAt, r.wait(now, r.nextBytes()), r.role.turn()); now < due {
+	due := Due(r.holding(r.head.Size), r.behindAt, r.wait(now, r.nextBytes()), r.role.turn())
+	if now < due && !r.role.promoted {
 		fx.wake(due)
 		return
 	}
 	// The question queues behind the owner's delivery, if there is one. So a
 	// busy destination, or a pause of this relay, makes no duplicate.
 	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
-	r.lean.roused = r.lean.leaning
-	if !r.lean.leaning {
-		r.fetchFrom(now, r.cursor.Pending, fx)
-	}
+	r.fetchFrom(now, r.cursor.Pending, fx)
 }
 
 // forward sends what continues the cursor, and fetches what is missing.
 func (r *Route) forward(now time.Duration, fx *Effects) {
 	pending := r.cursor.Pending
-	if r.cursor.Blocked || !r.role.carrying && !r.steppingIn {
+	if !r.role.carrying && !r.steppingIn {
 		r.pipe.dropThrough(math.MaxUint64)
 		return
 	}
 	r.pipe.dropThrough(r.pipe.sent(pending))
-	if !r.cursorKnown() || now < r.retryAt {
+	if !r.cursorKnown() || now < r.retryAt || r.cursor.Blocked {
 		return
 	}
 	for r.pipe.hasRoom(r.roundTrips, r.role.window()) && r.pipe.sent(pending) < r.head.Segment {
@@ -221,7 +215,6 @@ func (r *Route) watch(now time.Duration, fx *Effects) {
 	}
 	if r.destinationUp && r.destination.wanted {
 		r.destination.start(now)
-		r.lean.leaning, r.lean.seconded = false, 0
 		fx.WatchDestination = true
 	}
 }
@@ -241,6 +234,10 @@ func (r *Route) awaitAnswers(fx *Effects) {
 }
 
 func (r *Route) cursorKnown() bool { return !r.destination.wanted && !r.destination.open }
+
+func (r *Route) endsKnown() bool {
+	return r.sourceUp && r.destinationUp && r.cursorKnown() && !r.source.wanted && !r.source.open
+}
 
 // fail delays the next attempt, and has it start from a fresh cursor.
 func (r *Route) fail(now time.Duration) {
@@ -266,13 +263,13 @@ func (r *Route) wait(now time.Duration, bytes int) time.Duration {
 // nextBytes is what the next delivery has to move: the newest segment, or a piece of a backlog.
 func (r *Route) nextBytes() int {
 	older := min(r.head.Segment-r.cursor.Pending-1, maxDeliveryBytes/backlogSegmentBytes)
-	return r.head.Size + int(older)*backlogSegmentBytes
+	return r.head.Size + r.head.Beside + int(older)*backlogSegmentBytes
 }
 
 // inTime is stricter than the wait, so that a relay on the edge of it does not
 // gain and lose the route by turns.
 func (r *Route) inTime(now time.Duration) time.Duration {
-	return r.wait(now, r.head.Size) * 3 / 4
+	return r.wait(now, r.head.Size+r.head.Beside) * 3 / 4
 }
 
 func (fx *Effects) wake(at time.Duration) {

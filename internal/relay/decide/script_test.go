@@ -1,7 +1,6 @@
 package decide_test
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -87,7 +86,7 @@ func (s *script) play(words []string) string {
 		s.route.SourceConnected(true)
 		s.route.DestinationConnected(true)
 		if verb == "adopt" {
-			s.route.Neglected(now, uint64(s.number(options["head"])))
+			s.route.Summoned(now)
 		}
 	case "rank":
 		s.route.SetRank(s.number(args[0]))
@@ -97,6 +96,7 @@ func (s *script) play(words []string) string {
 		s.route.DestinationConnected(has("up"))
 	case "head", "push":
 		head := decide.Head{Segment: uint64(s.number(args[0])), Link: link, Size: s.number(options["kib"]) << 10}
+		head.Beside = s.number(options["beside"]) << 10
 		head.Busy = time.Duration(s.number(options["busy"])) * time.Millisecond
 		if verb == "push" {
 			head.Delivery = make([]byte, head.Size+1)
@@ -116,10 +116,8 @@ func (s *script) play(words []string) string {
 		s.route.Fetched(now, parcels)
 	case "unsent":
 		s.route.Unsent(now, s.parcel(args[0]))
-	case "neglected":
-		s.route.Neglected(now, uint64(s.number(args[0])))
-	case "vouched":
-		s.route.Vouched(cmp.Or(time.Duration(s.number(options["for"]))*time.Millisecond, now))
+	case "summoned":
+		s.route.Summoned(now)
 	case "fetching":
 		s.route.Fetching(now)
 	case "delivering":
@@ -166,8 +164,6 @@ func describe(fx decide.Effects) string {
 	add(fx.WatchSource == decide.Heads, "watch heads")
 	add(fx.WatchSource == decide.Deliveries, "watch deliveries")
 	add(fx.WatchDestination, "ask cursor")
-	add(fx.UnwatchDestination, "lean")
-	add(fx.Vouch != 0, "vouch")
 	add(fx.DoubtSource, "doubt source")
 	add(fx.Fetch, "fetch after %d", fx.FetchAfter)
 	for _, parcel := range fx.Deliver {

@@ -16,17 +16,7 @@ func names(prefix string, count int) []string {
 	return out
 }
 
-func routes() []rank.Unit {
-	var units []rank.Unit
-	for _, source := range names("port-", 60) {
-		for _, destination := range names("port-", 60) {
-			if source != destination {
-				units = append(units, rank.Route(source, destination))
-			}
-		}
-	}
-	return units
-}
+func sources() []string { return names("port-", 300) }
 
 func TestRelaysInTheSourcesSiteComeFirst(t *testing.T) {
 	plain := rank.NewRoster(names("relay-", 12))
@@ -34,23 +24,20 @@ func TestRelaysInTheSourcesSiteComeFirst(t *testing.T) {
 		Relays:  map[string]string{"relay-3": "north", "relay-7": "north", "relay-8": "south"},
 		Ledgers: map[string]string{"port": "north", "bank": "west"},
 	})
-	for _, destination := range names("port-", 20) {
-		unit := rank.Route("port", destination)
-		var near, far []string
-		for _, relay := range plain.Order(unit) {
-			if relay == "relay-3" || relay == "relay-7" {
-				near = append(near, relay)
-			} else {
-				far = append(far, relay)
-			}
+	var near, far []string
+	for _, relay := range plain.Order("port") {
+		if relay == "relay-3" || relay == "relay-7" {
+			near = append(near, relay)
+		} else {
+			far = append(far, relay)
 		}
-		if got := placed.Order(unit); !slices.Equal(got, append(near, far...)) || placed.Rank(unit, far[0]) != 2 {
-			t.Errorf("to %s the order is %v", destination, got)
-		}
-		for _, source := range []string{"bank", "nowhere"} {
-			if unit := rank.Route(source, destination); !slices.Equal(placed.Order(unit), plain.Order(unit)) {
-				t.Errorf("%s has no relay in its site, yet its order changed", source)
-			}
+	}
+	if got := placed.Order("port"); !slices.Equal(got, append(near, far...)) || placed.Rank("port", far[0]) != 2 {
+		t.Errorf("the order is %v", got)
+	}
+	for _, source := range []string{"bank", "nowhere"} {
+		if !slices.Equal(placed.Order(source), plain.Order(source)) {
+			t.Errorf("%s has no relay in its site, yet its order changed", source)
 		}
 	}
 }
@@ -61,18 +48,18 @@ func TestRankOrderAndAboveAgree(t *testing.T) {
 	roster := rank.NewRoster(relays)
 	slices.Reverse(relays)
 	other := rank.NewRoster(append(relays, relays[0]))
-	for _, unit := range routes()[:100] {
-		order := roster.Order(unit)
+	for _, source := range sources()[:100] {
+		order := roster.Order(source)
 		for i, relay := range order {
-			if got := other.Rank(unit, relay); got != i {
+			if got := other.Rank(source, relay); got != i {
 				t.Fatalf("%s has rank %d and place %d", relay, got, i)
 			}
 			for j, rival := range order {
-				if roster.Above(unit, relay, rival) != (i < j) {
+				if roster.Above(source, relay, rival) != (i < j) {
 					t.Fatalf("Above(%s, %s) contradicts %v", relay, rival, order)
 				}
 			}
-			if roster.Above(unit, "stranger", relay) || !roster.Above(unit, relay, "stranger") {
+			if roster.Above(source, "stranger", relay) || !roster.Above(source, relay, "stranger") {
 				t.Fatalf("a stranger is not below %s", relay)
 			}
 		}
@@ -81,23 +68,47 @@ func TestRankOrderAndAboveAgree(t *testing.T) {
 
 func TestJoiningMovesNobodyElse(t *testing.T) {
 	before, after := rank.NewRoster(names("relay-", 10)), rank.NewRoster(names("relay-", 11))
-	for _, unit := range routes() {
-		rest := slices.DeleteFunc(after.Order(unit), func(name string) bool { return name == "relay-10" })
-		if !slices.Equal(rest, before.Order(unit)) {
-			t.Fatalf("%v became %v", before.Order(unit), rest)
+	for _, source := range sources() {
+		rest := slices.DeleteFunc(after.Order(source), func(name string) bool { return name == "relay-10" })
+		if !slices.Equal(rest, before.Order(source)) {
+			t.Fatalf("%v became %v", before.Order(source), rest)
 		}
 	}
 }
 
 func TestBalance(t *testing.T) {
-	for _, c := range []struct{ relays, mostRoutes int }{{1, 3540}, {10, 500}, {300, 90}} {
+	for _, c := range []struct{ relays, mostSources int }{{1, 300}, {10, 45}, {300, 7}} {
 		roster, owned := rank.NewRoster(names("relay-", c.relays)), map[string]int{}
-		for _, unit := range routes() {
-			owned[roster.Order(unit)[0]]++
+		for _, source := range sources() {
+			owned[roster.Order(source)[0]]++
 		}
 		for relay, count := range owned {
-			if count > c.mostRoutes {
-				t.Errorf("of %d relays, %s owns %d routes", c.relays, relay, count)
+			if count > c.mostSources {
+				t.Errorf("of %d relays, %s owns %d sources", c.relays, relay, count)
+			}
+		}
+	}
+}
+
+func TestR16AMembersRelaysAndAttendantsDoNotGrowWithTheNetwork(t *testing.T) {
+	for _, members := range []int{60, 300} {
+		ledgers, attendants := names("port-", members), map[string][]string{}
+		var relays []string
+		for _, ledger := range ledgers {
+			relays = append(relays, ledger+".relay-0")
+		}
+		roster, posts := rank.NewRoster(relays), 0
+		for _, relay := range relays {
+			for _, ledger := range roster.Posts(relay, ledgers) {
+				attendants[ledger], posts = append(attendants[ledger], relay), posts+1
+			}
+		}
+		if posts > 12*members {
+			t.Errorf("%d members' relays have %d posts", members, posts)
+		}
+		for _, relay := range append(roster.Order("port-7")[:rank.Team], "port-7.relay-0") {
+			if !slices.Contains(attendants["port-7"], relay) {
+				t.Errorf("%s does not attend port-7", relay)
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -72,27 +73,47 @@ func startS3(t *testing.T) (config Config, stop func()) {
 	return config, stop
 }
 
+var spanKey = [keyBytes]byte{1}
+
 // write archives blocks from height 65: small ones that share parts, and one larger than a part.
 func write(t *testing.T, a *Archive) (blocks []*ledgerv1.Block) {
 	t.Helper()
-	writer := a.Begin(65)
+	span := a.Span(1, spanKey)
+	writer := span.Writer()
 	for i, size := range []int{0, 10, 2 * partBytes, partBytes / 3, partBytes / 3, partBytes / 2, 10} {
 		blocks = append(blocks, &ledgerv1.Block{
 			Height: uint64(65 + i), Outcomes: bytes.Repeat([]byte("invoice;"), size/8),
-			Attestation: []byte(rand.Text()),
 		})
 		must(t, writer.Add(t.Context(), blocks[i]))
 	}
-	must(t, writer.Finish(t.Context(), []byte("note")))
+	must(t, errors.Join(writer.Flush(t.Context()), span.PutManifest(t.Context(), []byte("the page"))))
 	return blocks
 }
 
-// firstManifest returns the first that the archive offers for what write wrote.
-func firstManifest(t *testing.T, a *Archive) (Manifest, error) {
-	for manifest, err := range a.Manifests(t.Context(), 65, 71) {
-		return manifest, err
+// readAll returns the first failure to read what write wrote. With versions, any one of them will do.
+func readAll(t *testing.T, a *Archive, blocks []*ledgerv1.Block, versions bool) error {
+	listed, err := a.Span(1, spanKey).List(t.Context(), versions)
+	for i := 0; err == nil && i < len(blocks); i++ {
+		var got *ledgerv1.Block
+		for got, err = range listed.Blocks(t.Context(), blocks[i].Height) {
+			if err == nil {
+				break
+			}
+		}
+		if err == nil && !proto.Equal(got, blocks[i]) {
+			t.Errorf("block %d came back changed", blocks[i].Height)
+		}
 	}
-	return Manifest{}, ErrMissing
+	if err != nil {
+		return err
+	}
+	err = ErrMissing
+	for page, failure := range listed.Pages(t.Context()) {
+		if err = failure; string(page) == "the page" {
+			break
+		}
+	}
+	return err
 }
 
 func TestBothKindsOfBucket(t *testing.T) {
@@ -106,47 +127,85 @@ func TestBothKindsOfBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config, stop := start(t)
 			a, ctx := open(t, config), t.Context()
-			if _, err := firstManifest(t, a); !errors.Is(err, ErrMissing) {
+			if err := readAll(t, a, nil, false); !errors.Is(err, ErrMissing) {
 				t.Fatalf("an empty archive gave %v", err)
 			}
 			blocks := write(t, a)
-			manifest, err := firstManifest(t, a)
-			must(t, err)
-			// A second writer leaves the first manifest true.
-			write(t, a)
-			for _, want := range blocks {
-				if got, err := a.Block(ctx, manifest, want.Height); err != nil || !proto.Equal(got, want) ||
-					string(manifest.Note) != "note" {
-					t.Errorf("block %d came back changed: %v", want.Height, err)
-				}
-			}
-
-			config.Secret = "another " + secret
-			if _, err := firstManifest(t, open(t, config)); !errors.Is(err, ErrDamaged) {
-				t.Errorf("another key gave %v", err)
+			must(t, readAll(t, a, blocks, false))
+			if err := a.KeepsVersions(ctx); !errors.Is(err, ErrDestructible) {
+				t.Errorf("with no versions, the probe gave %v", err)
 			}
 			stop()
-			if _, err := firstManifest(t, a); err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) {
+			if err := readAll(t, a, blocks, false); err == nil || IsLoss(err) {
 				t.Errorf("an archive that is down gave %v", err)
 			}
-			if a.Begin(129).Finish(ctx, nil) == nil {
+			if a.Span(2, spanKey).PutManifest(ctx, nil) == nil {
 				t.Error("an archive that is down took a manifest")
 			}
 		})
 	}
 }
 
-func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
-	config := Config{Dir: t.TempDir(), Secret: secret}
-	blocks := write(t, open(t, config))
-	readAll := func() error {
-		a := open(t, config)
-		manifest, err := firstManifest(t, a)
-		for i := 0; err == nil && i < len(blocks); i++ {
-			_, err = a.Block(t.Context(), manifest, blocks[i].Height)
-		}
-		return err
+func TestABucketPassesTheProbeOnlyIfTheNodeCannotDeleteItsVersions(t *testing.T) {
+	config, _ := startS3(t)
+	owner := open(t, config)
+	must(t, owner.bucket.(*s3).client.EnableVersioning(t.Context(), "ferry"))
+	if err := owner.KeepsVersions(t.Context()); !errors.Is(err, ErrDestructible) {
+		t.Errorf("with the owner's credentials, the probe gave %v", err)
 	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	allowed := func(actions string) *Archive {
+		role, err := credentials.NewSTSAssumeRole("http://"+config.Bucket.Host, credentials.STSAssumeRoleOptions{
+			AccessKey: id, SecretKey: secret,
+			Policy: `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Resource": ["arn:aws:s3:::*"],
+				"Action": ["s3:GetBucketLocation", "s3:ListBucket", "s3:GetObject", "s3:PutObject",
+				` + actions + `]}]}`,
+		})
+		must(t, err)
+		granted, err := role.GetWithContext(nil)
+		must(t, err)
+		t.Setenv("AWS_ACCESS_KEY_ID", granted.AccessKeyID)
+		t.Setenv("AWS_SECRET_ACCESS_KEY", granted.SecretAccessKey)
+		t.Setenv("AWS_SESSION_TOKEN", granted.SessionToken)
+		return open(t, config)
+	}
+	node := allowed(`"s3:ListBucketVersions", "s3:GetObjectVersion"`)
+	must(t, node.KeepsVersions(t.Context()))
+
+	blocks := write(t, node)
+	written, err := node.list(t.Context(), node.place(65), false)
+	must(t, err)
+	for _, o := range written {
+		must(t, node.bucket.put(t.Context(), o.name, []byte("ruined")))
+	}
+	if err := readAll(t, node, blocks, false); !errors.Is(err, ErrDamaged) {
+		t.Errorf("what was overwritten gave %v", err)
+	}
+	must(t, readAll(t, node, blocks, true))
+}
+
+func TestAPlantedObjectIsNotReadWhole(t *testing.T) {
+	a := open(t, Config{Dir: t.TempDir()})
+	blocks := write(t, a)
+	must(t, os.Truncate(filepath.Join(a.Location, a.Span(1, spanKey).partName(65, 66)), 1<<36))
+	if err := readAll(t, a, blocks, false); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHeavyBlockIsReadBack(t *testing.T) {
+	a := open(t, Config{Dir: t.TempDir()})
+	heavy := &ledgerv1.Block{Height: 100, Logs: make([]byte, mostObjectBytes)}
+	writer := a.Span(1, spanKey).Writer()
+	must(t, errors.Join(writer.Add(t.Context(), heavy), writer.Flush(t.Context())))
+	must(t, readAll(t, a, append(write(t, a), heavy), false))
+}
+
+func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
+	config := Config{Dir: t.TempDir()}
+	blocks := write(t, open(t, config))
+	write(t, open(t, config)) // A second writer adds no object.
+	readAll := func() error { return readAll(t, open(t, config), blocks, false) }
 	paths, _ := filepath.Glob(filepath.Join(config.Dir, "port", "*", "*"))
 	if len(paths) != 5 {
 		t.Fatalf("want four parts and a manifest, got %q", paths)
@@ -156,7 +215,7 @@ func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
 		must(t, err)
 		other, err := os.ReadFile(paths[(i+1)%len(paths)])
 		must(t, err)
-		if bytes.Contains(object, []byte("invoice")) || bytes.Contains(object, []byte("note")) {
+		if bytes.Contains(object, []byte("invoice")) || bytes.Contains(object, []byte("the page")) {
 			t.Errorf("%s is in the clear", path)
 		}
 		flipped := bytes.Clone(object)
@@ -169,7 +228,7 @@ func TestObjectsAreUnreadableAndEveryChangeShows(t *testing.T) {
 		}
 		must(t, os.Remove(path))
 		err = readAll()
-		named := strings.HasSuffix(path, ".manifest") || strings.Contains(fmt.Sprint(err), filepath.Base(path))
+		named := strings.HasSuffix(path, ".manifest") || strings.Contains(fmt.Sprint(err), filepath.Base(path)[:40])
 		if !errors.Is(err, ErrMissing) || !named {
 			t.Errorf("the loss of %s gave %v", path, err)
 		}

@@ -15,23 +15,31 @@ var (
 	ErrMissing = errors.New("it is missing")
 	// ErrDamaged means that an object is not what was written, or was written with another key.
 	ErrDamaged = errors.New("it is damaged, or was written with another key")
-	// ErrUnderSecret is the ErrDamaged of a manifest under the shared secret, for a node that has none. It may be true.
-	ErrUnderSecret = fmt.Errorf("%w, and this node has no archive.key", ErrDamaged)
-	// ErrHole is the ErrDamaged of a block that no node could read when its run was written.
+	// ErrHole is the ErrDamaged of a block that no node could read when an earlier release archived its span.
 	ErrHole = fmt.Errorf("the block was damaged on every node before it was archived, so %w", ErrDamaged)
-
-	errNoSecret = errors.New("it needs the ledger's archive.key, which this node lacks")
+	// ErrDestructible means that a node's credentials can destroy what the archive has.
+	ErrDestructible = errors.New("any node can destroy what is in the archive")
 )
 
 // IsLoss tells an archive that lacks something from one that does not answer.
 func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
+
+// mostListed bounds a listing, since any node can add objects. Far fewer are ever written for one span.
+const mostListed = 1 << 16
+
+// object is one version of what has a name. An empty version is the present one.
+type object struct{ name, version string }
 
 // bucket keeps objects under names with slashes.
 type bucket interface {
 	// put returns once the object is durable. It appears whole or not at all.
 	put(ctx context.Context, name string, content []byte) error
 	// open fails with ErrMissing if there is no such object. The size is negative if the store does not say.
-	open(ctx context.Context, name string) (object io.ReadCloser, size int64, err error)
+	open(ctx context.Context, o object) (content io.ReadCloser, size int64, err error)
+	// list returns the objects of one folder that have a prefix, and if asked every version that is kept of them.
+	list(ctx context.Context, prefix string, versions bool) ([]object, error)
+	// probe writes an object and tries to destroy it. It fails with ErrDestructible if it could.
+	probe(ctx context.Context, name string) error
 }
 
 func openBucket(location string) (bucket, error) {
@@ -46,13 +54,21 @@ func openBucket(location string) (bucket, error) {
 }
 
 // get reads at most so many bytes of an object, into memory that is allocated once.
-func get(ctx context.Context, from bucket, name string, mostBytes int64) ([]byte, error) {
-	object, size, err := openWatched(ctx, from, name)
+func get(ctx context.Context, from bucket, o object, mostBytes int64) ([]byte, error) {
+	opened, size, err := openWatched(ctx, from, o)
 	if err != nil {
 		return nil, err
 	}
-	defer object.Close()
+	defer opened.Close()
 	content := bytes.NewBuffer(make([]byte, 0, min(max(size, 0), mostBytes)+bytes.MinRead))
-	_, err = content.ReadFrom(io.LimitReader(object, mostBytes))
+	_, err = content.ReadFrom(io.LimitReader(opened, mostBytes))
 	return content.Bytes(), err
+}
+
+// KeepsVersions returns nil once this node has tried to destroy an object of its own, and could still read it. It fails
+// with ErrDestructible if the archive would let it.
+func (a *Archive) KeepsVersions(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit, errSilent)
+	defer cancel()
+	return a.bucket.probe(ctx, fmt.Sprintf("%s/probe-%.8x", a.ledger, a.self[:]))
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,11 +79,11 @@ func (d directory) inOrder(ctx context.Context, size int, write func(progress fu
 	})
 }
 
-func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
-	object, feed := io.Pipe()
+func (d directory) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
+	content, feed := io.Pipe()
 	var size int64
 	err := run(ctx, d.turns, func(report chan<- error) {
-		file, length, err := d.openFile(name)
+		file, length, err := d.openFile(o.name)
 		size = length
 		if report <- err; err != nil {
 			return
@@ -94,7 +96,37 @@ func (d directory) open(ctx context.Context, name string) (io.ReadCloser, int64,
 	if err != nil {
 		return nil, 0, err
 	}
-	return object, size, nil
+	return content, size, nil
+}
+
+func (d directory) list(ctx context.Context, prefix string, _ bool) ([]object, error) {
+	var entries []fs.DirEntry
+	folder, start := path.Split(prefix)
+	err := run(ctx, d.turns, func(report chan<- error) {
+		root, err := os.OpenRoot(d.path)
+		if err == nil {
+			defer root.Close()
+			if entries, err = fs.ReadDir(root.FS(), path.Clean(folder)); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		}
+		report <- err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var found []object
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), start) && len(found) < mostListed {
+			found = append(found, object{name: folder + entry.Name()})
+		}
+	}
+	return found, nil
+}
+
+// probe need not try, since put replaces a file for good.
+func (directory) probe(context.Context, string) error {
+	return fmt.Errorf("%w: a directory keeps no versions", ErrDestructible)
 }
 
 func (d directory) write(name string, content []byte, progress func()) error {

@@ -24,7 +24,7 @@ func TestCallersAbandonADirectoryThatHangs(t *testing.T) {
 	var callers sync.WaitGroup
 	for range 3 * mostFileOperations {
 		callers.Go(func() {
-			if _, err := get(ctx, d, "object", mostObjectBytes); !errors.Is(err, context.Canceled) {
+			if _, err := get(ctx, d, object{name: "object"}, mostObjectBytes); !errors.Is(err, context.Canceled) {
 				t.Errorf("a read gave %v", err)
 			}
 		})
@@ -42,7 +42,7 @@ func TestCallersAbandonADirectoryThatHangs(t *testing.T) {
 	must(t, err)
 	must(t, errors.Join(os.Remove(path), server.Close()))
 	must(t, d.put(t.Context(), "other", []byte("after")))
-	if content, err := get(t.Context(), d, "other", mostObjectBytes); string(content) != "after" {
+	if content, err := get(t.Context(), d, object{name: "other"}, mostObjectBytes); string(content) != "after" {
 		t.Errorf("once it answers again, it gives %q: %v", content, err)
 	}
 }
@@ -53,7 +53,7 @@ type dripping struct {
 	pause time.Duration
 }
 
-func (d dripping) open(ctx context.Context, _ string) (io.ReadCloser, int64, error) {
+func (d dripping) open(ctx context.Context, _ object) (io.ReadCloser, int64, error) {
 	object, feed := io.Pipe()
 	go func() {
 		defer func() { feed.CloseWithError(context.Cause(ctx)) }()
@@ -71,11 +71,12 @@ func (d dripping) open(ctx context.Context, _ string) (io.ReadCloser, int64, err
 
 func TestOnlySilenceEndsARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		content, err := get(t.Context(), dripping{pause: silenceLimit / 2}, "", 100)
+		content, err := get(t.Context(), dripping{pause: silenceLimit / 2}, object{name: ""}, 100)
 		if err != nil || len(content) != 10 {
 			t.Errorf("a slow read gave %v: %v", content, err)
 		}
-		if _, err := get(t.Context(), dripping{pause: 2 * silenceLimit}, "", 100); !errors.Is(err, errSilent) {
+		_, err = get(t.Context(), dripping{pause: 2 * silenceLimit}, object{name: ""}, 100)
+		if !errors.Is(err, errSilent) {
 			t.Errorf("a silent read gave %v", err)
 		}
 	})
@@ -96,7 +97,7 @@ func TestAWriteToADirectoryThatHangsEnds(t *testing.T) {
 				t.Errorf("write %d gave %v", i, err)
 			}
 		}
-		if _, err := get(t.Context(), d, "object", 1); !errors.Is(err, ErrMissing) {
+		if _, err := get(t.Context(), d, object{name: "object"}, 1); !errors.Is(err, ErrMissing) {
 			t.Errorf("a read beside them gave %v", err)
 		}
 		close(answer)

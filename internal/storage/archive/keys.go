@@ -5,9 +5,9 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
@@ -28,22 +28,21 @@ const (
 	leastSecretBytes = 26
 )
 
-// keys gives each run a random key, which its manifest carries for each of the ledger's nodes at the time. So a node
-// that has left reads nothing later, and there is no key to replace. A new node is told the earlier keys by the others.
+// keys puts a span's key in its manifest, for each of the ledger's nodes at the time. So a node that has left reads
+// nothing later, and a present node's identity opens the archive without the ledger's state.
 type keys struct {
-	self  identity.PublicKey
-	nodes []identity.PublicKey
-	// pairs has the key that this node and one other, or itself, derive from their two identities.
-	pairs map[identity.PublicKey][]byte
-	// private and pairPurpose are what those keys are derived from.
+	self identity.PublicKey
+	// readers is shared by the places of one archive.
+	readers *atomic.Pointer[readers]
+	// private and pairPurpose are what the readers' keys are derived from.
 	private     []byte
 	pairPurpose string
-	// shared is derived from Config.Secret. It is the key of every run that has none of its own.
-	shared  []byte
-	retired atomic.Bool
+	// shared is derived from Config.Secret. It is the key of every old span that has none of its own.
+	shared []byte
 }
 
 func (k *keys) derive(config Config) (err error) {
+	k.readers = new(atomic.Pointer[readers])
 	purpose := func(line string) string {
 		return string(codec.AppendBytes(codec.AppendBytes([]byte(line), config.Network), config.Ledger))
 	}
@@ -56,26 +55,39 @@ func (k *keys) derive(config Config) (err error) {
 			return err
 		}
 	}
-	k.nodes, k.pairs = config.Nodes, map[identity.PublicKey][]byte{}
 	if config.Key != nil {
 		k.self, k.private = identity.Public(config.Key), x25519.EdPrivateKeyToX25519([]byte(config.Key))
 		k.pairPurpose = purpose(wrappedLine)
 	}
-	for _, node := range config.Nodes {
-		// Nobody holds an identity that is no proper point, and it must not stop the other nodes.
-		if pair := k.pairWithAnyone(node); pair != nil {
-			k.pairs[node] = pair
-		}
-	}
+	k.SetNodes(config.Nodes)
 	return nil
 }
 
-// pairing returns the key that this node has with a manifest's writer, or nil.
-type pairing func(writer identity.PublicKey) []byte
+// readers is one list of the ledger's nodes.
+type readers struct {
+	// name stands for the list, in the names of manifests.
+	name string
+	// pairs has the key that this node and one other, or itself, derive from their two identities.
+	pairs map[identity.PublicKey][]byte
+}
 
-func (k *keys) pairWithPresent(node identity.PublicKey) []byte { return k.pairs[node] }
+// SetNodes replaces Config.Nodes, for the manifests that are written from now on.
+func (k *keys) SetNodes(nodes []identity.PublicKey) {
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b identity.PublicKey) int {
+		return bytes.Compare(a[:], b[:])
+	})
+	next := &readers{fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, nodes))), map[identity.PublicKey][]byte{}}
+	for _, node := range nodes {
+		// Nobody holds an identity that is no proper point, and it must not stop the other nodes.
+		if pair := k.pairWith(node); pair != nil {
+			next.pairs[node] = pair
+		}
+	}
+	k.readers.Store(next)
+}
 
-func (k *keys) pairWithAnyone(other identity.PublicKey) []byte {
+// pairWith returns the key that this node has with another identity, or nil.
+func (k *keys) pairWith(other identity.PublicKey) []byte {
 	point, _ := x25519.EdPublicKeyToX25519(other[:])
 	agreed, err := x25519.X25519(k.private, point)
 	if err != nil {
@@ -85,64 +97,28 @@ func (k *keys) pairWithAnyone(other identity.PublicKey) []byte {
 	return pair
 }
 
-// RetireSecret gives each later run a key of its own. It is for a ledger whose nodes can all read such runs.
-func (k *keys) RetireSecret() { k.retired.Store(true) }
+// Readers stands for the nodes that can open the manifests which this one writes.
+func (k *keys) Readers() string { return k.readers.Load().name }
 
-// Readers names the nodes that can open the manifests which this one writes.
-func (k *keys) Readers() string { return fmt.Sprint(k.nodes) }
-
-// WithKey returns a manifest by which a node that lacks the shared secret can read the run.
-func (k *keys) WithKey(m Manifest) Manifest {
-	if len(m.key) == 0 {
-		m.key = k.shared
-	}
-	return m
-}
-
-// HasKey reports whether this node has a key for a manifest's parts.
-func (k *keys) HasKey(m Manifest) bool { return len(k.WithKey(m).key) > 0 }
-
-// newKey returns nil while runs take the shared key.
-func (k *keys) newKey() []byte {
-	if k.shared != nil && !k.retired.Load() {
-		return nil
-	}
-	key := make([]byte, keyBytes)
-	_, _ = rand.Read(key) // documented never to fail
-	return key
-}
-
-func (k *keys) sealManifest(name string, m Manifest) []byte {
-	if len(m.key) == 0 {
-		return seal(k.shared, name, m.Encode())
-	}
-	sealed := seal(m.key, name, m.Encode())
-	object := codec.AppendBytes(append([]byte(wrappedLine), k.self[:]...), sealed)
+func (k *keys) wrap(to *readers, key []byte, name string, content []byte) []byte {
+	object := codec.AppendBytes(append([]byte(wrappedLine), k.self[:]...), seal(key, name, content))
 	label := fmt.Sprintf("%x", sha256.Sum256(object))
-	for _, pair := range k.pairs {
-		object = codec.AppendBytes(object, seal(pair, label, m.key))
+	for _, pair := range to.pairs {
+		object = codec.AppendBytes(object, seal(pair, label, key))
 	}
 	return object
 }
 
-// unsealManifest opens what a holder of the shared secret wrote, or a writer with whom the node has a key.
-func (k *keys) unsealManifest(name string, object []byte, pairWith pairing) ([]byte, error) {
-	if k.shared == nil && bytes.HasPrefix(object, []byte(sealedLine)) {
-		return nil, ErrUnderSecret
-	}
-	if !bytes.HasPrefix(object, []byte(wrappedLine)) {
-		return unseal(k.shared, name, object)
-	}
+// unwrap returns a manifest's sealed content, and its key if it brings that for this node. Anybody may have written it.
+func (k *keys) unwrap(object []byte) (sealed, key []byte, writer identity.PublicKey) {
 	r := codec.NewReader(object)
 	r.Expect(wrappedLine)
-	pair, sealed := pairWith(r.Hash()), r.Bytes()
-	label := fmt.Sprintf("%x", sha256.Sum256(object[:len(object)-r.Len()]))
-	for r.Len() > 0 {
-		if key, err := unseal(pair, label, r.Bytes()); err == nil {
-			return unseal(key, name, sealed)
-		}
+	writer, sealed = r.Hash(), r.Bytes()
+	pair, label := k.pairWith(writer), fmt.Sprintf("%x", sha256.Sum256(object[:len(object)-r.Len()]))
+	for key == nil && r.Len() > 0 {
+		key, _ = unseal(pair, label, r.Bytes()) // All but one are for other nodes.
 	}
-	return nil, ErrDamaged
+	return sealed, key, writer
 }
 
 // seal binds content to a label, so that one object cannot pass for another.

@@ -2,48 +2,90 @@ package archive
 
 import (
 	"context"
-	"crypto/sha256"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// slackBytes covers a part's encryption, and the attestation and timings in which copies of a block differ.
-const slackBytes = 1 << 20
+const (
+	// partBytes bounds a part of several blocks, all of which is fetched to read one.
+	partBytes = 1 << 20
+	// mostObjectBytes is the most that is read of an object, since any node can write it. Only a part of one heavy
+	// block is larger, up to what nodes can copy from each other.
+	mostObjectBytes, mostHeavyBytes = 32 << 20, 513 << 20
+)
 
-// Allowing returns a manifest that can read blocks of this size. Any node may have written a manifest, so one reads
-// no more than mostObjectBytes until its user has grounds to allow it.
-func (m Manifest) Allowing(blockBytes int64) Manifest {
-	m.blockBytes = blockBytes
-	return m
+// heavyTurn is held to read more than mostObjectBytes, so that planted objects cannot fill the memory.
+var heavyTurn = make(chan struct{}, 1)
+
+// part is one object of consecutive blocks.
+type part struct {
+	object
+	first, last uint64
 }
 
-func (m Manifest) mostBytes(p part) int64 {
-	if p.blocks > 1 {
-		return mostObjectBytes
-	}
-	return max(mostObjectBytes, m.blockBytes+slackBytes)
+// opened is a part's blocks, still encoded.
+type opened struct {
+	part
+	blocks [][]byte
 }
 
-// getPart returns an object that has the part's digest. A large one is measured before any room is made.
-func (a *Archive) getPart(ctx context.Context, from bucket, m Manifest, first uint64, p part) ([]byte, error) {
-	name := a.partName(first, p)
-	object, err := get(ctx, from, name, mostObjectBytes)
-	if err == nil && len(object) == mostObjectBytes {
-		var size int64
-		if size, err = measure(ctx, from, name, p, m.mostBytes(p)); err == nil {
-			object, err = get(ctx, from, name, size)
+// partCache holds the small parts that were last read under one key, each in the slot that its heights pick.
+type partCache [3]atomic.Pointer[opened]
+
+// block reads one of a part's blocks. The part is fetched only if the cache lacks it, and then shown to any accept.
+func (c *partCache) block(
+	ctx context.Context, from *Archive, p part, key []byte, height uint64, accept func(sealed []byte) bool,
+) (*ledgerv1.Block, error) {
+	slot := &c[p.first%uint64(len(c))]
+	read := slot.Load()
+	if read == nil || read.part != p {
+		var err error
+		if read, err = from.openPart(ctx, p, key, accept); err != nil {
+			return nil, objectError(p.name, err)
+		}
+		if p.last > p.first {
+			slot.Store(read)
 		}
 	}
-	if err == nil && sha256.Sum256(object) != p.digest {
-		return nil, ErrDamaged
+	encoded, block := read.blocks[height-p.first], new(ledgerv1.Block)
+	if len(encoded) == 0 {
+		return nil, objectError(p.name, ErrHole)
+	} else if proto.Unmarshal(encoded, block) != nil || block.GetHeight() != height {
+		return nil, objectError(p.name, ErrDamaged)
 	}
-	return object, err
+	return block, nil
 }
 
-// measure returns the size of an object that has the part's digest, and keeps none of it.
-func measure(ctx context.Context, from bucket, name string, p part, mostBytes int64) (int64, error) {
-	digest := sha256.New()
-	size, err := stream(ctx, from, name, mostBytes, digest)
-	if err == nil && [sha256.Size]byte(digest.Sum(nil)) != p.digest {
-		return 0, ErrDamaged
+func (a *Archive) openPart(ctx context.Context, p part, key []byte, accept func([]byte) bool) (*opened, error) {
+	sealed, err := get(ctx, a.bucket, p.object, mostObjectBytes)
+	if err == nil && len(sealed) == mostObjectBytes && p.first == p.last {
+		select {
+		case heavyTurn <- struct{}{}:
+			defer func() { <-heavyTurn }()
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		sealed, err = get(ctx, a.bucket, p.object, mostHeavyBytes)
 	}
-	return size, err
+	if err != nil {
+		return nil, err
+	} else if accept != nil && !accept(sealed) {
+		return nil, ErrDamaged
+	}
+	content, err := unseal(key, a.place(p.first), sealed)
+	if err != nil {
+		return nil, err
+	}
+	read, r := &opened{part: p}, codec.NewReader(content)
+	for height := p.first; height <= p.last && r.Err() == nil; height++ {
+		read.blocks = append(read.blocks, r.Bytes())
+	}
+	if r.Done() != nil {
+		return nil, ErrDamaged
+	}
+	return read, nil
 }

@@ -5,10 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -55,18 +58,70 @@ func credentialsInEnvironment() (*credentials.Credentials, error) {
 }
 
 func (b *s3) put(ctx context.Context, name string, content []byte) error {
-	// A bucket with Object Lock refuses an upload that has no checksum.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
-	_, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
-		int64(len(content)), options)
+	_, err := b.putVersion(ctx, name, content)
 	return err
 }
 
-func (b *s3) open(ctx context.Context, name string) (io.ReadCloser, int64, error) {
-	object, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, name),
-		minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+func (b *s3) putVersion(ctx context.Context, name string, content []byte) (object, error) {
+	// A bucket with Object Lock refuses an upload that has no checksum.
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	info, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
+		int64(len(content)), options)
+	return object{name, info.VersionID}, err
+}
+
+func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
+	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, o.name),
+		minio.GetObjectOptions{VersionID: o.version})
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.NoSuchVersion {
 		return nil, 0, ErrMissing
 	}
-	return object, info.Size, err
+	return content, info.Size, err
+}
+
+func (b *s3) list(ctx context.Context, prefix string, versions bool) (found []object, err error) {
+	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, prefix), WithVersions: versions}
+	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+		if info.Err != nil || len(found) == mostListed {
+			return found, info.Err
+		}
+		if !info.IsDeleteMarker {
+			found = append(found, object{prefix + strings.TrimPrefix(info.Key, options.Prefix), info.VersionID})
+		}
+	}
+	return found, context.Cause(ctx) // The library ends a listing that is cut short without an error.
+}
+
+func (b *s3) probe(ctx context.Context, name string) error {
+	const content = "Ferry has tried to destroy this object, to see whether the bucket would keep it.\n"
+	first, err := b.putVersion(ctx, name, []byte(content))
+	if err != nil {
+		return err
+	} else if first.version == "" || first.version == "null" {
+		return fmt.Errorf("%w: the bucket keeps no versions", ErrDestructible)
+	}
+	// A policy may refuse the bypass of a lock, and yet allow a plain deletion.
+	for _, bypass := range []bool{false, true} {
+		err := b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name),
+			minio.RemoveObjectOptions{VersionID: first.version, GovernanceBypass: bypass})
+		refusals := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed}
+		if err == nil {
+			return fmt.Errorf("%w: its credentials may delete versions", ErrDestructible)
+		} else if !slices.Contains(refusals, minio.ToErrorResponse(err).StatusCode) {
+			return err
+		}
+	}
+	if err := b.put(ctx, name, nil); err != nil {
+		return err
+	}
+	kept, err := get(ctx, b, first, int64(len(content)))
+	if IsLoss(err) || err == nil && string(kept) != content {
+		return fmt.Errorf("%w: the bucket has lost a version that was overwritten", ErrDestructible)
+	}
+	// No object has this prefix, so it costs the same however often the probe has run.
+	_, errList := b.list(ctx, name+"-", true)
+	if err := cmp.Or(err, errList); err != nil {
+		return fmt.Errorf("the node cannot list and get the bucket's versions: %w", err)
+	}
+	return nil
 }

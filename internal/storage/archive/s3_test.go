@@ -50,11 +50,12 @@ func refuse(w http.ResponseWriter, status int, code string) {
 
 func TestOnlyTheStoreCanSayThatAnObjectIsMissing(t *testing.T) {
 	router := behind(t, http.NotFound)
-	if _, err := get(t.Context(), router.bucket, "object", mostObjectBytes); err == nil || errors.Is(err, ErrMissing) {
+	_, err := get(t.Context(), router.bucket, object{name: "object"}, mostObjectBytes)
+	if err == nil || errors.Is(err, ErrMissing) {
 		t.Errorf("a router's 404 gave %v", err)
 	}
 	store := behind(t, func(w http.ResponseWriter, _ *http.Request) { refuse(w, http.StatusNotFound, "NoSuchKey") })
-	if _, err := get(t.Context(), store.bucket, "object", mostObjectBytes); !errors.Is(err, ErrMissing) {
+	if _, err := get(t.Context(), store.bucket, object{name: "object"}, mostObjectBytes); !errors.Is(err, ErrMissing) {
 		t.Errorf("the store's 404 gave %v", err)
 	}
 }
@@ -83,7 +84,8 @@ func TestATransferThatStopsHalfWayFails(t *testing.T) {
 		_ = http.NewResponseController(w).Flush()
 		<-r.Context().Done()
 	})
-	if _, err := get(t.Context(), a.bucket, "object", mostObjectBytes); !errors.Is(err, os.ErrDeadlineExceeded) {
+	_, err := get(t.Context(), a.bucket, object{name: "object"}, mostObjectBytes)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -19,16 +19,16 @@ type watchedObject struct {
 	cancel  context.CancelCauseFunc
 }
 
-func openWatched(ctx context.Context, from bucket, name string) (io.ReadCloser, int64, error) {
+func openWatched(ctx context.Context, from bucket, o object) (io.ReadCloser, int64, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	silence := time.AfterFunc(silenceLimit, func() { cancel(errSilent) })
-	object, size, err := from.open(ctx, name)
+	content, size, err := from.open(ctx, o)
 	if err != nil {
 		silence.Stop()
 		cancel(nil)
 		return nil, 0, err
 	}
-	return watchedObject{object, silence, cancel}, size, nil
+	return watchedObject{content, silence, cancel}, size, nil
 }
 
 func (o watchedObject) Read(buffer []byte) (int, error) {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"context"
-	"crypto/sha256"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,64 +9,54 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// Writer writes one run of consecutive blocks. Nobody finds them until Finish has returned. A call that
-// fails may be made again, and repeats no upload that succeeded.
+// Writer gathers some of a span's blocks into parts. A part is named by its heights and has every one of them, so it
+// can overwrite only what should have been the same.
 type Writer struct {
-	archive  *Archive
-	manifest Manifest
+	span Span
 	// pending holds the blocks from height first up to next, which are in no part yet.
 	pending     []byte
 	first, next uint64
-	// sealed, once set, is pending as an object. Each attempt sends the same, since one that failed may have landed.
-	sealed []byte
 }
 
-// Begin starts a run at a height.
-func (a *Archive) Begin(first uint64) *Writer {
-	return &Writer{archive: a, manifest: Manifest{First: first, key: a.newKey()}, first: first, next: first}
-}
+// Writer does no I/O.
+func (s Span) Writer() *Writer { return &Writer{span: s} }
 
-// Next is the height of the block that the writer wants.
-func (w *Writer) Next() uint64 { return w.next }
-
-// Manifest is whole once Finish has returned.
-func (w *Writer) Manifest() Manifest { return w.manifest }
-
-// Add takes the next block, or nil for a hole in its place.
+// Add takes a later block than the last. It is durable once Flush has returned.
 func (w *Writer) Add(ctx context.Context, block *ledgerv1.Block) (err error) {
 	size := proto.Size(block)
-	if len(w.pending)+size > partBytes {
-		if err := w.writePart(ctx); err != nil {
+	if block.GetHeight() != w.next || len(w.pending)+size > partBytes {
+		if err := w.Flush(ctx); err != nil {
 			return err
 		}
+		w.first = block.GetHeight()
 	}
 	w.pending, err = proto.MarshalOptions{}.MarshalAppend(codec.AppendUints(w.pending, uint64(size)), block)
-	w.next, w.sealed = w.next+1, nil
+	w.next = block.GetHeight() + 1
 	return err
 }
 
-func (w *Writer) writePart(ctx context.Context) error {
-	if w.next == w.first {
+// Flush writes the blocks that are in no part yet.
+func (w *Writer) Flush(ctx context.Context) error {
+	if len(w.pending) == 0 {
 		return nil
 	}
-	if w.sealed == nil {
-		w.sealed = seal(w.archive.WithKey(w.manifest).key, w.archive.place(w.first), w.pending)
+	s := w.span
+	err := s.put(ctx, s.partName(w.first, w.next-1), seal(s.key[:], s.archive.place(w.first), w.pending))
+	if err == nil {
+		w.pending, w.first = w.pending[:0], w.next
 	}
-	p := part{w.next - w.first, sha256.Sum256(w.sealed)}
-	name := w.archive.partName(w.first, p)
-	if err := w.archive.bucket.put(ctx, name, w.sealed); err != nil {
-		return objectError(name, err)
-	}
-	w.manifest.parts = append(w.manifest.parts, p)
-	w.pending, w.first = w.pending[:0], w.next
-	return nil
+	return err
 }
 
-// Finish writes the manifest. The run is durable when it returns.
-func (w *Writer) Finish(ctx context.Context, note []byte) error {
-	if err := w.writePart(ctx); err != nil {
-		return err
+// PutManifest writes the span's page, and its key for each of the present nodes.
+func (s Span) PutManifest(ctx context.Context, page []byte) error {
+	to := s.archive.readers.Load()
+	return s.put(ctx, s.manifestName(to), s.archive.wrap(to, s.key[:], s.manifestName(to), page))
+}
+
+func (s Span) put(ctx context.Context, name string, content []byte) error {
+	if err := s.archive.bucket.put(ctx, name, content); err != nil {
+		return objectError(name, err)
 	}
-	w.manifest.Note = note
-	return w.archive.Publish(ctx, w.manifest)
+	return nil
 }

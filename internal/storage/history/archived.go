@@ -1,18 +1,17 @@
 package history
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
-	"log/slog"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
-// furthestSpan is how far past a lost span the archive is searched. It cannot be listed, so the steps double.
+// furthestSpan is how far past a lost span the archive is searched. The steps double.
 const furthestSpan = 1 << 10
 
 // Archived yields the archive's copies of a block and of the next, and then of the first blocks of some later spans.
@@ -24,51 +23,40 @@ func (c Config) Archived(ctx context.Context, height uint64) iter.Seq2[*ledgerv1
 		heights = heights[1:]
 	}
 	for ahead := uint64(1); ahead <= furthestSpan; ahead *= 2 {
-		heights = append(heights, firstOf(spanOf(height+1)+ahead))
+		heights = append(heights, catalog.FirstOf(catalog.SpanOf(height+1)+ahead))
 	}
 	return func(yield func(*ledgerv1.Block, error) bool) {
 		if c.Archive == nil {
 			return
 		}
 		for _, wanted := range heights {
-			for manifest, err := range c.Archive.Manifests(ctx, firstOf(spanOf(wanted)), lastOf(spanOf(wanted))) {
-				var block *ledgerv1.Block
-				if err == nil {
-					block, err = c.Archive.Block(ctx, manifest, wanted)
-				}
-				if !yield(block, err) || err != nil && !archive.IsLoss(err) {
-					return
+			copies, failure := unlistedCopies(ctx, c.Archive, catalog.SpanOf(wanted))
+			for _, read := range append(copies, failing(failure)) {
+				for offered, err := range read(ctx, wanted) {
+					if !yield(offered.block, err) || err != nil && !archive.IsLoss(err) {
+						return
+					}
 				}
 			}
 		}
 	}
 }
 
-// Cover covers in a stopped node's store the blocks that it has already answered without, and those up to a height. The
-// node then answers without them too, however new they are.
-func (c Config) Cover(local Local, height uint64, logger *slog.Logger) (err error) {
-	h := &History{local: local, coveredMore: wake.NewSignal()}
-	if h.pins, err = openPins(c, cmp.Or(logger, slog.Default())); err != nil {
-		return err
+// CheckArchived returns nil if the archive has a proved copy of every block from first to last, but for old holes.
+func (h *History) CheckArchived(ctx context.Context, first, last uint64) error {
+	if h.archive == nil {
+		return errNoArchive
 	}
-	if err = h.resumeCover(); err == nil && height > 0 {
-		_, err = h.cover(height)
-	}
-	return errors.Join(err, h.pins.close())
-}
-
-// offered returns those of the archive's manifests for a span that this node can open.
-func offered(ctx context.Context, from *archive.Archive, span uint64) ([]archive.Manifest, error) {
-	return opened(from.Manifests(ctx, firstOf(span), lastOf(span)))
-}
-
-func opened(manifests iter.Seq2[archive.Manifest, error]) (untrusted []archive.Manifest, err error) {
-	for manifest, err := range manifests {
-		if err == nil {
-			untrusted = append(untrusted, manifest)
-		} else if !archive.IsLoss(err) {
-			return nil, err
+	s := h.search(ctx, catalog.SpanOf(last))
+	// A block that the catalog does not list is proved by the next.
+	for height := last; height >= max(first, 1); height-- {
+		if span, heir := catalog.SpanOf(height), s.proved; span != s.span {
+			s = h.search(ctx, span)
+			s.proved = heir
+		}
+		if _, err := s.find(height); err != nil && !errors.Is(err, archive.ErrHole) {
+			return fmt.Errorf("block %d: %w", height, err)
 		}
 	}
-	return untrusted, nil
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
 // mostHeights bounds an answer of Find.
@@ -31,12 +32,16 @@ func consecutive(from uint64) (heights []uint64) {
 
 // firstHeights returns mostHeights blocks that may answer a request, whatever its end.
 func (h *History) firstHeights(request *ledgerv1.FindRequest) ([]uint64, error) {
-	questions := map[topic]bool{}
-	for _, service := range request.GetServices() {
-		questions[topic{request.GetIncoming(), request.GetRolledBack(), service, request.GetPeer()}] = true
+	questions := map[catalog.Topic]bool{}
+	services := request.GetServices()
+	if len(services) == 0 {
+		services = []string{""}
 	}
-	if len(questions) == 0 {
-		questions[topic{request.GetIncoming(), request.GetRolledBack(), "", request.GetPeer()}] = true
+	for _, service := range services {
+		questions[catalog.Topic{
+			Incoming: request.GetIncoming(), RolledBack: request.GetRolledBack(),
+			Service: service, Peer: request.GetPeer(),
+		}] = true
 	}
 
 	// The open span is read first. If it closes meanwhile, the index has it too.
@@ -47,7 +52,8 @@ func (h *History) firstHeights(request *ledgerv1.FindRequest) ([]uint64, error) 
 	}
 	from = max(from, request.GetFrom())
 
-	heights := append(appendHeights(nil, span, blocks, from), consecutive(max(from, firstOf(span)+uint64(length)))...)
+	unindexed := catalog.FirstOf(span) + uint64(length)
+	heights := append(appendHeights(nil, span, blocks, from), consecutive(max(from, unindexed))...)
 	unread, err := h.index.numbers(unreadKind)
 	if err != nil {
 		return nil, err
@@ -70,13 +76,13 @@ func (h *History) firstHeights(request *ledgerv1.FindRequest) ([]uint64, error) 
 }
 
 // openAnswers returns the open span's number and length, and those of its blocks that answer any question.
-func (h *History) openAnswers(questions map[topic]bool) (span uint64, length int, blocks uint64) {
+func (h *History) openAnswers(questions map[catalog.Topic]bool) (span uint64, length int, blocks uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for question, its := range h.open.answers() {
+	for question, its := range answersIn(h.open) {
 		if questions[question] {
 			blocks |= its
 		}
 	}
-	return h.indexed, len(h.open.timesMs), blocks
+	return h.indexed, len(h.open.TimesMs), blocks
 }

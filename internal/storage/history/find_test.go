@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -49,7 +50,7 @@ func checkFind(t *testing.T, n *node, blocks []*ledgerv1.Block, topics [][]topic
 }
 
 func TestFindNamesExactlyTheBlocksThatAnswer(t *testing.T) {
-	blocks, topics := drawChain(40*SpanBlocks + 30)
+	blocks, topics := drawChain(40*catalog.SpanBlocks + 30)
 	config := Config{IndexDir: filepath.Join(t.TempDir(), "index")}
 	for _, harm := range []func(){
 		func() {},
@@ -71,7 +72,7 @@ func TestFindNamesExactlyTheBlocksThatAnswer(t *testing.T) {
 
 func TestBlocksThatAreNotIndexedAreAllNamed(t *testing.T) {
 	blocks, _ := drawChain(200)
-	n := start(t, Config{}, &disk{blocks: blocks, forgotten: 10})
+	n := start(t, Config{}, (&disk{blocks: blocks}).without(10))
 	response := n.Find(&ledgerv1.FindRequest{From: 198, To: 200, Services: []string{"none"}, SinceUnixMs: 1 << 40})
 	if !slices.Equal(response.Heights, []uint64{198, 199, 200}) {
 		t.Errorf("got %v", response)
@@ -80,21 +81,22 @@ func TestBlocksThatAreNotIndexedAreAllNamed(t *testing.T) {
 
 // BenchmarkFind asks for a service with no calls, in histories of two lengths.
 func BenchmarkFind(b *testing.B) {
-	blocks, _ := drawChain(SpanBlocks)
-	whole := newSummary()
+	blocks, _ := drawChain(catalog.SpanBlocks)
+	whole := new(catalog.Summary)
 	for _, block := range blocks[1:] {
-		must(b, whole.add(block))
+		whole.Add(block.TimeUnixMs, catalog.TopicsOf(block))
 	}
-	for name, spans := range map[string]uint64{"hour": 3600 / SpanBlocks, "month": 30 * 86400 / SpanBlocks} {
+	for name, seconds := range map[string]uint64{"hour": 3600, "month": 30 * 86400} {
+		spans := seconds / catalog.SpanBlocks
 		b.Run(name, func(b *testing.B) {
 			n := start(b, Config{IndexDir: b.TempDir()}, &disk{blocks: blocks[:1]})
 			n.halt()
-			n.latest.Store(&ledgerv1.Block{Height: spans * SpanBlocks})
+			n.latest.Store(&ledgerv1.Block{Height: spans * catalog.SpanBlocks})
 			for range spans {
 				must(b, n.closeSpan(whole))
 			}
 			for b.Loop() {
-				n.Find(&ledgerv1.FindRequest{From: 1, To: spans * SpanBlocks, Services: []string{"quiet"}})
+				n.Find(&ledgerv1.FindRequest{From: 1, To: spans * catalog.SpanBlocks, Services: []string{"quiet"}})
 			}
 		})
 	}
@@ -113,7 +115,7 @@ func BenchmarkIndex(b *testing.B) {
 	n.halt()
 	b.ResetTimer()
 	for i := 0; i < b.N; i += 1000 {
-		if must(b, n.extendSpan(block)); len(n.open.timesMs) == SpanBlocks {
+		if n.extendSpan(block); len(n.open.TimesMs) == catalog.SpanBlocks {
 			must(b, n.closeSpan(n.open))
 		}
 	}

@@ -1,22 +1,24 @@
-// Package history finds and reads a ledger's old blocks, and moves them to its archive if it has one.
+// Package history finds, reads and mends a ledger's old blocks, and moves them to its archive if it has one.
 //
 // It indexes each block by its time, and by the services, peers and verdicts of the calls that ended in
 // it, so that a read costs what its answer does. docs/history.md describes it for operators.
 //
 // Invariants:
 //   - No block waits for the index or the archive.
+//   - A copy from a sibling or the archive is used only once it is proved: by its line in the catalog, or, while an old
+//     span has none, as old_proof.go says.
 //   - A block leaves the node only just after the node has read it back from the archive, and only if no
 //     other node could then destroy it. If one could, the node takes back those that have left.
-//   - An archived block is read only by a pinned manifest: one that the node compared with its own blocks, or that
-//     more of its siblings vouch for than may lie. If too few are left to vouch, it must lead to the node's own blocks,
-//     or to a pinned one.
+//   - A span that is short of a copy is due for mending, and is told to admins, until it has been mended.
 //   - The proofs that the ledger still needs stay on the node.
-//   - The index can be deleted. It is made again from the blocks and the pins.
+//   - The index can be deleted. It is made again from the blocks and the catalog.
 //
-// See journal/history.md.
+// Start with search.go, which finds a sound copy, and scrub.go, which puts it where one is lacking.
+// See journal/history.md and journal/catalog.md.
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -30,11 +32,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
@@ -43,44 +49,60 @@ const (
 	// retryAfter is the wait after a failure, and warnEvery how often one that lasts is logged.
 	retryAfter = time.Second
 	warnEvery  = time.Minute
+
+	cachedSpans = 8
 )
+
+// errWait is no failure. The job waits for other nodes or workers, and there may be no further block to wake it.
+var errWait = errors.New("the job must wait")
 
 // Local is the blocks on a node's own disk.
 type Local interface {
 	// Block returns the record of a height with its attestation, or store.ErrNoBlock.
 	Block(height uint64) (*ledgerv1.Block, error)
+}
+
+// Disk is a Local that is the node's own store. The chain behind an adapter is none, and is only indexed.
+type Disk interface {
+	Local
+	// View lends the state after the last committed block.
+	View(func(kv.Reader)) error
+	// First is the height before which it has no block, and Lacking the first that it lacks from a height on.
+	First() uint64
+	Lacking(from uint64) uint64
 	// Cover says that the blocks up to a height need not be fetched, and returns the last that Forget would delete.
 	Cover(height uint64) (freeable uint64, err error)
 	// Forget lets go of the blocks up to a height.
 	Forget(height uint64) error
+	// Refill takes covered blocks, oldest first. It fails if the disk is short of room, even for none.
+	Refill([]*ledgerv1.Block) error
+	// Replace stands a sound block in for a damaged one.
+	Replace(*ledgerv1.Block) error
 }
 
 // Config says where a node's history is.
 type Config struct {
-	// IndexDir holds the index, and PinDir the pins. Each lives in memory if its name is empty.
-	IndexDir, PinDir string
+	// IndexDir holds the index, and NotesDir the notes. Each lives in memory if its name is empty.
+	IndexDir, NotesDir string
 	// Archive is nil if every block is to stay on the node.
 	Archive *archive.Archive
 	// Place is how the network file names the archive.
 	Place string
-	// Versioned says that the archive keeps what is overwritten. A node with siblings otherwise keeps every block.
+	// Versioned lets a node with siblings let go of blocks, once it has seen the archive keep what is overwritten.
 	Versioned bool
-	// Rank is the node's place among the ledger's nodes, from 0. They take turns to write in that order.
-	Rank int
+	// Rank, if set, gives the node's place among the ledger's nodes, from 0. They take turns to write in that order.
+	Rank func() int
 	// Siblings are the ledger's other nodes, which know this one by Key.
-	Siblings []ledger.Node
+	Siblings *ledger.List
 	Key      ed25519.PrivateKey
-	// Witnesses is how many siblings must agree for one of them to be honest. Nil means over a third of the nodes.
-	Witnesses func() int
-	// Seated, if set, reports whether the named siblings are more validators than may lie. They are then enough too.
-	Seated func(siblings []string) bool
+	// Vouch reports whether one of the named siblings must be sound. If it is nil, every node counts as a validator.
+	Vouch func(ctx context.Context, siblings []string) bool
 	// Verify, if set, checks the attestation of a block's statements.
 	Verify func(*ledgerv1.Block) error
-	// Follows checks that a block's statements cover its events and the block before. A node with siblings needs it.
+	// Follows checks that a block's statements cover its events and the block before.
 	Follows func(previous, untrusted *ledgerv1.Block) error
-	// Needed, if set, lists the blocks whose proofs the ledger may still need, and Rules gives their version in force.
+	// Needed, if set, lists the blocks whose proofs the ledger may still need.
 	Needed func() ([]uint64, error)
-	Rules  func() uint32
 
 	// fs stands in for the index's disk in tests of power loss.
 	fs vfs.FS
@@ -88,35 +110,45 @@ type Config struct {
 
 // History is one node's blocks and their index. It is safe for concurrent use.
 type History struct {
-	config  Config
-	local   Local
+	config Config
+	local  Local
+	// disk is nil for an adapter, and so is archive.
+	disk    Disk
 	archive *archive.Archive
+	// formers are the places from which the archive is moving.
+	formers []*archive.Archive
 	logger  *slog.Logger
 	index   index
-	pins    pins
-	lineage lineage
-	// searches are for other copies of spans that are lost.
-	searches *searches
+	notes   table
 	// links lead to the siblings.
-	links []*rpc.Client
+	links   *live.Value[links]
+	unwatch func()
 
-	latest                             atomic.Pointer[ledgerv1.Block]
-	published, indexedMore, pinnedMore wake.Signal
-	coveredMore, wantedMore            wake.Signal
-	stop                               context.CancelFunc
-	workers                            sync.WaitGroup
-	// archived counts the spans that are pinned or lost. lostFrom, unless 0, starts one that must stay on the node.
-	archived, lostFrom atomic.Uint64
-	// covered is the height that coveredKind has. Only the archiver raises it.
-	covered atomic.Uint64
-	// moving means that some objects may be only in the archive's former places, which are formers.
-	moving  atomic.Bool
-	formers []string
-	tending tending
-	// publishing is held while a span is stored or its pin published, so that no former pin is published last.
-	publishing sync.Mutex
-	// unmovedFrom, unless 0, starts a span that is whole neither in the archive nor in its former place.
-	unmovedFrom atomic.Uint64
+	latest atomic.Pointer[ledgerv1.Block]
+	// published has a signal for each worker that follows the blocks.
+	published                         []wake.Signal
+	dueMore, wantedMore, doubtsBucket wake.Signal
+	stop                              context.CancelFunc
+	workers                           sync.WaitGroup
+
+	progress savedProgress
+	// due has the spans to be tended again, and opinions the digest of each old page that the state has yet to enter.
+	due      spanSet[*shortage]
+	opinions spanSet[route.Hash]
+	// checked says that checkNotes has succeeded.
+	checked atomic.Bool
+	// covered is the height that coveredKind has, and covering is held to raise it.
+	covered  atomic.Uint64
+	covering sync.Mutex
+	// keeping is held to choose the proofs that the node keeps.
+	keeping sync.Mutex
+	// unsafe is why the node may not let go of blocks. It holds nil if the node may.
+	unsafe atomic.Pointer[error]
+	// wrote says that this node wrote the last span that it tended. It then works off a backlog without waiting.
+	wrote atomic.Bool
+	// pages and lately have what was last read of a few spans, each in the slot that its number picks.
+	pages  [cachedSpans]atomic.Pointer[digestedPage]
+	lately [cachedSpans]atomic.Pointer[shortcut]
 	// wanted has the heights that Keep waits for, and unfound those whose blocks have proved to be lost.
 	wanted, unfound sync.Map
 
@@ -124,20 +156,75 @@ type History struct {
 	mu sync.Mutex
 	// indexed counts the spans in the index, and open is the next one.
 	indexed uint64
-	open    *summary
+	open    *catalog.Summary
 }
 
 // Open returns a history that works in the background until Close.
 func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Registerer) (*History, error) {
+	h, err := OpenIdle(config, local, logger)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.register(metrics); err != nil {
+		h.Close()
+		return nil, err
+	}
+	h.relist(config.Siblings.Get()) // The workers need the links, and the watch needs the workers.
+	ctx, stop := context.WithCancel(context.Background())
+	h.stop = stop
+	// follow starts a worker whose job is due after each block.
+	follow := func(warning string, job func(context.Context) error) {
+		due := wake.NewSignal()
+		h.published = append(h.published, due)
+		h.workers.Go(func() { h.work(ctx, due, warning, job) })
+	}
+	follow("the index of the history is behind", func(ctx context.Context) error {
+		return cmp.Or(h.copyRecentPage(), h.indexPublished(ctx))
+	})
+	h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
+	if h.disk != nil {
+		follow("cannot tend the latest blocks", h.tendNew)
+		follow("cannot mend the history", h.tendDue)
+		follow("cannot check the history", h.patrol)
+	}
+	if h.archive != nil {
+		follow("cannot tell which blocks have left the other nodes", h.coverDropped)
+		follow("cannot archive, so blocks stay on this node", h.free)
+		follow("cannot give the archive's keys to the present nodes", h.shareKeys)
+		follow("cannot tell whether the archive keeps versions", h.watchBucket)
+	}
+	h.unwatch = config.Siblings.Watch(h.relist)
+	return h, nil
+}
+
+// OpenIdle returns a history that does nothing in the background and asks no sibling, for a node that is stopped.
+func OpenIdle(config Config, local Local, logger *slog.Logger) (*History, error) {
 	if config.Needed == nil {
 		config.Needed = func() ([]uint64, error) { return nil, nil }
 	}
-	h := &History{
-		config: config, local: local, archive: config.Archive, logger: logger,
-		open: newSummary(), lineage: newLineage(),
-		published: wake.NewSignal(), indexedMore: wake.NewSignal(), pinnedMore: wake.NewSignal(),
-		coveredMore: wake.NewSignal(), wantedMore: wake.NewSignal(),
+	if config.Vouch == nil {
+		config.Vouch = func(_ context.Context, some []string) bool {
+			names := []string{""} // this node
+			for _, node := range config.Siblings.Get() {
+				names = append(names, node.Name)
+			}
+			return light.Named(names...).Vouch(some...)
+		}
 	}
+	if config.Rank == nil {
+		config.Rank = func() int { return 0 }
+	}
+	h := &History{
+		config: config, local: local, logger: logger, open: new(catalog.Summary), stop: func() {},
+		links: live.Of(links{}), unwatch: func() {},
+		dueMore: wake.NewSignal(), wantedMore: wake.NewSignal(), doubtsBucket: wake.NewSignal(),
+	}
+	if disk, own := local.(Disk); own {
+		h.disk, h.archive = disk, config.Archive
+	} else if config.Archive != nil {
+		logger.Warn("the chain keeps every block, so the ledger's `archive` is not used")
+	}
+	h.unsafe.Store(new(config.firstDoubt()))
 	err := h.openTables()
 	if errors.Is(err, store.ErrCorrupt) {
 		err = h.openTables() // The table has marked itself as damaged.
@@ -145,25 +232,6 @@ func Open(config Config, local Local, logger *slog.Logger, metrics prometheus.Re
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(h.register(metrics), h.dialSiblings()); err != nil {
-		return nil, errors.Join(err, h.index.db.Close(), h.pins.db.Close())
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	h.stop, h.searches = stop, newSearches(ctx, &h.workers)
-	h.workers.Go(func() { h.work(ctx, h.published, "the index of the history is behind", h.indexPublished) })
-	if h.archive != nil {
-		a := newArchiver(h)
-		h.workers.Go(func() { h.work(ctx, h.indexedMore, "cannot archive, so blocks stay on this node", a.run) })
-		h.workers.Go(func() { h.work(ctx, h.pinnedMore, "cannot make the archive whole", newArchiver(h).tend) })
-	}
-	if disk, can := local.(refillable); can && h.archive != nil && h.keepsAll() {
-		wake.Raise(h.coveredMore)
-		h.workers.Go(func() {
-			h.work(ctx, h.coveredMore, "some blocks are only in the archive, where any node could overwrite them",
-				func(ctx context.Context) error { return h.refill(ctx, disk) })
-		})
-	}
-	h.workers.Go(func() { h.work(ctx, h.wantedMore, "cannot fetch a block that the node needs", h.fetchWanted) })
 	return h, nil
 }
 
@@ -171,48 +239,53 @@ func (h *History) openTables() (err error) {
 	if h.index, err = openIndex(h.config, h.logger); err != nil {
 		return fmt.Errorf("open the index of the history: %w", err)
 	}
-	if h.pins, err = openPins(h.config, h.logger); err != nil {
-		return errors.Join(fmt.Errorf("open the pins of the history: %w", err), h.index.db.Close())
+	if h.notes, err = openNotes(h.config, h.logger); err != nil {
+		return errors.Join(fmt.Errorf("open the notes of the history: %w", err), h.index.db.Close())
 	}
 	if err := h.resume(); err != nil {
-		return errors.Join(err, h.index.db.Close(), h.pins.db.Close())
+		return errors.Join(err, h.index.db.Close(), h.notes.db.Close())
 	}
 	return nil
 }
 
-func (h *History) resume() error {
-	errInherited := h.pins.inherit(h.index)
-	indexed, errIndexed := h.index.count(indexedKind)
-	archived, errArchived := h.pins.count(archivedKind)
-	if err := errors.Join(errInherited, errIndexed, errArchived); err != nil {
-		return fmt.Errorf("read the index and the pins of the history: %w", err)
+func (h *History) resume() (err error) {
+	h.indexed, err = h.index.count(indexedKind)
+	if err := errors.Join(err, inheritPins(h.notes, h.index),
+		h.due.load(h.notes, dueKind, func([]byte) *shortage { return new(shortage) }),
+		h.opinions.load(h.notes, opinionKind, func(digest []byte) route.Hash { return route.Hash(digest) }),
+	); err != nil {
+		return fmt.Errorf("read the index and the notes of the history: %w", err)
 	}
-	if archived > 0 && h.archive == nil {
-		return fmt.Errorf("blocks up to %d were moved to an archive, and the network file names none: put the "+
-			"ledger's `archive` back", archived*SpanBlocks)
-	}
-	h.indexed = indexed
-	h.archived.Store(archived)
-	if h.archive == nil {
+	if h.disk == nil {
 		return nil
 	}
-	return errors.Join(h.resumeCover(), h.resumeTending())
+	if err := h.resumeCover(); err != nil {
+		return err
+	}
+	return h.resumeProgress()
 }
 
 // Published tells of the last block. It does not wait.
 func (h *History) Published(block *ledgerv1.Block) {
 	h.latest.Store(block)
-	wake.Raise(h.published)
+	h.wakeWorkers()
+}
+
+func (h *History) wakeWorkers() {
+	for _, due := range h.published {
+		wake.Raise(due)
+	}
 }
 
 // Close comes after the last read.
 func (h *History) Close() {
+	h.unwatch()
 	h.stop()
 	h.workers.Wait()
-	for _, link := range h.links {
+	for _, link := range h.links.Get() {
 		link.Close()
 	}
-	if err := errors.Join(h.pins.close(), h.index.close()); err != nil {
+	if err := errors.Join(h.notes.close(), h.index.close()); err != nil {
 		h.logger.Warn("cannot close the index of the history", "error", err)
 	}
 }
@@ -231,7 +304,7 @@ func (h *History) work(ctx context.Context, due wake.Signal, warning string, job
 		}
 		pause = settleTime
 		if err := job(ctx); err != nil && ctx.Err() == nil {
-			if time.Since(warned) > warnEvery {
+			if !errors.Is(err, errWait) && time.Since(warned) > warnEvery {
 				warned = time.Now()
 				h.logger.Warn(warning, "reason", err)
 			}

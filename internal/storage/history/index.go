@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
 // Each key of the index is one of these, a name and a span's number.
@@ -38,14 +40,14 @@ func openIndex(config Config, logger *slog.Logger) (index, error) {
 }
 
 // add indexes a whole span, all at once.
-func (x index) add(span uint64, s *summary) error {
+func (x index) add(span uint64, s *catalog.Summary) error {
 	batch := x.db.NewBatch()
 	defer batch.Close()
 	err := errors.Join(x.trouble.err(),
 		batch.Set(key(indexedKind, nil, span), nil, nil),
-		x.addTimes(batch, span, s.timesMs))
-	for question, blocks := range s.answers() {
-		err = errors.Join(err, batch.Set(key(answerKind, question.appendTo(nil), span), number(blocks), nil))
+		x.addTimes(batch, span, s.TimesMs))
+	for question, blocks := range answersIn(s) {
+		err = errors.Join(err, batch.Set(key(answerKind, question.AppendTo(nil), span), number(blocks), nil))
 	}
 	if err != nil {
 		return err
@@ -53,10 +55,27 @@ func (x index) add(span uint64, s *summary) error {
 	return batch.Commit(pebble.NoSync)
 }
 
+// answersIn gives the blocks that answer each question. That is a topic in which an empty name stands for any, and
+// RolledBack, if false, for either verdict.
+func answersIn(s *catalog.Summary) map[catalog.Topic]uint64 {
+	answers := map[catalog.Topic]uint64{}
+	for t, blocks := range s.Blocks {
+		question := t
+		for _, question.RolledBack = range []bool{false, t.RolledBack} {
+			for _, question.Service = range []string{"", t.Service} {
+				for _, question.Peer = range []string{"", t.Peer} {
+					answers[question] |= *blocks
+				}
+			}
+		}
+	}
+	return answers
+}
+
 // answers returns the indexed blocks from a height on that answer a question, until it has enough.
-func (x index) answers(question topic, from uint64, enough int) (heights []uint64, err error) {
-	name := question.appendTo(nil)
-	err = x.between(key(answerKind, name, spanOf(from)), key(answerKind, name, math.MaxUint64),
+func (x index) answers(question catalog.Topic, from uint64, enough int) (heights []uint64, err error) {
+	name := question.AppendTo(nil)
+	err = x.between(key(answerKind, name, catalog.SpanOf(from)), key(answerKind, name, math.MaxUint64),
 		func(entries *pebble.Iterator) {
 			for more := entries.First(); more && len(heights) < enough; more = entries.Next() {
 				heights = appendHeights(heights, spanIn(entries.Key()), binary.BigEndian.Uint64(entries.Value()), from)
@@ -66,7 +85,7 @@ func (x index) answers(question topic, from uint64, enough int) (heights []uint6
 }
 
 func appendHeights(heights []uint64, span, blocks, from uint64) []uint64 {
-	for height := firstOf(span); blocks != 0; height, blocks = height+1, blocks>>1 {
+	for height := catalog.FirstOf(span); blocks != 0; height, blocks = height+1, blocks>>1 {
 		if blocks&1 != 0 && height >= from {
 			heights = append(heights, height)
 		}

@@ -6,15 +6,14 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // indexPublished brings the index up to the last block.
 func (h *History) indexPublished(ctx context.Context) error {
-	defer wake.Raise(h.indexedMore)
 	for ctx.Err() == nil {
-		if len(h.open.timesMs) == SpanBlocks {
+		if len(h.open.TimesMs) == catalog.SpanBlocks {
 			if err := h.closeSpan(h.open); err != nil {
 				return err
 			}
@@ -27,16 +26,13 @@ func (h *History) indexPublished(ctx context.Context) error {
 		if next < block.GetHeight() {
 			block, err = h.local.Block(next)
 		}
-		switch {
-		case err == nil:
-			err = h.extendSpan(block)
-		case errors.Is(err, store.ErrCorrupt):
-			err = h.passOver(ctx, next, err)
-		case h.archive != nil && errors.Is(err, store.ErrNoBlock):
-			err = h.indexArchived(ctx, next)
+		if err == nil {
+			h.extendSpan(block)
+		} else if lacks(err) {
+			err = h.indexWithout(ctx, next, err)
 		}
-		if errors.Is(err, store.ErrNoBlock) || errors.Is(err, errUnpinned) {
-			return nil // The node is still fetching these blocks from its peers.
+		if errors.Is(err, store.ErrNoBlock) {
+			return errWait // The node is still fetching these blocks from its peers.
 		} else if err != nil {
 			return err
 		}
@@ -44,26 +40,27 @@ func (h *History) indexPublished(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// indexArchived takes the summary of a block's whole span from its pin. If that has none, it reads the block.
-func (h *History) indexArchived(ctx context.Context, height uint64) error {
-	manifest, err := h.pins.pinned(spanOf(height))
-	if err != nil {
-		return err
-	}
-	if len(manifest.Note) > 0 {
-		whole, err := decodeSummary(manifest.Note)
-		if err != nil {
-			return err
-		}
+// indexWithout indexes a block that the node cannot read. It goes by the catalog or a pin, and else by another copy.
+func (h *History) indexWithout(ctx context.Context, height uint64, absent error) error {
+	s := h.search(ctx, catalog.SpanOf(height))
+	if whole, known := s.summary(); known {
 		return h.closeSpan(whole)
 	}
-	block, err := h.archivedBlock(ctx, height)
+	if line := s.line(height); !line.IsHole() {
+		h.extendSpanBy(line.TimeMs, line.Topics)
+		return nil
+	}
+	if errors.Is(absent, store.ErrCorrupt) {
+		return h.passOver(ctx, height, absent)
+	}
+	block, err := h.Block(ctx, height)
 	if errors.Is(err, archive.ErrHole) {
 		return h.passOver(ctx, height, err)
 	} else if err != nil {
 		return err
 	}
-	return h.extendSpan(block)
+	h.extendSpan(block)
+	return nil
 }
 
 // passOver indexes a damaged block as one that may answer any question, at the latest time that it can have.
@@ -72,7 +69,7 @@ func (h *History) passOver(ctx context.Context, height uint64, damage error) err
 	for next := height + 1; next < later.GetHeight(); next++ {
 		block, err := h.local.Block(next)
 		if h.archive != nil && errors.Is(err, store.ErrNoBlock) {
-			if block, err = h.archivedBlock(ctx, next); err != nil && !archive.IsLoss(err) {
+			if block, err = h.Block(ctx, next); err != nil && !archive.IsLoss(err) {
 				return err
 			}
 		}
@@ -86,34 +83,38 @@ func (h *History) passOver(ctx context.Context, height uint64, damage error) err
 	if err := h.index.set(key(unreadKind, nil, height), nil); err != nil {
 		return err
 	}
-	return h.extendSpan(&ledgerv1.Block{Height: height, TimeUnixMs: later.GetTimeUnixMs()})
+	h.extendSpanBy(later.GetTimeUnixMs(), nil)
+	return nil
 }
 
-func (h *History) extendSpan(block *ledgerv1.Block) error {
+func (h *History) extendSpan(block *ledgerv1.Block) {
+	h.extendSpanBy(block.GetTimeUnixMs(), catalog.TopicsOf(block))
+}
+
+func (h *History) extendSpanBy(timeMs int64, topics []catalog.Topic) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.open.add(block)
+	h.open.Add(timeMs, topics)
 }
 
-func (h *History) closeSpan(whole *summary) error {
+func (h *History) closeSpan(whole *catalog.Summary) error {
 	if err := h.index.add(h.indexed, whole); err != nil {
 		return err
 	}
 	// In a backlog, spans gather in memory until they fill a table.
-	if h.latest.Load().GetHeight() < firstOf(h.indexed+2) {
+	if h.latest.Load().GetHeight() < catalog.FirstOf(h.indexed+2) {
 		if err := h.index.flush(); err != nil {
 			return err
 		}
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.indexed, h.open = h.indexed+1, newSummary()
-	wake.Raise(h.indexedMore)
+	h.indexed, h.open = h.indexed+1, new(catalog.Summary)
 	return nil
 }
 
 func (h *History) indexedHeight() uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.indexed*SpanBlocks + uint64(len(h.open.timesMs))
+	return h.indexed*catalog.SpanBlocks + uint64(len(h.open.TimesMs))
 }

@@ -12,6 +12,8 @@ import (
 
 	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -42,7 +44,7 @@ func (h *History) ownProof(height uint64) (*ledgerv1.Block, error) {
 	if !lacks(absent) {
 		return block, absent
 	}
-	encoded, err := h.pins.get(key(keptKind, nil, height))
+	encoded, err := h.notes.get(key(keptKind, nil, height))
 	if encoded == nil {
 		return nil, cmp.Or(err, absent)
 	}
@@ -66,14 +68,16 @@ func (h *History) keep(block *ledgerv1.Block) error {
 	if err != nil {
 		return err
 	}
-	return h.pins.set(key(keptKind, nil, block.GetHeight()), encoded)
+	return h.notes.set(key(keptKind, nil, block.GetHeight()), encoded)
 }
 
 // keepNeeded keeps the proofs that the ledger needs of the blocks up to a height, and deletes those that it no
 // longer needs. They and all pins are on the disk when it returns, but for proofs that no sibling gives now.
 func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
+	h.keeping.Lock()
+	defer h.keeping.Unlock()
 	needed, errNeeded := h.config.Needed()
-	kept, errKept := h.pins.numbers(keptKind)
+	kept, errKept := h.notes.numbers(keptKind)
 	if err := errors.Join(errNeeded, errKept); err != nil {
 		return err
 	}
@@ -101,7 +105,7 @@ func (h *History) keepNeeded(ctx context.Context, upTo uint64) error {
 			return err
 		}
 	}
-	return h.pins.settle(keptKind, maps.Keys(kept))
+	return h.notes.settle(keptKind, maps.Keys(kept))
 }
 
 // keepVouched keeps a proof whose statements enough siblings agree on.
@@ -117,7 +121,7 @@ func (h *History) keepVouched(ctx context.Context, height uint64) error {
 		}
 		commitment := route.Commit(block.GetStatements()).Root()
 		same[commitment] = append(same[commitment], from)
-		if h.areEnough(same[commitment]) {
+		if h.config.Vouch(ctx, same[commitment]) {
 			return h.keep(block)
 		}
 	}
@@ -134,10 +138,10 @@ func (h *History) fetchWanted(ctx context.Context) (failure error) {
 	for wanted := range h.wanted.Range {
 		height := wanted.(uint64)
 		if h.keepVouched(ctx, height) != nil {
-			block, err := h.provedBlock(ctx, height)
+			block, err := h.search(ctx, catalog.SpanOf(height)).find(height)
 			if err == nil {
 				err = h.keep(block)
-			} else if errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) {
+			} else if archive.IsLoss(err) || errors.Is(err, errUnproved) {
 				h.unfound.Store(height, true)
 			}
 			if err != nil {
@@ -147,5 +151,5 @@ func (h *History) fetchWanted(ctx context.Context) (failure error) {
 		}
 		h.wanted.Delete(height)
 	}
-	return cmp.Or(failure, h.pins.flush())
+	return cmp.Or(failure, h.notes.flush())
 }

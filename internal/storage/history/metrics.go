@@ -1,10 +1,12 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func (h *History) register(metrics prometheus.Registerer) error {
@@ -19,13 +21,28 @@ func (h *History) register(metrics prometheus.Registerer) error {
 	return errors.Join(
 		behind("ferry_history_unindexed_blocks", "Blocks that streams and listings must still scan.", h.indexedHeight),
 		behind("ferry_history_unarchived_blocks",
-			"Blocks that this node has not found in the archive; 0 if there is none.", func() uint64 {
-				if h.archive == nil {
-					return h.latest.Load().GetHeight()
-				}
-				if h.moving.Load() {
-					return 0
-				}
-				return cmp.Or(h.unmovedFrom.Load(), h.lostFrom.Load(), h.archived.Load()*SpanBlocks+1) - 1
-			}))
+			"Blocks that this node has not found in the archive; 0 if there is none.", h.archivedHeight))
+}
+
+// archivedHeight is the block before the first span that the archive is not known to have whole. What earlier
+// releases wrote does not count, since operators go by this to delete it.
+func (h *History) archivedHeight() uint64 {
+	if h.archive == nil {
+		return h.latest.Load().GetHeight()
+	}
+	spans := h.progress.get().Tended
+	// An opinion becomes due before it is dropped, so in this order no span is missed.
+	for span := range h.opinions.all() {
+		spans = min(spans, span)
+	}
+	for span := range h.due.all() {
+		spans = min(spans, span)
+	}
+	return spans * catalog.SpanBlocks
+}
+
+// isArchived is archivedHeight for one span.
+func (h *History) isArchived(span uint64) bool {
+	return h.archive != nil && span < h.progress.get().Tended && h.opinions.get(span) == route.Hash{} &&
+		h.due.get(span) == nil
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store/disktest"
 )
 
@@ -22,42 +22,30 @@ type powerCut struct {
 	forgotten uint64
 }
 
-// watchedDisk calls back between the archiver's steps.
-type watchedDisk struct {
-	*disk
-	read, forgot func()
-}
-
-func (d watchedDisk) Block(height uint64) (*ledgerv1.Block, error) {
-	d.read()
-	return d.disk.Block(height)
-}
-
-func (d watchedDisk) Forget(height uint64) error {
-	defer d.forgot()
-	return d.disk.Forget(height)
-}
-
 // cutsWhileArchiving cuts the power before each write of the index, whenever the archive has gained
 // objects, and after each freeing of the disk.
-func cutsWhileArchiving(t *testing.T, dir string, blocks []*ledgerv1.Block) (cuts []powerCut) {
+func cutsWhileArchiving(t *testing.T, dir string, d *disk) (cuts []powerCut) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
-	random, index, d := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), &disk{blocks: blocks}
+	random, index := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem()
 	var mu sync.Mutex
 	cut := func(always bool) {
 		mu.Lock()
 		defer mu.Unlock()
 		// Manifests are listed first, so that each one's parts are listed too.
-		forgotten, present := d.gone(), slices.Concat(objects(dir, "manifest"), objects(dir, "blocks"))
+		forgotten := d.First() - 1
+		manifests, _ := filepath.Glob(dir + "/*/*/*.manifest")
+		parts, _ := filepath.Glob(dir + "/*/*/*.blocks")
+		present := slices.Concat(manifests, parts)
 		if always || len(present) > len(cuts[len(cuts)-1].objects) {
 			cuts = append(cuts, powerCut{disktest.PowerCut(index, random), present, forgotten})
 		}
 	}
 	watched := disktest.Before(index, func(string) error { cut(true); return nil })
-	config := Config{IndexDir: "index", PinDir: "pins", Archive: openArchive(t, dir), fs: watched}
-	n := startOn(t, config, watchedDisk{d, func() { cut(false) }, func() { cut(true) }}, blocks[len(blocks)-1])
-	awaitForgotten(t, n, d)
+	config := Config{IndexDir: "index", NotesDir: "pins", Archive: openArchive(t, dir), fs: watched}
+	d.read, d.forgot = func() { cut(false) }, func() { cut(true) }
+	n := start(t, config, d)
+	n.awaitForgotten(t)
 	n.stop()
 	return cuts
 }
@@ -65,12 +53,13 @@ func cutsWhileArchiving(t *testing.T, dir string, blocks []*ledgerv1.Block) (cut
 func TestPowerCutAtEachStepOfArchiving(t *testing.T) {
 	blocks, topics := drawChain(chainBlocks)
 	// The second span takes two parts, so that a cut falls between them.
-	blocks[SpanBlocks+5].Logs, blocks[SpanBlocks+9].Logs = make([]byte, 600<<10), make([]byte, 600<<10)
-	dir := t.TempDir()
+	blocks[catalog.SpanBlocks+5].Logs, blocks[catalog.SpanBlocks+9].Logs = make([]byte, 600<<10), make([]byte, 600<<10)
+	dir, listed := t.TempDir(), new(state)
+	listed.list(blocks[1:])
 	// Under the race detector, each fresh page interrupts every core that the process is running on. So more nodes
 	// at once finish no sooner, and each one's wait would time the work of them all.
 	running := make(chan struct{}, 4)
-	for i, cut := range cutsWhileArchiving(t, dir, blocks) {
+	for i, cut := range cutsWhileArchiving(t, dir, &disk{blocks: blocks, state: listed}) {
 		t.Run(fmt.Sprint("cut ", i), func(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}
@@ -81,18 +70,19 @@ func TestPowerCutAtEachStepOfArchiving(t *testing.T) {
 				must(t, os.MkdirAll(filepath.Dir(path), 0o700))
 				must(t, os.Link(object, path))
 			}
-			d := &disk{blocks: blocks, forgotten: cut.forgotten}
+			d := &disk{blocks: blocks, state: listed}
+			must(t, d.Forget(cut.forgotten))
 			// It is told of no block at first, so that it cannot archive anything before it is examined.
-			config := Config{IndexDir: "index", PinDir: "pins", Archive: openArchive(t, left), fs: cut.index}
-			n := startOn(t, config, d, nil)
-			if checked := n.archived.Load() * SpanBlocks; checked < cut.forgotten {
-				t.Fatalf("it let go of %d blocks, and has the digests of %d", cut.forgotten, checked)
+			config := Config{IndexDir: "index", NotesDir: "pins", Archive: openArchive(t, left), fs: cut.index}
+			n := startUntold(t, config, d)
+			if checked := n.Covered(); checked < cut.forgotten {
+				t.Fatalf("it let go of %d blocks, and has noted %d", cut.forgotten, checked)
 			}
-			checkReads(t, n, blocks)
+			n.checkReads(t)
 			n.Published(blocks[chainBlocks])
-			awaitForgotten(t, n, d)
+			n.awaitForgotten(t)
 			n.awaitIndex(t)
-			checkReads(t, n, blocks)
+			n.checkReads(t)
 			checkFind(t, n, blocks, topics)
 		})
 	}

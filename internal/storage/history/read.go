@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
-	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
-	historyv1 "tidewater.example/ferry/api/ferry/history/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
@@ -33,142 +34,76 @@ func WithoutArchive(ctx context.Context) context.Context {
 	return context.WithValue(ctx, withoutArchive{}, true)
 }
 
-// Block returns the record of a published block, from the node's disk or else from the archive.
-func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
-	block, err := h.provedBlock(ctx, height)
-	if errors.Is(err, ErrLost) && errors.Is(err, errNoHeir) {
-		return nil, fmt.Errorf("block %d is %w: it has another copy, but %w", height, ErrOutOfReach, errNoHeir)
-	}
-	return block, err
+// shortcut is the copy in the archive from which a span was last read. It spares the next read a listing.
+type shortcut struct {
+	span  uint64
+	place *archive.Archive
+	read  source
 }
 
-// provedBlock is Block for the node's own work. It takes a copy that only a later span can prove for lost, since the
-// pin of that span may wait for this read.
-func (h *History) provedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
-	block, localErr := h.local.Block(height)
-	if errors.Is(localErr, store.ErrCorrupt) {
-		return h.otherCopy(ctx, height, localErr)
+// Block returns the record of a published block, from the node's disk or else from any sound copy.
+func (h *History) Block(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	block, absent := h.local.Block(height)
+	span, damaged := catalog.SpanOf(height), errors.Is(absent, store.ErrCorrupt)
+	if dropped := errors.Is(absent, store.ErrNoBlock) && height > 0 && h.isDropped(span); !damaged && !dropped {
+		return block, absent
 	}
-	if h.archive == nil || height == 0 || !errors.Is(localErr, store.ErrNoBlock) {
-		return block, localErr
-	}
-	if ctx.Value(withoutArchive{}) != nil {
+	if h.archive != nil && ctx.Value(withoutArchive{}) != nil {
 		return nil, ErrArchived
 	}
-	block, err := h.archivedBlock(ctx, height)
+	s := h.search(ctx, span)
+	if block := s.readAgain(height); block != nil {
+		return block, nil
+	}
+	block, err := s.find(height)
+	if err == nil && s.gave.again != nil {
+		h.lately[span%cachedSpans].Store(s.gave.again)
+	}
+	if damaged || archive.IsLoss(err) || errors.Is(err, errUnproved) || err == nil && s.missed {
+		h.suspect(span)
+	}
 	switch {
-	case errors.Is(err, errWait):
-		return nil, localErr // Another node has the block.
-	case archive.IsLoss(err) && h.isHeldElsewhere(ctx, height):
-		return nil, localErr
-	case archive.IsLoss(err) && !h.moving.Load():
+	case err == nil:
+		return block, nil
+	case damaged && archive.IsLoss(err):
+		return nil, fmt.Errorf("block %d is %w: %w", height, ErrDamaged, absent)
+	case damaged:
+		// The failure stays this node's own, so that the reader turns to another.
+		return nil, errors.Join(absent, err)
+	case archive.IsLoss(err):
 		return nil, fmt.Errorf("block %d is %w: %w", height, ErrLost, err)
-	case err != nil:
-		return nil, fmt.Errorf("block %d is %w: %w", height, ErrOutOfReach, err)
 	}
-	return block, nil
+	return nil, fmt.Errorf("block %d is %w: %w", height, ErrOutOfReach, err)
 }
 
-// otherCopy reads from the archive a block that is damaged here. While a sibling may have it, the failure stays this
-// node's own, so that the reader turns to another.
-func (h *History) otherCopy(ctx context.Context, height uint64, damage error) (*ledgerv1.Block, error) {
-	if spanOf(height) < h.archived.Load() {
-		if ctx.Value(withoutArchive{}) != nil {
-			return nil, ErrArchived
-		}
-		if block, err := h.archivedBlock(ctx, height); err == nil {
-			return block, nil
-		} else if !archive.IsLoss(err) || h.moving.Load() {
-			return nil, errors.Join(damage, err)
+// readAgain returns nil unless the span's shortcut has a sound copy of the block.
+func (s *search) readAgain(height uint64) *ledgerv1.Block {
+	last := s.lately[s.span%cachedSpans].Load()
+	if last == nil || last.span != s.span || !slices.Contains(s.reach, last.place) {
+		return nil
+	}
+	for offered, err := range last.read(s.ctx, height) {
+		if s.noteSilence(last.place, err) == nil && s.proofOf(height)(offered) == nil &&
+			s.verify(offered.block) == nil {
+			return offered.block
 		}
 	}
-	if !h.noSiblingHas(ctx, height) {
-		return nil, damage
-	}
-	return nil, fmt.Errorf("block %d is %w: %w", height, ErrDamaged, damage)
+	return nil
 }
 
-// noSiblingHas reports whether every sibling says that it has no sound copy of a block.
-func (h *History) noSiblingHas(ctx context.Context, height uint64) bool {
-	lacking := 0
-	for range askSiblings(ctx, h, func(ctx context.Context, s sibling) (*struct{}, error) {
-		_, err := s.Proof(ctx, &historyv1.ProofRequest{Height: height})
-		if connect.CodeOf(err) != connect.CodeNotFound {
-			return nil, err
+// Proved returns the siblings' copies of some blocks from first on, as far as the catalog proves them. One copy of each
+// is enough. It waits for no archive.
+func (h *History) Proved(ctx context.Context, first, last uint64) (blocks []*ledgerv1.Block) {
+	s, size := h.searchSiblings(ctx, catalog.SpanOf(first)), 0
+	for height := first; height <= min(last, catalog.LastOf(s.span)) && size < refillBytes; height++ {
+		if _, listed := s.leaf(height); !listed {
+			break
 		}
-		return &struct{}{}, nil
-	}) {
-		lacking++
-	}
-	return lacking == len(h.links)
-}
-
-// isHeldElsewhere reports whether a sound sibling has a block on its own disk.
-func (h *History) isHeldElsewhere(ctx context.Context, height uint64) bool {
-	holding, _ := h.countHolders(ctx, spanOf(height))
-	return holding >= h.witnesses()
-}
-
-func (h *History) archivedBlock(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
-	span := spanOf(height)
-	manifest, err := h.pins.pinned(span)
-	if errors.Is(err, errUnpinned) {
-		manifest, err = h.vouched(ctx, span, true)
-	}
-	if err != nil {
-		return nil, err
-	}
-	block, err := h.blockIn(ctx, manifest, height)
-	if archive.IsLoss(err) {
-		if errOther := h.repin(ctx, span, manifest); errOther == nil {
-			return h.archivedBlock(ctx, height)
-		} else if errors.Is(errOther, errNoHeir) {
-			return nil, errors.Join(err, errOther)
-		} else if !archive.IsLoss(errOther) {
-			return nil, fmt.Errorf("%s, but there may be another copy: %w", err.Error(), errOther)
+		block, err := s.find(height)
+		if err != nil {
+			break
 		}
+		blocks, size = append(blocks, block), size+proto.Size(block)
 	}
-	if err != nil {
-		return nil, err
-	}
-	// If the rotation to the block's validators is lost, the manifest's digests must do.
-	if err := h.verify(block); err != nil && !errors.Is(err, ErrProofLost) {
-		return nil, err
-	}
-	return block, nil
-}
-
-func (h *History) blockIn(ctx context.Context, manifest archive.Manifest, height uint64) (*ledgerv1.Block, error) {
-	var formers []string
-	if h.moving.Load() {
-		formers = h.formers
-	}
-	return h.archive.Block(ctx, manifest, height, formers...)
-}
-
-// Vouched returns the archive's block that the siblings vouch for. It goes by neither the node's own block of that
-// height nor its pin, which may be of another history.
-func (h *History) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
-	if h.archive == nil {
-		return nil, errNoArchive
-	}
-	manifest, err := h.vouched(ctx, spanOf(height), true)
-	if err != nil {
-		return nil, err
-	}
-	return h.blockIn(ctx, manifest, height)
-}
-
-// VouchedTime returns the time of the block that Vouched would, from the siblings' pins alone.
-func (h *History) VouchedTime(ctx context.Context, height uint64) (timeMs int64, err error) {
-	if h.archive == nil {
-		return 0, errNoArchive
-	}
-	span := spanOf(height)
-	manifest, err := h.vouched(ctx, span, false)
-	if err != nil {
-		return 0, err
-	}
-	whole, err := decodeSummary(manifest.Note)
-	return whole.timesMs[height-firstOf(span)], err
+	return blocks
 }

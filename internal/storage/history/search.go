@@ -1,92 +1,160 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"sync"
-	"time"
+	"fmt"
+	"iter"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
-const (
-	// mostSearches run at once, and a caller waits for one no longer than searchPatience.
-	mostSearches   = 4
-	searchPatience = 10 * time.Second
+var (
+	errFalse = fmt.Errorf("a copy is not the ledger's block, so %w", archive.ErrDamaged)
+	// errUnproved is no loss, since the blocks after this one may yet be proved.
+	errUnproved = errors.New("there is a copy, but nothing proves it yet")
+	errNoCopy   = fmt.Errorf("no other node has a copy, so %w", archive.ErrMissing)
 )
 
-var errSearching = errors.New("the search for it goes on")
+// A search finds sound copies of one span's blocks. It remembers what it has listed, so it serves one short job.
+type search struct {
+	*History
+	ctx  context.Context
+	span uint64
+	listing
+	// unlisted is why the search lacks the state's entry, or the page that it names.
+	unlisted error
 
-// searches bounds the work that failed reads cause. A search outlives its caller, so a long one ends too. After one
-// that finds nothing, its spans count as lost for a rest.
-type searches struct {
-	// turns has the same turn for every search of one span.
-	turns [mostSearches]chan struct{}
-	spawn func(func(context.Context))
-
-	mu sync.Mutex
-	// resting has the end of each span's rest.
-	resting map[uint64]time.Time
+	// reach has the places of the archive that it may read, and silent the failure of each that has not answered.
+	reach  []*archive.Archive
+	silent map[*archive.Archive]error
+	// sources are in the order in which they are tried.
+	sources []source
+	// proved is the block that was last found, and gave its source.
+	proved *ledgerv1.Block
+	gave   offer
+	// missed says that a copy was lacking or false.
+	missed bool
 }
 
-// A search starts at a span. If it fails with a loss, so would one that starts at any span up to last.
-type search func(context.Context) (last uint64, err error)
+// search asks nobody until a block is wanted, unless the node lacks the span's page.
+func (h *History) search(ctx context.Context, span uint64) *search {
+	return h.searchIn(ctx, span, h.places())
+}
 
-func newSearches(ctx context.Context, workers *sync.WaitGroup) *searches {
-	s := &searches{
-		spawn:   func(job func(context.Context)) { workers.Go(func() { job(ctx) }) },
-		resting: map[uint64]time.Time{},
-	}
-	for i := range s.turns {
-		s.turns[i] = make(chan struct{}, 1)
+// searchSiblings is search, for a job that must not wait for the archive.
+func (h *History) searchSiblings(ctx context.Context, span uint64) *search {
+	return h.searchIn(ctx, span, nil)
+}
+
+func (h *History) searchIn(ctx context.Context, span uint64, reach []*archive.Archive) *search {
+	s := &search{History: h, ctx: ctx, span: span, reach: reach, silent: map[*archive.Archive]error{}}
+	s.listing, s.unlisted = h.listingOf(span)
+	s.sources = s.allSources()
+	if s.entered && s.page == nil {
+		s.unlisted = s.fetchPage()
 	}
 	return s
 }
 
-func (s *searches) run(ctx context.Context, span uint64, seek search) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, searchPatience, errSearching)
-	defer cancel()
-	turn := s.turns[span%mostSearches]
-	select {
-	case turn <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	if s.isResting(span) {
-		<-turn
-		return archive.ErrMissing
-	}
-	result := make(chan error, 1)
-	s.spawn(func(ctx context.Context) {
-		defer func() { <-turn }()
-		began := time.Now()
-		last, err := seek(ctx)
-		if archive.IsLoss(err) {
-			s.rest(span, last, restAfter(began))
+// offers yields every copy of a block but the node's own.
+func (s *search) offers(height uint64) iter.Seq2[offer, error] {
+	return func(yield func(offer, error) bool) {
+		for _, read := range s.sources {
+			for offered, err := range read(s.ctx, height) {
+				if !yield(offered, err) {
+					return
+				}
+			}
 		}
-		result <- err
-	})
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }
 
-func (s *searches) isResting(span uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Now().Before(s.resting[span])
+// anyCopy returns the node's own block, or else the first that it is offered.
+func (s *search) anyCopy(height uint64) (untrusted *ledgerv1.Block, err error) {
+	if untrusted, err = s.local.Block(height); err == nil {
+		return untrusted, nil
+	}
+	for offered, err := range s.offers(height) {
+		if err == nil {
+			return offered.block, nil
+		}
+	}
+	return nil, err
 }
 
-func (s *searches) rest(first, last uint64, length time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	maps.DeleteFunc(s.resting, func(_ uint64, end time.Time) bool { return end.Before(now) })
-	for span := first; span <= last; span++ {
-		s.resting[span] = now.Add(length)
+// find returns a proved and attested copy from anywhere but the node's own disk. Its failure is a loss only if every
+// place that could have one has answered.
+func (s *search) find(height uint64) (*ledgerv1.Block, error) {
+	prove := s.proofOf(height)
+	return s.findBy(height, func(offered offer) error {
+		if err := prove(offered); err != nil {
+			return err
+		}
+		return s.verify(offered.block)
+	})
+}
+
+func (s *search) proofOf(height uint64) func(offer) error {
+	if leaf, listed := s.leaf(height); listed {
+		return func(offered offer) error { return matches(offered.block, leaf) }
+	}
+	return s.oldProof()
+}
+
+func matches(block *ledgerv1.Block, leaf route.Hash) error {
+	if catalog.Leaf(block) != leaf {
+		return errFalse
+	}
+	return nil
+}
+
+func (s *search) findBy(height uint64, prove func(offer) error) (_ *ledgerv1.Block, failure error) {
+	if _, listed := s.leaf(height); !listed && s.page != nil {
+		failure = archive.ErrHole
+	}
+	for offered, err := range s.offers(height) {
+		if err == nil {
+			err = prove(offered)
+		}
+		switch {
+		case err == nil:
+			s.proved, s.gave = offered.block, offered
+			return offered.block, nil
+		case errors.Is(err, archive.ErrHole) && !offered.pinned && !s.isSole(offered):
+			err = errFalse // Anybody can write a hole.
+		case errors.Is(err, errSilentSibling) && s.isDropped(s.span):
+			continue // The archive answers for these blocks, and a spare may be off for good.
+		}
+		failure, s.missed = worse(failure, err), s.missed || archive.IsLoss(err)
+	}
+	return nil, cmp.Or(s.ctx.Err(), failure, errNoCopy)
+}
+
+// worse returns the first of two failures that leaves a doubt, or else the first loss.
+func worse(first, second error) error {
+	if first == nil || archive.IsLoss(first) && second != nil && !archive.IsLoss(second) {
+		return second
+	}
+	return first
+}
+
+// verify checks a block's attestation, unless the rotation to its validators is lost.
+func (h *History) verify(block *ledgerv1.Block) error {
+	if h.config.Verify == nil {
+		return nil
+	}
+	switch err := h.config.Verify(block); {
+	case err == nil || errors.Is(err, ErrProofLost):
+		return nil
+	case errors.Is(err, errFetching) || errors.Is(err, store.ErrNoBlock):
+		return fmt.Errorf("its validators are not known yet: %s", err.Error())
+	default:
+		return fmt.Errorf("a copy has another attestation than the validators', so %w: %w", archive.ErrDamaged, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
@@ -17,11 +18,11 @@ import (
 // Since returns the first block that is no earlier than a time, or else the first that may be and is not indexed.
 func (h *History) Since(timeMs int64) (uint64, error) {
 	h.mu.Lock()
-	inOpen := firstOf(h.indexed) + countBefore(h.open.timesMs, timeMs)
-	unindexed := firstOf(h.indexed) + uint64(len(h.open.timesMs))
+	inOpen := catalog.FirstOf(h.indexed) + countBefore(h.open.TimesMs, timeMs)
+	unindexed := catalog.FirstOf(h.indexed) + uint64(len(h.open.TimesMs))
 	h.mu.Unlock()
 	height, err := h.index.firstSince(max(timeMs, 0))
-	if height == 0 && inOpen == unindexed && spanOf(unindexed) < h.archived.Load() && !h.holds(unindexed) {
+	if height == 0 && inOpen == unindexed && h.isDropped(catalog.SpanOf(unindexed)) {
 		return h.sinceBeyondIndex(unindexed, timeMs), err
 	}
 	return cmp.Or(height, inOpen), err
@@ -49,13 +50,12 @@ func (h *History) timeOf(height uint64) (timeMs int64, known bool) {
 	if block, err := h.local.Block(height); err == nil {
 		return block.GetTimeUnixMs(), true
 	}
-	span := spanOf(height)
-	manifest, err := h.pins.pinned(span)
-	if err != nil || len(manifest.Note) == 0 {
+	span := catalog.SpanOf(height)
+	whole, known := h.ownSummary(span)
+	if !known {
 		return 0, false
 	}
-	whole, err := decodeSummary(manifest.Note)
-	return whole.timesMs[height-firstOf(span)], err == nil
+	return whole.TimesMs[height-catalog.FirstOf(span)], true
 }
 
 // countBefore counts the blocks before the first that is no earlier than a time.
@@ -70,7 +70,7 @@ func timesKey(timeMs int64, span uint64) []byte { return key(timesKind, number(u
 
 func timeIn(timesKey []byte) int64 { return int64(binary.BigEndian.Uint64(timesKey[1:])) }
 
-func timesIn(value []byte) []int64 { return readTimes(new(codec.NewReader(value))) }
+func timesIn(value []byte) []int64 { return catalog.ReadTimes(new(codec.NewReader(value))) }
 
 func (x index) timesFrom(timeMs int64, use func(*pebble.Iterator)) error {
 	return x.between(timesKey(timeMs, 0), []byte{timesKind + 1}, use)
@@ -80,7 +80,7 @@ func (x index) timesFrom(timeMs int64, use func(*pebble.Iterator)) error {
 func (x index) firstSince(timeMs int64) (height uint64, err error) {
 	err = x.timesFrom(timeMs, func(entries *pebble.Iterator) {
 		if entries.First() {
-			height = firstOf(spanIn(entries.Key())) + countBefore(timesIn(entries.Value()), timeMs)
+			height = catalog.FirstOf(spanIn(entries.Key())) + countBefore(timesIn(entries.Value()), timeMs)
 		}
 	})
 	return height, err
@@ -94,7 +94,7 @@ func (x index) addTimes(batch *pebble.Batch, span uint64, timesMs []int64) error
 			latestMs = timeIn(entries.Key())
 		}
 	})
-	return errors.Join(err, batch.Set(timesKey(latestMs, span), appendTimes(nil, timesMs), nil))
+	return errors.Join(err, batch.Set(timesKey(latestMs, span), catalog.AppendTimes(nil, timesMs), nil))
 }
 
 // refileTimes mends, once, an index whose spans were filed under the time of their last block.

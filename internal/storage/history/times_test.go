@@ -9,16 +9,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
 // fallenChain is as a Cosmos chain that an earlier build restarted from exports. Its time falls within a span, at the
 // end of one, for more than a whole one, and in the open one.
 func fallenChain() []*ledgerv1.Block {
-	blocks, _ := drawChain(8*SpanBlocks + 50)
-	for _, height := range []int{SpanBlocks + 33, 3 * SpanBlocks, 8*SpanBlocks + 26} {
+	blocks, _ := drawChain(8*catalog.SpanBlocks + 50)
+	for _, height := range []int{catalog.SpanBlocks + 33, 3 * catalog.SpanBlocks, 8*catalog.SpanBlocks + 26} {
 		blocks[height].TimeUnixMs = 0
 	}
-	for _, block := range blocks[5*SpanBlocks-2 : 6*SpanBlocks+2] {
+	for _, block := range blocks[5*catalog.SpanBlocks-2 : 6*catalog.SpanBlocks+2] {
 		block.TimeUnixMs -= 100
 	}
 	return blocks
@@ -46,13 +47,13 @@ func TestAnEarlierIndexOfFallenTimesIsMended(t *testing.T) {
 	x, err := openIndex(config, slog.New(slog.DiscardHandler))
 	must(t, err)
 	must(t, x.db.DeleteRange([]byte{0}, []byte{0xff}, pebble.NoSync))
-	for span := range uint64(len(blocks) / SpanBlocks) {
+	for span := range uint64(len(blocks) / catalog.SpanBlocks) {
 		var timesMs []int64
-		for _, block := range blocks[firstOf(span) : lastOf(span)+1] {
+		for _, block := range blocks[catalog.FirstOf(span) : catalog.LastOf(span)+1] {
 			timesMs = append(timesMs, block.TimeUnixMs)
 		}
 		must(t, x.set(key(indexedKind, nil, span), nil))
-		must(t, x.set(key(timesKind, number(uint64(timesMs[SpanBlocks-1])), span), appendTimes(nil, timesMs)))
+		must(t, x.set(timesKey(timesMs[catalog.SpanBlocks-1], span), catalog.AppendTimes(nil, timesMs)))
 	}
 	must(t, x.sync())
 	must(t, x.db.Close())

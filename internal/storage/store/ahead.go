@@ -32,13 +32,13 @@ func (s *Store) WriteAhead(record *ledgerv1.Block) error {
 	return nil
 }
 
-// logBlock returns once a restart would find the block, and gives its plain size.
+// logBlock returns once a restart would find the block, and gives its weight.
 func (s *Store) logBlock(height uint64, record *ledgerv1.Block, writes *writes) (int, error) {
-	plain, err := s.log.append(height, record, writes.parts())
+	weight, err := s.log.append(height, record, writes)
 	if err != nil {
 		return 0, err
 	}
-	return plain, s.CheckPresent()
+	return weight, s.CheckPresent()
 }
 
 // readyLog prepares the log for the oldest unfinalized block, which must have this height, and returns its writes.

@@ -32,12 +32,6 @@ func (s *Store) CommitAttested(record, finished *ledgerv1.Block) error {
 
 // writeOnce adds the record's offset last. After a crash, a record that has none and is not in the log is ignored.
 func (s *Store) writeOnce(finished *ledgerv1.Block, writes *writes, recordBytes int) error {
-	if !s.raised {
-		if err := s.log.dir.setFormat(formatVersion, s.log.salt); err != nil {
-			return err
-		}
-		s.raised = true
-	}
 	last, frameBytes, err := s.history.write(finished)
 	if err != nil {
 		return err

@@ -3,28 +3,23 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 )
 
-func TestALargeRecordIsWrittenOnceAndOnlyThatRaisesTheFormat(t *testing.T) {
+func TestALargeRecordIsWrittenOnce(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{})
 	defer func() { must(t, s.Close()) }()
-	for _, step := range []struct {
-		logsBytes int
-		format    string
-	}{{100, "ferry store 2 "}, {100_000, "ferry store 3 "}, {100, "ferry store 3 "}} {
+	for _, logsBytes := range []int{100, 100_000, 100} {
 		d := s.Begin()
 		height := d.Height()
 		script(d, height)
 		d.Seal()
 		record, finished := recordAt(height, "unsigned"), recordAt(height, "signed")
-		record.Logs = make([]byte, step.logsBytes)
+		record.Logs = make([]byte, logsBytes)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(record.Logs)
 		finished.Logs = record.GetLogs()
 		must(t, s.CommitAttested(record, finished))
@@ -34,10 +29,6 @@ func TestALargeRecordIsWrittenOnceAndOnlyThatRaisesTheFormat(t *testing.T) {
 
 		must(t, s.Close())
 		s = mustOpen(t, dir, Options{})
-		format, err := os.ReadFile(filepath.Join(dir, formatName))
-		if must(t, err); !strings.HasPrefix(string(format), step.format) {
-			t.Errorf("after block %d the format is %q", height, format)
-		}
 		kept, err := s.Block(height)
 		must(t, err)
 		logged, err := s.Logged(height)

@@ -50,14 +50,14 @@ func (s *Store) rotateIfFull() error {
 // beginEpoch needs everything before the generation to be in the tables. The epoch can be read from a height on.
 func (s *Store) beginEpoch(memory *generation, height uint64) error {
 	if s.nextMemo == nil {
-		s.nextMemo = make(memo, s.options.GenerationBytes/memoShare+1)
+		s.nextMemo = s.newMemo(0)
 	}
 	pinned, err := s.tables.pin(s.nextMemo)
 	s.nextMemo = nil
 	if err != nil {
 		return err
 	}
-	next := &epoch{memory: memory, tables: pinned, earliest: height}
+	next := &epoch{memory: memory, tables: pinned, blocks: memory.blocks, earliest: height}
 	s.mu.Lock()
 	ended := s.epoch
 	s.epoch, s.height = next.hold(), height
@@ -87,7 +87,10 @@ func (s *Store) checkpointIfDue() {
 // hot records, and the segments of calls that have since settled. Nobody can miss those, because the
 // next generation is durable in the log, and stands in front of these tables for every reader.
 func (s *Store) checkpoint(e *epoch) error {
-	height := e.memory.start()
+	// What has been shed from these was superseded by both of the heights that are read below.
+	s.mu.Lock()
+	height, blocks := e.memory.start(), e.blocks
+	s.mu.Unlock()
 	attested, err := s.history.sync()
 	if err != nil {
 		return err
@@ -98,10 +101,11 @@ func (s *Store) checkpoint(e *epoch) error {
 		whole = min(whole, attested)
 	}
 	whole = max(whole, height)
-	blocks, last := e.memory.unsuperseded(whole)
+	last := e.memory.unsuperseded(whole)
 	staged := s.tables.stage()
 	defer staged.abandon()
-	s.nextMemo = e.tables.memo.clone()
+	s.nextMemo = s.newMemo(len(last))
+	e.tables.memo.copyTo(s.nextMemo)
 	err = e.tables.read(func(c *cursor) {
 		writes := sieve{old: c, staged: staged}
 		for key, value := range blocks.sorted(last) {
@@ -116,5 +120,5 @@ func (s *Store) checkpoint(e *epoch) error {
 	if err := staged.apply(mark{height: height, whole: whole}); err != nil {
 		return err
 	}
-	return s.log.trim(min(height, attested), s.keptLogBytes())
+	return s.log.trim(min(height, attested), s.keptLogBytes(), s.Height())
 }

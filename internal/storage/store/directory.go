@@ -20,10 +20,9 @@ const (
 	formatName = "format"
 
 	// formatVersion covers every file in the directory and the layout of keys in Pebble. A directory of one
-	// format is also one of the next. It keeps usualFormat, which the second release reads, until CommitAttested
-	// first leaves a record out of the log.
-	formatVersion = 3
-	usualFormat   = 2
+	// format is also one of the next. It has plainFormat until it has a journal.
+	formatVersion = 4
+	plainFormat   = 3
 	formatText    = "ferry store %d salt %08x\n"
 )
 
@@ -90,7 +89,7 @@ func (d directory) format() (version int, s salt, err error) {
 			return 0, 0, fmt.Errorf("%w: its %s file is missing", ErrCorrupt, formatName)
 		}
 		s = salt(rand.Uint32())
-		return usualFormat, s, d.setFormat(usualFormat, s)
+		return plainFormat, s, d.setFormat(plainFormat, s)
 	}
 	text, err := d.read(formatName)
 	if err != nil {

@@ -35,7 +35,7 @@ func (s *Store) Export(height uint64) (*Export, error) {
 			s.epoch.earliest, s.height)
 	}
 	s.exports.Add(1)
-	e := &Export{store: s, snapshot: &Snapshot{epoch: s.epoch.hold(), committed: height}}
+	e := &Export{store: s, snapshot: s.epoch.snapshot(height, nil)}
 	e.recent = sync.OnceValue(e.sortRecent)
 	return e, nil
 }
@@ -51,10 +51,7 @@ func (e *Export) Release() {
 
 func (e *Export) sortRecent() []write {
 	var recent []write
-	g := e.snapshot.epoch.memory
-	g.mu.RLock()
-	blocks := g.blocks[:e.Height()-g.base]
-	g.mu.RUnlock()
+	blocks := e.snapshot.blocks[:e.Height()-e.snapshot.epoch.memory.base]
 	for _, block := range slices.Backward(blocks) {
 		for key, value := range block.all() {
 			recent = append(recent, write{key, value})

@@ -114,5 +114,5 @@ func (h *history) removeForgotten() error {
 			}
 		}
 	}
-	return nil
+	return h.removeMendedBefore(h.all()[0].first)
 }

@@ -70,6 +70,21 @@ func (s salt) body(data []byte, height uint64) (body, rest []byte, ok bool) {
 	return body, rest, ok
 }
 
+// torn reports whether a tail that starts with a bad frame can be an unfinished write. Each frame is
+// synced before the next is begun, so a later header proves that this one was once whole.
+func (s salt) torn(tail []byte) bool {
+	if _, length, ok := s.header(tail); ok {
+		return length >= uint64(len(tail)-frameHeaderBytes)
+	}
+	for at := range tail {
+		// The checksum has only 32 bits, so in a long tail it could match by chance.
+		if height, length, ok := s.header(tail[at:]); ok && height>>40 == 0 && length>>40 == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // encoder encodes records without copying their large sections.
 type encoder struct{ buffer []byte }
 

@@ -14,6 +14,8 @@ type generation struct {
 	// one is open.
 	inherited int
 	weight    int // roughly the bytes of its own blocks in memory and in the log; for the writer alone
+	// dead are the large values that await shedding, oldest first. They are for the writer too.
+	dead []deaths
 
 	mu     sync.RWMutex
 	blocks blocks
@@ -42,6 +44,7 @@ func (g *generation) successor() *generation {
 	next := &generation{
 		base: g.start(), inherited: g.own(), blocks: slices.Clone(g.blocks[g.inherited:]),
 		slots: newSlots[version](slotsFor(g.keys * 2 / 3)), older: make([]version, 0, len(g.older)*5/4),
+		dead: g.inheritedDeaths(),
 	}
 	for _, v := range g.slots {
 		if v.tag != 0 && int(v.block) >= g.inherited {
@@ -57,15 +60,6 @@ func (g *generation) start() uint64 { return g.base + uint64(g.inherited) }
 
 // own counts its own blocks. It is for the writer.
 func (g *generation) own() int { return len(g.blocks) - g.inherited }
-
-// get reads a key as it was at a height, which is not below the start. It needs the lock.
-func (g *generation) get(tag uint32, key []byte, height uint64) (value []byte, found bool) {
-	p, found := g.asOf(*g.slot(tag, key), height)
-	if found {
-		_, value = g.blocks.write(p)
-	}
-	return value, found
-}
 
 // asOf goes back from a key's newest version to its last write by a height.
 func (g *generation) asOf(v version, height uint64) (write position, found bool) {
@@ -141,6 +135,7 @@ func (g *generation) supersede(newest version) {
 	if slot.tag == 0 {
 		g.keys++
 	} else {
+		g.noteDeath(slot.position)
 		g.older = append(g.older, *slot)
 		newest.previous = uint32(len(g.older))
 	}
@@ -174,12 +169,11 @@ func insert(slots []version, v version) {
 // height returns the height of its last block. It is for the writer.
 func (g *generation) height() uint64 { return g.base + uint64(len(g.blocks)) }
 
-// unsuperseded returns the inherited blocks, and those of their writes that are still their keys' last at a height
-// that has been added.
-func (g *generation) unsuperseded(height uint64) (blocks blocks, last []position) {
+// unsuperseded returns the inherited writes that are still their keys' last at a height that has been added.
+func (g *generation) unsuperseded(height uint64) (last []position) {
 	g.mu.RLock()
 	// If the slots are outgrown meanwhile, these still have every version up to that height.
-	blocks, slots, last := g.blocks[:g.inherited], g.slots, make([]position, 0, g.keys/2)
+	slots, last := g.slots, make([]position, 0, g.keys/2)
 	g.mu.RUnlock()
 	for piece := range slices.Chunk(slots, 16*groupKeys) {
 		g.mu.RLock()
@@ -190,5 +184,5 @@ func (g *generation) unsuperseded(height uint64) (blocks blocks, last []position
 		}
 		g.mu.RUnlock()
 	}
-	return blocks, last
+	return last
 }

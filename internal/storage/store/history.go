@@ -200,6 +200,11 @@ func (h *history) read(height uint64) (*ledgerv1.Block, error) {
 	for _, r := range slices.Backward(h.all()) {
 		if r.first <= height && height <= r.height.Load() {
 			record, err := r.read(height)
+			if err != nil {
+				if mended := h.readMended(height); mended != nil {
+					return mended, nil
+				}
+			}
 			if errors.Is(err, ErrCorrupt) {
 				r.damaged.Store(true)
 			}

@@ -1,5 +1,10 @@
 package store
 
+import "time"
+
+// JournalHeights is for how many committed blocks the journal's entries can be read.
+const JournalHeights = 16
+
 const (
 	// defaultGenerationBytes holds about 15,000 calls. A longer generation lets more short-lived
 	// keys die before they reach Pebble, but two are in memory at a time.
@@ -25,6 +30,11 @@ const (
 	writeOverheadBytes = 32
 	blockOverheadBytes = 1 << 10
 
+	// A block's state can be exported for exportWithin after the next block, unless a generation ends. After that, the
+	// large values that have been deleted leave memory, leastShedBytes or more at a time.
+	exportWithin   = 2 * time.Second
+	leastShedBytes = 256 << 10
+
 	// maxWritesBytes keeps an offset into a block's writes within 32 bits.
 	maxWritesBytes = 1<<32 - 1
 
@@ -38,6 +48,8 @@ const (
 	directBytes       = 1 << 20
 	directBufferBytes = 2 << 20
 	pageBytes         = 64 << 10
+	// gatherBytes stays in the processor's cache while the parts of a smaller frame pass through it.
+	gatherBytes = 64 << 10
 	// compressedBytes is the size from which a frame is compressed, in pieces of up to pieceBytes.
 	// A piece stays plain unless it shrinks by one part in leastSaving, and so does a sample of a long one.
 	compressedBytes = 1 << 10
@@ -49,6 +61,20 @@ const (
 	onceBytes = 32 << 10
 	// keptBufferBytes bounds a buffer that is kept for the next record.
 	keptBufferBytes = 4 << 20
+
+	// journalBytes is the size at which the journal begins a new file. Files are deleted at checkpoints, so one
+	// journalWeightShare-th of the transactions counts towards a generation.
+	journalBytes       = 16 << 20
+	journalWeightShare = 16
+	// The log looks for quotes in the parts of an entry that have leastSourceBytes, by a word at each anchorBytes. It
+	// finds nearly every payload that is three times as long as that.
+	leastSourceBytes = 512
+	anchorBytes      = 128
+	leastQuoteBytes  = 128
+	// A quote costs as much CPU as writing worthyQuoteBytes does. A block stops looking once its quotes have fallen
+	// short of that by quoteCreditBytes in all.
+	worthyQuoteBytes = 768
+	quoteCreditBytes = 32 << 10
 
 	// mergeFactor is how many times larger a file of keys becomes when it is merged. A larger one
 	// writes each key fewer times, and leaves more files to look in.
@@ -82,9 +108,12 @@ const (
 	levelZeroThreshold = 16
 	// tableCacheBytes holds the filters and indexes of about 20 million keys.
 	tableCacheBytes = 32 << 20
-	// A memo has a slot for each memoShare bytes of a generation: 65,000, which hold 64 MiB at the very most.
-	memoShare    = 192
-	maxMemoBytes = 1 << 10
+	// A memo grows with the tables, whose records take at least leastRecordBytes. It stops at a slot for each
+	// memoShare bytes of a generation: 65,000, which hold 64 MiB at the very most.
+	leastMemoSlots   = 1 << 10
+	leastRecordBytes = 32
+	memoShare        = 192
+	maxMemoBytes     = 1 << 10
 	// maxIdleCursors bounds the Pebble iterators that an epoch keeps for its next readers.
 	maxIdleCursors = 4
 )

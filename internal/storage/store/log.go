@@ -22,6 +22,7 @@ const (
 // by starting a new file, and nothing that was synced is ever changed.
 type blockLog struct {
 	writer
+	journal *journal
 	// file is nil from Open until the next block is written.
 	file vfs.File
 	name string
@@ -36,11 +37,28 @@ type blockLog struct {
 type loggedBlock struct {
 	height         uint64
 	record, writes []byte
+	// quoted says that the writes still lack what they quote from the journal.
+	quoted bool
 }
 
+// quotedBit is set in the record's length if the writes have quotes.
+const quotedBit = 1 << 31
+
 func splitLogged(height uint64, body []byte) loggedBlock {
-	split := 4 + binary.BigEndian.Uint32(body)
-	return loggedBlock{height: height, record: body[4:split], writes: body[split:]}
+	head := binary.BigEndian.Uint32(body)
+	split := 4 + head&^quotedBit
+	return loggedBlock{height: height, record: body[4:split], writes: body[split:], quoted: head&quotedBit != 0}
+}
+
+// complete puts in what a block's writes quote.
+func (l *blockLog) complete(block *loggedBlock) (err error) {
+	if block.quoted {
+		if block.writes, err = l.journal.unquoted(block.writes); err != nil {
+			return fmt.Errorf("block %d: %w", block.height, err)
+		}
+		block.quoted = false
+	}
+	return nil
 }
 
 func logName(first uint64) string { return numberedName(logPrefix, first) }
@@ -72,22 +90,29 @@ func (l *blockLog) trimmed() uint64 {
 	return l.firsts[0] - 1
 }
 
-// append writes and syncs one block, and returns its plain size. The record is nil if the history has it, synced.
-func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes [][]byte) (int, error) {
+// append writes and syncs one block, and returns its weight. The record is nil if the history has it, synced.
+func (l *blockLog) append(height uint64, record *ledgerv1.Block, writes *writes) (int, error) {
 	const recordAt = frameHeaderBytes + 4
 	parts, err := l.encoder.encode(recordAt, record)
 	if err != nil {
 		return 0, err
 	}
-	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], uint32(sizeOf(parts)-recordAt))
-	parts = append(parts, writes...)
-	plain := sizeOf(parts)
+	head, logged, sources := uint32(sizeOf(parts)-recordAt), writes.parts(), l.journal.take(height)
+	weight := sizeOf(parts) + sizeOf(logged)
+	for _, s := range sources {
+		weight += len(s.bytes) / journalWeightShare
+	}
+	if quoted := l.journal.quoted(writes, sources); quoted != nil {
+		head, logged = head|quotedBit, quoted
+	}
+	binary.BigEndian.PutUint32(parts[0][frameHeaderBytes:], head)
+	parts = append(parts, logged...)
 	size, err := l.write(l.name, l.file, l.size, height, parts)
 	if err != nil {
 		return 0, err
 	}
 	l.size += int64(size)
-	return plain, l.file.SyncData()
+	return weight, l.file.SyncData()
 }
 
 func (l *blockLog) close() error {
@@ -100,38 +125,48 @@ func (l *blockLog) close() error {
 }
 
 // trim retires the files that hold nothing after a height. Up to keepBytes of the newest are kept for other nodes.
-func (l *blockLog) trim(height uint64, keepBytes int64) error {
+// It then deletes the files of the journal that neither they nor a store of so many blocks need.
+func (l *blockLog) trim(height uint64, keepBytes int64, blocks uint64) error {
+	first, err := l.retire(height, keepBytes)
+	if err != nil {
+		return err
+	}
+	return l.journal.trim(blocks, first)
+}
+
+// retire returns the first height of the files that are left.
+func (l *blockLog) retire(height uint64, keepBytes int64) (oldest uint64, err error) {
 	l.naming.Lock()
 	defer l.naming.Unlock()
 	for len(l.firsts) > 1 && l.firsts[1] <= height+1 {
 		first := l.firsts[0]
 		if err := l.dir.fs.Rename(l.dir.join(logName(first)), l.dir.join(numberedName(keptPrefix, first))); err != nil {
-			return err
+			return 0, err
 		}
 		l.firsts = l.firsts[1:]
 		// Otherwise a crash could bring back this file without the next, and leave a gap.
 		if err := l.dir.sync(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	kept, err := l.dir.numbered(keptPrefix)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	oldest = l.firsts[0]
 	for _, first := range slices.Backward(kept) {
 		path := l.dir.join(numberedName(keptPrefix, first))
 		info, err := l.dir.fs.Stat(path)
 		if err != nil {
-			return err
+			return 0, err
 		}
-		keepBytes -= info.Size()
-		if keepBytes <= 0 {
-			if err := l.dir.fs.Remove(path); err != nil {
-				return err
-			}
+		if keepBytes -= info.Size() + l.journal.quotedBytes(first, oldest); keepBytes > 0 {
+			oldest = first
+		} else if err := l.dir.fs.Remove(path); err != nil {
+			return 0, err
 		}
 	}
-	return nil
+	return oldest, nil
 }
 
 // read returns the consecutive blocks of all the files.
@@ -151,7 +186,7 @@ func (l *blockLog) read(pending *repairs) ([]loggedBlock, error) {
 		for height := first; last || height < l.firsts[i+1]; height++ {
 			body, rest, ok := l.salt.body(tail, height)
 			if !ok {
-				if last && l.torn(tail) {
+				if last && l.salt.torn(tail) {
 					break
 				}
 				return nil, fmt.Errorf("%w: block %d in %s is damaged or missing", ErrCorrupt, height, name)
@@ -163,19 +198,4 @@ func (l *blockLog) read(pending *repairs) ([]loggedBlock, error) {
 		pending.add(l.dir.join(name), data[:l.size], 0)
 	}
 	return blocks, nil
-}
-
-// torn reports whether a tail that starts with a bad frame can be an unfinished write. Each frame is
-// synced before the next is begun, so a later header proves that this one was once whole.
-func (l *blockLog) torn(tail []byte) bool {
-	if _, length, ok := l.salt.header(tail); ok {
-		return length >= uint64(len(tail)-frameHeaderBytes)
-	}
-	for at := range tail {
-		// The checksum has only 32 bits, so in a long tail it could match by chance.
-		if height, length, ok := l.salt.header(tail[at:]); ok && height>>40 == 0 && length>>40 == 0 {
-			return false
-		}
-	}
-	return true
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,6 +97,11 @@ func (l *blockLog) readChange(file vfs.File, at int64, size int, height uint64) 
 		return Change{}, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, height)
 	}
 	block := splitLogged(height, body)
+	if err := l.complete(&block); errors.Is(err, fs.ErrNotExist) {
+		return Change{}, ErrNoBlock // The journal has been trimmed since this file was.
+	} else if err != nil {
+		return Change{}, err
+	}
 	if len(block.record) == 0 {
 		return Change{Writes: block.writes}, nil
 	}

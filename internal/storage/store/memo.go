@@ -41,15 +41,21 @@ func (m memo) put(tag uint32, key, value []byte) {
 	m.slot(tag).Store(known)
 }
 
-// clone returns the start of a memo for the next tables. Every write that makes those must go through update.
-func (m memo) clone() memo {
-	next := make(memo, len(m))
+// newMemo returns an empty one that suits the tables once they have so many more keys.
+func (s *Store) newMemo(more int) memo {
+	keys := int(s.tables.bytes.Load())/leastRecordBytes + more
+	return make(memo, min(max(leastMemoSlots, slotsFor(4*keys)), s.options.GenerationBytes/memoShare+1))
+}
+
+// copyTo starts a memo for the next tables. Every write that makes those must go through update.
+func (m memo) copyTo(next memo) {
 	for i := range m {
-		if known := m[i].Load(); known != nil {
+		if known := m[i].Load(); known != nil && len(next) == len(m) {
 			next[i].Store(known)
+		} else if known != nil {
+			next.slot(tagOf(known.key)).Store(known)
 		}
 	}
-	return next
 }
 
 func (m memo) update(key, value []byte) {

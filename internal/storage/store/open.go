@@ -19,6 +19,7 @@ func Open(path string, options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.GenerationBytes = cmp.Or(options.GenerationBytes, defaultGenerationBytes)
 	options.onceBytes = cmp.Or(options.onceBytes, onceBytes)
+	options.journalBytes = cmp.Or(options.journalBytes, journalBytes)
 	dir := directory{options.FS, path}
 	if err := dir.make(); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
@@ -27,10 +28,12 @@ func Open(path string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s (is another process using it?): %w", path, err)
 	}
+	journal := &journal{writer: writer{dir: dir}}
 	s := &Store{
 		options:       options,
 		lock:          lock,
-		log:           &blockLog{writer: writer{dir: dir}},
+		log:           &blockLog{writer: writer{dir: dir}, journal: journal},
+		journal:       journal,
 		spare:         new(workspace),
 		checkpointing: make(chan struct{}),
 		failed:        make(chan struct{}),
@@ -48,15 +51,15 @@ func (s *Store) recover(dir directory) error {
 	if err != nil {
 		return err
 	}
-	s.log.salt = salt
+	s.log.salt, s.journal.salt = salt, salt
 	pending := &repairs{dir: dir}
 	m, blocks, err := s.check(dir, pending)
 	if err != nil {
 		return err
 	}
 
-	if version < usualFormat {
-		if err := dir.setFormat(usualFormat, salt); err != nil {
+	if version < plainFormat {
+		if err := dir.setFormat(plainFormat, salt); err != nil {
 			return err
 		}
 	}
@@ -116,6 +119,14 @@ func (s *Store) check(dir directory, pending *repairs) (m mark, blocks []loggedB
 		return m, nil, fmt.Errorf("%w: block %d was attested, but the log ends at %d", ErrCorrupt, s.Attested(),
 			s.height)
 	}
+	if err := s.journal.recover(s.height, pending); err != nil {
+		return m, nil, err
+	}
+	for i := m.height - trimmed; i < uint64(len(blocks)); i++ {
+		if err := s.log.complete(&blocks[i]); err != nil {
+			return m, nil, err
+		}
+	}
 	s.unattested, err = recordsOf(blocks[s.Attested()-trimmed:])
 	return m, blocks[m.height-trimmed:], err
 }
@@ -143,6 +154,6 @@ func (s *Store) replay(m mark, blocks []loggedBlock) error {
 	for _, block := range blocks {
 		s.epoch.memory.add(readLayer(block.writes), len(block.record)+len(block.writes))
 	}
-	s.overdue = s.fullness() >= 1
+	s.epoch.blocks, s.overdue = s.epoch.memory.blocks, s.fullness() >= 1
 	return nil
 }

@@ -74,7 +74,7 @@ func (s *Store) findNeeded() error {
 
 func (s *Store) needed() ([]string, error) {
 	dir := s.log.dir
-	paths := []string{dir.join(formatName)}
+	paths := append(s.journal.paths(), dir.join(formatName))
 	s.log.naming.Lock()
 	for _, first := range s.log.firsts {
 		paths = append(paths, dir.join(logName(first)))

@@ -305,8 +305,8 @@ func TestDamagedTableIsNeverReadAsState(t *testing.T) {
 
 func TestLaterFormatIsRefused(t *testing.T) {
 	dir, _, _ := filled(t)
-	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 4\n") })
-	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 4") {
+	edit(t, filepath.Join(dir, formatName), func([]byte) []byte { return []byte("ferry store 5\n") })
+	if _, err := Open(dir, Options{}); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Fatalf("got %v", err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 type epoch struct {
 	memory *generation
 	tables *pinnedTables
+	// blocks are the generation's committed ones, for new snapshots. The store's lock guards them, and earliest.
+	blocks blocks
 	// earliest is the first height whose state is whole here.
 	earliest uint64
 	holders  atomic.Int64
@@ -30,8 +32,14 @@ func (e *epoch) release() {
 // Snapshot is the state after one block. It is safe for concurrent use, and must be released once.
 type Snapshot struct {
 	epoch     *epoch
+	blocks    blocks
 	committed uint64
 	pending   []*layer
+}
+
+// snapshot needs the store's lock.
+func (e *epoch) snapshot(committed uint64, pending []*layer) *Snapshot {
+	return &Snapshot{epoch: e.hold(), blocks: e.blocks, committed: committed, pending: pending}
 }
 
 // Height returns the height of the block.
@@ -53,7 +61,7 @@ func (s *Snapshot) get(tag uint32, key []byte) []byte {
 // Release lets go of the memory and files that the snapshot holds. Values read from it stay valid.
 func (s *Snapshot) Release() {
 	s.epoch.release()
-	s.epoch, s.pending = nil, nil
+	s.epoch, s.blocks, s.pending = nil, nil, nil
 }
 
 // fromMemory needs the generation's lock.
@@ -63,7 +71,12 @@ func (s *Snapshot) fromMemory(tag uint32, key []byte) (value []byte, found bool)
 			return value, true
 		}
 	}
-	return s.epoch.memory.get(tag, key, s.committed)
+	memory := s.epoch.memory
+	p, found := memory.asOf(*memory.slot(tag, key), s.committed)
+	if found {
+		_, value = s.blocks.write(p)
+	}
+	return value, found
 }
 
 func (s *Snapshot) fromTables(tag uint32, key []byte) (value []byte) {
@@ -76,4 +89,13 @@ func (s *Snapshot) fromTables(tag uint32, key []byte) (value []byte) {
 	}
 	tables.memo.put(tag, key, value)
 	return value
+}
+
+// View lends the state after the last committed block, and fails if that cannot be read.
+func (s *Store) View(use func(kv.Reader)) (err error) {
+	defer kv.Catch(&err)
+	state := s.Final()
+	defer state.Release()
+	use(state)
+	return nil
 }

@@ -4,7 +4,8 @@
 // an unfinalized block, which lives in memory and which Discard can take back. Commit makes the
 // oldest such block durable with one synced append to the log. Attest adds its finished record to
 // the history. Committed writes collect in memory and reach Pebble in large sorted tables, in the
-// background; the log is deleted behind them.
+// background; the log is deleted behind them. An engine that must sync something of a block before it can commit
+// the block gives that to Journal.
 //
 // Invariants:
 //   - A block for which Commit returned survives any crash, and a block survives whole or not at all.
@@ -24,10 +25,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 var (
@@ -48,8 +51,8 @@ type Options struct {
 	GenerationBytes int
 
 	// These are set by tests.
-	runBytes  int64
-	onceBytes int
+	runBytes, journalBytes int64
+	onceBytes              int
 }
 
 // Store is one open data directory.
@@ -57,12 +60,11 @@ type Store struct {
 	options Options
 	lock    io.Closer
 	log     *blockLog
+	journal *journal
 	ahead   writtenAhead
 	history *history
 	tables  *tables
 	seen    seenDirectories
-	// raised says that this process has given the directory the newest format.
-	raised bool
 
 	spare      *workspace // lent to each draft in turn
 	unattested []*ledgerv1.Block
@@ -97,14 +99,14 @@ func (s *Store) Height() uint64 {
 func (s *Store) Final() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &Snapshot{epoch: s.epoch.hold(), committed: s.height}
+	return s.epoch.snapshot(s.height, nil)
 }
 
 // Tip returns the state after the last sealed block, committed or not.
 func (s *Store) Tip() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &Snapshot{epoch: s.epoch.hold(), committed: s.height, pending: s.pending}
+	return s.epoch.snapshot(s.height, s.pending)
 }
 
 // Discard takes back the newest n unfinalized blocks. No draft may be open, and none of the n may
@@ -137,12 +139,13 @@ func (s *Store) commitOldest(loggedBytes int, alongside func()) {
 	s.mu.Lock()
 	s.height++
 	alongside()
-	s.pending = slices.Clone(s.pending[1:])
+	s.epoch.blocks, s.pending = s.epoch.memory.blocks, slices.Clone(s.pending[1:])
 	s.mu.Unlock()
+	s.shed(time.Now())
 }
 
 // Attest adds the finished record of the next committed block to the history. It does not sync: a
-// crash may hand the block back through Unattested.
+// crash may hand the block back through Unattested. A rotation is synced, since its signers then delete their keys.
 func (s *Store) Attest(record *ledgerv1.Block) error {
 	if err := s.Err(); err != nil {
 		return err
@@ -151,7 +154,11 @@ func (s *Store) Attest(record *ledgerv1.Block) error {
 	if next := s.Attested() + 1; height != next || height > s.Height() {
 		return fmt.Errorf("attest block %d: block %d is next, and %d are committed", height, next, s.Height())
 	}
-	if err := s.history.append(record); err != nil {
+	err := s.history.append(record)
+	if err == nil && slices.ContainsFunc(record.GetStatements(), route.RotationTopic.Matches) {
+		_, err = s.history.sync()
+	}
+	if err != nil {
 		return s.fail(fmt.Errorf("record block %d: %w", height, err))
 	}
 	s.checkpointIfDue()
@@ -195,6 +202,9 @@ func (s *Store) Err() error {
 	}
 }
 
+// Fail stops the store as a failed write of its own does.
+func (s *Store) Fail(err error) { _ = s.fail(err) }
+
 func (s *Store) fail(err error) error {
 	s.failOnce.Do(func() {
 		s.failure = err
@@ -217,5 +227,5 @@ func (s *Store) Close() error {
 	if s.history != nil {
 		err = errors.Join(err, s.history.close())
 	}
-	return errors.Join(err, s.log.close(), s.lock.Close())
+	return errors.Join(err, s.log.close(), s.journal.close(), s.lock.Close())
 }

@@ -190,7 +190,7 @@ func TestCheckpointOrdersAnyKeys(t *testing.T) {
 		}
 		g := newGeneration(0)
 		g.add(readLayer(writes), 0)
-		blocks, last := g.successor().unsuperseded(1)
+		blocks, last := g.blocks, g.successor().unsuperseded(1)
 		for key := range blocks.sorted(last) {
 			got = append(got, string(key))
 		}

@@ -4,6 +4,7 @@
 package brokertest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
@@ -52,8 +53,8 @@ type Spec struct {
 	Name string
 	// Services maps a name to its handlers. Every ledger also has "echo" and "worker". Anyone may call.
 	Services map[string]contract.Contract
-	// FirstRules starts the ledger as one whose genesis names no rules. By default it has the newest.
-	FirstRules bool
+	// Rules are those of its genesis. By default it has the newest.
+	Rules uint32
 }
 
 // Ledger is one broker with its state and history.
@@ -112,9 +113,7 @@ func New(t testing.TB, terms registry.Terms, specs ...Spec) []*Ledger {
 			Admin: public(Key("admin")), Root: root,
 			Gateways: []registry.Node{{Name: "gateway", Key: public(Key("gateway"))}},
 		}
-		if !spec.FirstRules {
-			genesis.Versions.Rules = broker.NewestRules
-		}
+		genesis.Versions.Rules = cmp.Or(spec.Rules, broker.NewestRules)
 		for _, peer := range specs {
 			if _, root := Validators(peer.Name); peer.Name != spec.Name {
 				genesis.Peers = append(genesis.Peers,
@@ -173,6 +172,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 		l.Env.Time = l.View().BlockTime(l.Env.Time.UnixMilli(), l.Env.Clock, l.Env.Interval)
 	}
 	root := l.View().Registry().Root
+	checkMoved := l.watchReceivers()
 	var written []string
 	making := l.Broker.Begin(noting{l.State, &written}, l.Env)
 	block := Block{TimeMs: l.Env.Time.UnixMilli()}
@@ -188,6 +188,7 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 	}
 	block.Output = making.End()
 	block.Written = written
+	checkMoved()
 	header := quorum.Header{
 		Height: l.Env.Height, TimeMs: l.Env.Time.UnixMilli(), Commitment: route.Commit(block.Statements).Root(),
 	}

@@ -43,6 +43,7 @@ func checkRoles(s *session) {
 			"Lookup":   errorOf(c.Lookup(s.ctx, &ledgerv1.LookupRequest{})),
 			"Pairs":    errorOf(c.Pairs(s.ctx, &ledgerv1.PairsRequest{})),
 			"Held":     errorOf(c.Held(s.ctx, &ledgerv1.HeldRequest{})),
+			"Pending":  errorOf(c.Pending(s.ctx, &ledgerv1.PendingRequest{})),
 			"Routes":   errorOf(c.Routes(s.ctx, &ledgerv1.RoutesRequest{})),
 			"Inbox":    errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
 			"Registry": errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
@@ -51,7 +52,7 @@ func checkRoles(s *session) {
 	}
 	forRelays := strings.Fields("Carry ReadRoute Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence")
+		"Query Evidence Pending")
 	for _, caller := range []struct {
 		name    string
 		client  *ledger.Client

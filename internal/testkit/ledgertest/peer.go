@@ -42,6 +42,8 @@ func (w *World) NewPeer(t *testing.T, name string, root route.TrustRoot) *Peer {
 	})
 	genesis := w.members()
 	genesis.Root, genesis.Peers = rootOf(p.validator), []registry.Peer{w.peer(w.Ledger, root)}
+	// Under these rules it sends no greeting, so each of its calls is one segment.
+	genesis.Versions.Rules = broker.OldestRules
 	must(t, p.broker.Genesis(p.state, genesis))
 	p.ReplaceKey()
 	return p

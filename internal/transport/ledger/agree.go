@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/internal/network/light"
 )
 
 const (
@@ -18,15 +20,6 @@ const (
 	// Nodes that differ are asked again after pauses that double from firstRetry, so many times.
 	maxRounds = 8
 )
-
-// namesOf has each node once. One that is moving is listed at both its addresses.
-func namesOf(nodes []Node) map[string]bool {
-	names := map[string]bool{}
-	for _, node := range nodes {
-		names[node.Name] = true
-	}
-	return names
-}
 
 // A question is put to the nodes until enough of them answer alike.
 type question[Answer any] struct {
@@ -62,8 +55,25 @@ type hearing[Answer any] struct {
 	kept []testimony[Answer]
 }
 
-// agree returns the answers of the first nodes that are enough to believe, or the refusal that enough have given.
+// agree returns the answers of the first nodes that are enough to believe, or the refusal that enough have given. An
+// answer may be long in coming, so their set must be in office after it too.
 func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]Answer, error) {
+	before, err := c.Seats(ctx)
+	for err == nil {
+		agreed, failure := hear(ctx, c, q)
+		if ctx.Err() != nil && failure != nil {
+			return nil, failure
+		}
+		var after light.Set
+		if after, err = c.Seats(ctx); err == nil && after.Root.Equal(before.Root) {
+			return agreed, failure
+		}
+		before = after
+	}
+	return nil, err
+}
+
+func hear[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]Answer, error) {
 	count := len(c.nodes)
 	h := hearing[Answer]{
 		question: q, client: c, waiting: make([]bool, count), heard: make([]bool, count),
@@ -77,6 +87,7 @@ func agree[Answer any](ctx context.Context, c *Client, q question[Answer]) ([]An
 	ask := func(node int) {
 		h.waiting[node] = true
 		asking.Go(func() {
+			c.meet(ctx, node)
 			answer, err := q.ask(ctx, node)
 			testimonies <- testimony[Answer]{node, answer, err}
 		})
@@ -159,66 +170,65 @@ func (h *hearing[Answer]) take(t testimony[Answer]) ([]Answer, error) {
 	return nil, nil
 }
 
-// lack counts the nodes that have answered or given the refusal that is lacking, and those that still may.
-func (h *hearing[Answer]) lack() (replied, awaited int, refusal error) {
+func (h *hearing[Answer]) hasAnswered(node int) bool { return h.heard[node] }
+
+// awaited counts the nodes that have yet to reply. Any of them may prove to have a seat.
+func (h *hearing[Answer]) awaited() (count int) {
 	for node, failure := range h.failures {
-		switch {
-		case h.heard[node]:
-			replied++
-		case failure == nil:
-			awaited++
-		case connect.CodeOf(failure) == h.lacking:
-			replied, refusal = replied+1, failure
+		if !h.heard[node] && failure == nil {
+			count++
 		}
 	}
-	return replied, awaited, refusal
+	return count
+}
+
+// lack counts the seats that have answered or given the refusal that is lacking, and the nodes that still may.
+func (h *hearing[Answer]) lack() (replied, awaited int, refusal error) {
+	set := h.client.trust.Set()
+	replied = h.client.count(func(node int) bool {
+		failure := h.failures[node]
+		lacks := failure != nil && connect.CodeOf(failure) == h.lacking && set.Holds(h.client.nodes[node].Name)
+		if lacks {
+			refusal = failure
+		}
+		return lacks || h.heard[node]
+	})
+	return replied, h.awaited(), refusal
 }
 
 // hopeless reports that too few nodes are left to agree, on an answer or on a refusal.
 func (h *hearing[Answer]) hopeless() bool {
-	answered, refused, awaited := 0, 0, 0
-	for node, failure := range h.failures {
-		switch {
-		case h.heard[node]:
-			answered++
-		case failure == nil:
-			awaited++
-		case Refusal(failure):
-			refused++
-		}
-	}
-	tooFewAnswers := answered+awaited < h.client.Witnesses()
-	return tooFewAnswers && (awaited == 0 || refused+awaited < h.client.Witnesses())
+	c, awaited := h.client, h.awaited()
+	refused := c.count(func(node int) bool { return Refusal(h.failures[node]) })
+	tooFewAnswers := c.count(h.hasAnswered)+awaited < c.Witnesses()
+	return tooFewAnswers && (awaited == 0 || refused+awaited < c.Witnesses())
 }
 
-// bearOut keeps an answer, and returns it with those like it if they are enough.
+// bearOut keeps an answer, and returns it with those like it if they are from enough seats.
 func (h *hearing[Answer]) bearOut(t testimony[Answer]) []Answer {
 	var nodes []int
 	var answers []Answer
-	names := map[string]bool{}
+	var names []string
+	set := h.client.trust.Set()
 	h.kept = append(h.kept[max(0, len(h.kept)-2*len(h.heard)):], t)
 	for i, kept := range h.kept {
-		name := h.client.nodes[kept.node].Name
-		if !names[name] && (i == len(h.kept)-1 || h.alike(kept.answer, t.answer)) {
-			nodes, answers, names[name] = append(nodes, kept.node), append(answers, kept.answer), true
+		with := append(names, h.client.nodes[kept.node].Name)
+		if set.Count(with...) > len(names) && (i == len(h.kept)-1 || h.alike(kept.answer, t.answer)) {
+			nodes, answers, names = append(nodes, kept.node), append(answers, kept.answer), with
 		}
 	}
-	if len(nodes) < h.client.Witnesses() {
+	if len(nodes) < set.Enough() {
 		return nil
 	}
 	h.prompt.Store(&nodes)
 	return answers
 }
 
-// refusers counts the nodes that have refused as err does. Each may word it in its own way.
+// refusers counts the seats that have refused as err does. Each may word it in its own way.
 func (h *hearing[Answer]) refusers(err error) int {
-	names := map[string]bool{}
-	for node, failure := range h.failures {
-		if Refusal(failure) && connect.CodeOf(failure) == connect.CodeOf(err) {
-			names[h.client.nodes[node].Name] = true
-		}
-	}
-	return len(names)
+	return h.client.count(func(node int) bool {
+		return Refusal(h.failures[node]) && connect.CodeOf(h.failures[node]) == connect.CodeOf(err)
+	})
 }
 
 // refusersNeeded asks more of a loss, since a sound node may lack a block that others still have.
@@ -232,12 +242,7 @@ func (c *Client) refusersNeeded(err error) int {
 // worthAsking lists the idle nodes whose next answer may settle the question: all that have not refused, if enough
 // have answered and differ, and otherwise those that failed and might yet bear an answer out.
 func (h *hearing[Answer]) worthAsking() (nodes []int) {
-	answered := 0
-	for _, heard := range h.heard {
-		if heard {
-			answered++
-		}
-	}
+	answered := h.client.count(h.hasAnswered)
 	differ := answered >= h.client.Witnesses()
 	for node, failure := range h.failures {
 		if !h.waiting[node] && !Refusal(failure) && (differ || answered > 0 && failure != nil) {
@@ -255,6 +260,8 @@ func (h *hearing[Answer]) verdict() error {
 			why = fmt.Errorf("%w; %s: %.200s", why, name, failure.Error())
 		} else if h.waiting[node] && !h.heard[node] {
 			why = fmt.Errorf("%w; %s: %w", why, name, errSilent)
+		} else if h.heard[node] && !h.client.trust.Set().Holds(name) {
+			why = fmt.Errorf("%w; %s has no seat", why, name)
 		}
 	}
 	return why

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,10 +17,13 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
-	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A witness is a node that says what a test tells it to.
@@ -29,6 +33,7 @@ type witness struct {
 	say   func(ctx context.Context) (uint64, string, error)
 	found *ledgerv1.FindResponse
 	asked atomic.Int32
+	off   bool
 }
 
 func says(height uint64, content string) *witness {
@@ -36,7 +41,10 @@ func says(height uint64, content string) *witness {
 }
 
 func refuses(code connect.Code) *witness {
-	return &witness{say: func(context.Context) (uint64, string, error) { return 0, "", connect.NewError(code, "no") }}
+	return &witness{
+		say: func(context.Context) (uint64, string, error) { return 0, "", connect.NewError(code, "no") },
+		off: code == connect.CodeUnavailable,
+	}
 }
 
 func withholds() *witness {
@@ -63,8 +71,55 @@ func (w *witness) Find(context.Context, *ledgerv1.FindRequest) (*ledgerv1.FindRe
 	return w.found, nil
 }
 
-// serve runs nodes of a ledger with so many validators, until the test ends.
-func serve[H ledgerv1connect.LedgerServiceHandler](t *testing.T, validators int, handlers ...H) (nodes []ledger.Node) {
+// A seat is what a node says of the validators. One with no root has no such service.
+type seat struct {
+	root      route.TrustRoot
+	key       ed25519.PrivateKey
+	rotations [][]byte
+	holder    identity.PublicKey
+	// node fails in its place, if it is down.
+	node ledgerv1connect.LedgerServiceHandler
+}
+
+func (s seat) Office(_ context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+	if off, can := s.node.(interface{ isOff() bool }); can && off.isOff() {
+		return nil, connect.NewError(connect.CodeUnavailable, "off")
+	}
+	answer := &lightv1.OfficeResponse{Height: 1, Root: s.root.Encode()}
+	if s.key != nil {
+		answer.Proofs = [][]byte{identity.ProvePossession(s.key, s.holder)}
+	}
+	if request.After == 0 {
+		answer.Rotations = s.rotations
+	}
+	return answer, nil
+}
+
+func (w *witness) isOff() bool { return w.off }
+
+// newSeats returns those of so many validators, and then of spares.
+func newSeats(validators, nodes int) []seat {
+	seats := make([]seat, max(validators, nodes))
+	var keys []ed25519.PublicKey
+	for i := range validators {
+		seats[i].key = identity.NewKey()
+		keys = append(keys, seats[i].key.Public().(ed25519.PublicKey))
+	}
+	for i := 0; validators > 0 && i < len(seats); i++ {
+		seats[i].root = comet.Root(keys)
+	}
+	return seats
+}
+
+// serve runs nodes of a ledger until the test ends. The first so many are its validators.
+func serve[H ledgerv1connect.LedgerServiceHandler](t *testing.T, validators int, handlers ...H) []ledger.Node {
+	seats := newSeats(validators, len(handlers))
+	return serveSeated(t, seats[0].root, seats, handlers...)
+}
+
+func serveSeated[H ledgerv1connect.LedgerServiceHandler](
+	t *testing.T, genesis route.TrustRoot, seats []seat, handlers ...H,
+) (nodes []ledger.Node) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	for i, handler := range handlers {
@@ -72,14 +127,15 @@ func serve[H ledgerv1connect.LedgerServiceHandler](t *testing.T, validators int,
 		must(t, err)
 		services := connect.NewServer()
 		ledgerv1connect.RegisterLedgerServiceHandler(services, handler)
-		if member, serves := any(handler).(memberv1connect.MemberServiceHandler); serves {
-			memberv1connect.RegisterMemberServiceHandler(services, member)
-		}
 		config := rpcserver.ServerConfig{Key: identity.NewKey(), Logger: slog.New(slog.DiscardHandler)}
+		if s := seats[i]; s.root.Kind != "" {
+			s.holder, s.node = identity.Public(config.Key), handler
+			lightv1connect.RegisterLightServiceHandler(services, s)
+		}
 		serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
 		nodes = append(nodes, ledger.Node{
 			Name: fmt.Sprint("node", i), Address: listener.Addr().String(), Key: identity.Public(config.Key),
-			Validators: validators,
+			Genesis: string(genesis.Encode()),
 		})
 	}
 	return nodes
@@ -112,11 +168,12 @@ func TestAReadIsWhatASoundValidatorSays(t *testing.T) {
 		"silence":            {4, []*witness{withholds(), truth(), truth(), down}, "7 truth"},
 		"a false refusal":    {4, []*witness{refuses(connect.CodeNotFound), truth(), truth(), down}, "7 truth"},
 		"two of seven":       {7, []*witness{lie(), lie(), truth(), truth(), truth(), down, down}, "7 truth"},
-		"helped by a spare":  {4, []*witness{lie(), lie(), truth(), truth(), truth()}, "7 truth"},
+		"helped by spares":   {4, []*witness{lie(), truth(), truth(), truth(), lie(), lie()}, "7 truth"},
 		"spares never begun": {4, []*witness{lie(), truth(), truth(), truth(), down, down, down}, "7 truth"},
 		"a loss on one sound node too": {
 			4, []*witness{refuses(connect.CodeDataLoss), refuses(connect.CodeDataLoss), truth(), truth()}, "7 truth",
 		},
+		"no quorum":         {4, []*witness{truth(), truth(), down, down, truth()}, "unavailable"},
 		"word against word": {4, []*witness{lie(), truth(), down, down}, "unavailable"},
 		"a refusal alone":   {4, []*witness{refuses(connect.CodeNotFound), down, down, down}, "unavailable"},
 		"a true refusal": {

@@ -49,12 +49,12 @@ func TestALookUpGoesToTheArchiveIfTooFewNodesHoldItsBlock(t *testing.T) {
 		nodes    []finder
 		answered bool
 	}{
-		"one holds it beside spares":    {[]finder{holds, archived, archived, down, down, down}, false},
-		"two hold it beside spares":     {[]finder{holds, holds, archived, down, down}, false},
-		"one of two survivors holds it": {[]finder{holds, archived, down, down}, false},
-		"one holds it and two hang":     {[]finder{holds, archived, hung, hung}, false},
-		"enough hold it":                {[]finder{holds, holds, archived, down}, true},
-		"enough hold it, one slowly":    {[]finder{holds, slow, archived, down}, true},
+		"one holds it beside spares": {[]finder{holds, archived, archived, down, down, down}, false},
+		"two hold it beside spares":  {[]finder{holds, holds, archived, down, down}, true},
+		"one holds it, and a spare":  {[]finder{holds, archived, archived, down, holds}, false},
+		"one holds it and two hang":  {[]finder{holds, archived, hung, hung}, false},
+		"enough hold it":             {[]finder{holds, holds, archived, down}, true},
+		"enough hold it, one slowly": {[]finder{holds, slow, archived, down}, true},
 	} {
 		nodes := serve(t, 4, c.nodes...)
 		for range orders {

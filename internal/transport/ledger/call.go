@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
@@ -18,17 +19,16 @@ type service = ledgerv1connect.LedgerServiceClient
 // call asks each node at most once, starting with the one in use, and stays with the first to answer.
 // It is for answers that prove themselves or are only hints. A refusal counts once enough nodes have given it.
 // A slow node is not given up on, since a large read over a long link may be slow on all of them.
-func call[Request, Response any](
-	ctx context.Context, c *Client, method func(service, context.Context, *Request) (*Response, error),
-	request *Request,
+func call[Request proto.Message, Response any](
+	ctx context.Context, c *Client, method func(service, context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
 	return callWithin(ctx, c, c.config.Patience, method, request)
 }
 
-func callWithin[Request, Response any](ctx context.Context, c *Client, patience time.Duration,
+func callWithin[Request proto.Message, Response any](ctx context.Context, c *Client, patience time.Duration,
 	method func(service, context.Context, Request) (Response, error), request Request,
 ) (none Response, _ error) {
-	if len(c.nodes) == 1 {
+	if len(c.nodes) == 1 && c.believesOne() {
 		response, err := method(c.nodes[0].service, ctx, request)
 		if err != nil {
 			return none, c.wrap(err)
@@ -53,7 +53,9 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 	}()
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
-	why, refusers := errSilent, map[connect.Code]int{}
+	// The next node is asked at once if this one is left, as it is when it has hung.
+	left := from.ctx.Done()
+	why, refusers := errSilent, map[connect.Code][]string{}
 	for {
 		if asked < len(c.nodes) {
 			index := (from.index + asked) % len(c.nodes)
@@ -61,12 +63,16 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 			waiting++
 			timer.Reset(patience)
 			go func() {
+				done := c.nodes[index].link.Mux.Await(proto.Size(request))
 				response, err := method(c.nodes[index].service, ctx, request)
+				done(err == nil)
 				answers <- answer{index, response, err}
 			}()
 		}
 		select {
 		case <-timer.C:
+		case <-left:
+			left = nil
 		case got := <-answers:
 			waiting--
 			if got.err == nil {
@@ -76,10 +82,10 @@ func callWithin[Request, Response any](ctx context.Context, c *Client, patience 
 			}
 			why = got.err
 			if Refusal(why) {
-				refusers[connect.CodeOf(why)]++
+				refusers[connect.CodeOf(why)] = append(refusers[connect.CodeOf(why)], c.nodes[got.index].Name)
 			}
 			switch {
-			case refusers[connect.CodeOf(why)] >= c.Witnesses(), ctx.Err() != nil:
+			case c.AreEnough(ctx, refusers[connect.CodeOf(why)]), ctx.Err() != nil:
 				return none, c.wrap(why)
 			case waiting == 0 && asked == len(c.nodes):
 				return none, c.wrap(unconfirmed(why))

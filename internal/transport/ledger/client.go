@@ -2,7 +2,7 @@
 // no engine.
 //
 // A client believes no single node of a ledger that tolerates a faulty one. It returns a read or a refusal
-// only once so many nodes have given it that a sound validator is among them, and never a read from before
+// only once the holders of so many seats have given it that one of them is sound, and never a read from before
 // a block that it has seen. A new block may instead prove itself by its attestation. Heads, cursors
 // and a mempool's answers are hints, and come from one node.
 //
@@ -28,6 +28,7 @@ import (
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/attest"
@@ -41,10 +42,8 @@ type Node struct {
 	// Address is host:port.
 	Address string
 	Key     identity.PublicKey
-	// Validators is how many its ledger has, or zero if the network file lists none, as for an attached ledger.
-	Validators int
-	// Genesis is its ledger's first trust root, encoded. Without it, the attestation of a block from before the first
-	// rotation is one node's word.
+	// Genesis is its ledger's first trust root, encoded. Without it the nodes are a named set, and the attestation of
+	// a block from before the first rotation is one node's word.
 	Genesis string
 	// Apart is how long a sound node may differ from the others, beyond the way between them.
 	Apart time.Duration
@@ -56,14 +55,13 @@ const adapterBlocks = 4
 
 // NodesOf returns the nodes that a network file lists for a ledger.
 func NodesOf(l *netfile.Ledger) (nodes []Node) {
-	validators := l.LatestValidators()
-	genesis := string(l.GenesisRoot().Encode())
+	genesis := string(l.Roots()[0].Encode())
 	var apart time.Duration
 	if l.Traits().Attached {
 		apart = adapterBlocks * l.Interval()
 	}
 	for _, node := range l.Nodes {
-		nodes = append(nodes, Node{node.Name, node.Address, node.Key, len(validators), genesis, apart})
+		nodes = append(nodes, Node{node.Name, node.Address, node.Key, genesis, apart})
 	}
 	return nodes
 }
@@ -73,6 +71,10 @@ type Config struct {
 	// Network and Name name the ledger. Only Admin needs the network, to sign.
 	Network, Name string
 	Nodes         []Node
+	// Origin is what the machine knows of the validators. Without it, the client starts from the nodes' Genesis.
+	Origin light.Origin
+	// Outsider says that the key is not a gateway's or the admin's.
+	Outsider bool
 	// Key is the client's own, to which the ledger gives a role.
 	Key ed25519.PrivateKey
 	// Ping and Unprobed are as in rpc.ClientConfig.
@@ -94,7 +96,11 @@ type Client struct {
 	close   context.CancelFunc
 	watcher sync.WaitGroup
 
-	thresholds atomic.Pointer[thresholds]
+	trust *light.Client
+	// sources are by node.
+	sources []light.Source
+	// seated is when SurveyAll last confirmed the seats.
+	seated atomic.Pointer[time.Time]
 	// prompt has the nodes that agreed first last time, which are the first to be asked.
 	prompt atomic.Pointer[[]int]
 	// seen is the greatest height that the ledger is known to have reached.
@@ -141,13 +147,13 @@ func Dial(config Config) (*Client, error) {
 	}
 	config.Logger, config.Patience = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.Patience, patience)
 	c := &Client{config: config, doubts: make(chan struct{}, 1), opened: make(chan struct{}, 1)}
-	listed := thresholdsOf(len(namesOf(config.Nodes)), config.Nodes[0].Validators)
-	c.thresholds.Store(listed.orShrunk())
-	for _, at := range drawOrder(len(config.Nodes), max(entryNodes, listed.witnesses)) {
+	c.verifiers = attest.NewVerifiers()
+	c.trust = newTrust(config, c.verifiers)
+	for index, at := range drawOrder(len(config.Nodes), max(entryNodes, c.Witnesses())) {
 		n := config.Nodes[at]
 		link, err := rpc.NewMuxClient(rpc.ClientConfig{
 			Address: n.Address, Server: n.Key, Key: config.Key, Ping: config.Ping, Unprobed: config.Unprobed,
-			AnswerBytes: answerBytes,
+			AnswerBytes: answerBytes, Silent: func() { c.leaveSilent(index) },
 		})
 		if err != nil {
 			return nil, fmt.Errorf("ledger %s, node %s: %w", config.Name, n.Name, err)
@@ -156,10 +162,11 @@ func Dial(config Config) (*Client, error) {
 			Node: n, link: link, service: ledgerv1connect.NewLedgerServiceClient(link.Client),
 			left: new(atomic.Pointer[time.Time]), doubted: new(atomic.Pointer[time.Time]),
 		})
+		c.sources = append(c.sources, c.sourceOf(c.nodes[len(c.nodes)-1]))
 	}
-	c.prompt.Store(new(rand.Perm(c.Witnesses())))
+	c.prompt.Store(new(rand.Perm(min(c.Witnesses(), len(c.nodes)))))
 	c.shunned.Store(new([]int))
-	c.verifiers, c.pulse.beats = attest.NewVerifiers(), make([]beat, len(c.nodes))
+	c.pulse.beats = make([]beat, len(c.nodes))
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))
 	if len(c.nodes) > 1 {
@@ -231,6 +238,18 @@ func (c *Client) newStay(index int) *stay {
 }
 
 func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%len(c.nodes), why) }
+
+// leaveSilent moves on from a node that has hung, unless all seem to have.
+func (c *Client) leaveSilent(index int) {
+	from := c.stay.Load()
+	for step := 1; step < len(c.nodes) && from.index == index; step++ {
+		if next := (index + step) % len(c.nodes); !c.nodes[next].link.Mux.Silent() && !c.shuns(next) {
+			c.nodes[next].link.Mux.Succeed(c.nodes[index].link.Mux)
+			c.moveTo(from, next, errSilent)
+			return
+		}
+	}
+}
 
 // shun leaves a node that answers but does not do its work, and keeps away from it for a while, however quick or
 // near it seems.

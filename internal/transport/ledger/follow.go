@@ -110,7 +110,7 @@ func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err er
 	var response committed
 	live := f.to == 0 && c.pulse.listening.Load()
 	switch {
-	case c.Witnesses() == 1:
+	case c.believesOne():
 		return f.fromNodeInUse(ctx, f.wanted)
 	case !live:
 		response, err = f.agreed(ctx, f.wanted)
@@ -126,9 +126,7 @@ func (f *follower) next(ctx context.Context) (_ *ledgerv1.FollowResponse, err er
 	c.see(block.Height)
 	if root, rotates := rotationIn(block); rotates {
 		f.root = &root
-		if c.thresholds.Load().height > 0 { // An old block's rotation may otherwise pass for the latest.
-			c.learn(block.Height, root)
-		}
+		c.expect(root)
 	}
 	f.previous = nil
 	if live && stateOf(block) != nil {
@@ -147,6 +145,9 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 	if err := f.learnRoot(ctx); err != nil {
 		return committed{}, err
 	}
+	if !c.trust.Trusts(*f.root) {
+		return f.agreed(ctx, everySection)
+	}
 	from := f.leased(ctx).stay
 	arrived := c.pulse.await(f.from, func() { c.shun(from, from.index+1, "it withholds a block") })
 	response, err := f.fromNodeInUse(ctx, everySection)
@@ -156,6 +157,7 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 	}
 	given := committed{response, route.Commit(response.GetBlock().GetStatements()).Root()}
 	if err == nil && c.proves(*f.root, *f.previous, given) {
+		c.trust.Attested(*f.root, time.UnixMilli(given.Block.TimeUnixMs))
 		return given, nil
 	}
 	agreed, err := f.agreed(ctx, everySection)

@@ -191,7 +191,7 @@ var lies = map[string]lie{
 // replicate serves a chain from four nodes, which it returns by name.
 func replicate(t *testing.T, c *chain) ([]ledger.Node, map[string]*replica) {
 	replicas := []*replica{{chain: c}, {chain: c}, {chain: c}, {chain: c}}
-	nodes, byName := serve(t, 4, replicas...), map[string]*replica{}
+	nodes, byName := serve(t, attached, replicas...), map[string]*replica{}
 	for i := range nodes {
 		nodes[i].Genesis, byName[nodes[i].Name] = string(c.root(0).Encode()), replicas[i]
 	}

@@ -12,19 +12,19 @@ import (
 // Forwarding finds a node that takes batches but cannot pass them on, while there is still time for
 // them to make their block by another. One goroutine at a time may use it.
 type Forwarding struct {
-	client   *Client
+	client   func() *Client
 	patience tolerance
 }
 
 // Forwarding returns a check of the client's nodes.
-func (c *Client) Forwarding() *Forwarding { return &Forwarding{client: c} }
+func (c *Client) Forwarding() *Forwarding { return &Forwarding{client: func() *Client { return c }} }
 
 // Check waits until a session's batches before end, which the node in use took at the given time, should
 // have reached the other nodes. If none has them it moves to one of those, and reports true.
 func (f *Forwarding) Check(
 	ctx context.Context, session txn.Session, end uint64, taken time.Time, usual time.Duration,
 ) bool {
-	c := f.client
+	c := f.client()
 	from, wait := c.stay.Load(), f.patience.of(usual)
 	if len(c.nodes) == 1 {
 		return false

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // lagTolerance is how long the node in use may lack a block that others have published.
@@ -17,6 +19,12 @@ const lagTolerance = 75 * time.Millisecond
 // Highest returns the greatest height that any node reports in time, or zero if none does.
 func (c *Client) Highest(ctx context.Context) uint64 {
 	return uint64(max(0, slices.Max(c.probe(ctx, len(c.nodes)))))
+}
+
+// Reaches reports whether nodes with a quorum's seats say in time that they have a block. That proves nothing.
+func (c *Client) Reaches(ctx context.Context, height uint64) bool {
+	heights := c.probe(ctx, c.working())
+	return c.count(func(node int) bool { return heights[node] >= signed(height) }) >= c.working()
 }
 
 // tolerance is how long to wait for a node before leaving it. Leaving twice in quick succession suggests
@@ -79,6 +87,7 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 	var overdue <-chan time.Time
 	var stay *stay
 	var owed int64
+	reviewed := time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -87,6 +96,10 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 			count++
 			heights[p.node], reported[p.node] = p.height, count
 			c.pulse.reach(c.believed(heights))
+			if time.Since(reviewed) > light.ReviewEvery {
+				reviewed = time.Now()
+				listeners.Go(func() { c.trust.Review(ctx, c.sources) })
+			}
 		case <-overdue:
 			best := -1
 			for index, height := range heights {
@@ -114,7 +127,12 @@ func (c *Client) KeepUp(ctx context.Context, moved func()) {
 func (c *Client) listen(ctx context.Context, index int, news chan<- published) {
 	for ctx.Err() == nil {
 		if stream, err := c.nodes[index].service.Follow(ctx, &ledgerv1.FollowRequest{}); err == nil {
+			var met route.TrustRoot
 			for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+				if root := c.trust.Set().Root; !root.Equal(met) {
+					met = root
+					c.meet(ctx, index)
+				}
 				c.pulse.hear(index, response)
 				select {
 				case news <- published{index, signed(response.GetBlock().GetHeight())}:

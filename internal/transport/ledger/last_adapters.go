@@ -19,13 +19,8 @@ func (v *canvass) lastOfAdapters(ctx context.Context) (uint64, error) {
 	waiting, cancel := context.WithTimeout(ctx, adaptersWait)
 	defer cancel()
 	all, err := v.await(ctx, waiting.Done(), func() bool {
-		silent := namesOf(v.client.config.Nodes)
-		for _, d := range v.denials {
-			if d.height <= v.height {
-				delete(silent, d.node.Name)
-			}
-		}
-		return len(silent) == 0 || len(v.client.nodes) == 1
+		all := v.client.count(func(int) bool { return true })
+		return v.client.trust.Set().Count(v.deniers()...) == all || len(v.client.nodes) == 1
 	})
 	if all || err != nil {
 		return v.height, err

@@ -25,7 +25,7 @@ type stated interface {
 }
 
 // A reading says what the nodes' answers to one method must share, beside their height.
-type reading[Request any, Response stated] struct {
+type reading[Request proto.Message, Response stated] struct {
 	method func(service, context.Context, Request) (Response, error)
 	// alike is for answers with parts that are each node's own. If it is nil, they must be equal.
 	alike func(a, b Response) bool
@@ -39,11 +39,14 @@ type reading[Request any, Response stated] struct {
 // all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
 func (r reading[Request, Response]) all(ctx context.Context, c *Client, request Request) ([]Response, error) {
 	wait := cmp.Or(r.patience, c.config.Patience)
-	if c.Witnesses() == 1 {
+	if c.believesOne() {
 		response, err := callWithin(ctx, c, wait, r.method, request)
 		return []Response{response}, err
 	}
 	if c.seen.Load() == 0 {
+		if _, err := c.Seats(ctx); err != nil {
+			return nil, err
+		}
 		// A liar could otherwise side with a sound node that has been cut off for long.
 		heights := c.probe(ctx, c.working())
 		floor := max(0, c.believed(heights))
@@ -81,7 +84,7 @@ func (r reading[Request, Response]) one(ctx context.Context, c *Client, request 
 	return agreed[0], nil
 }
 
-func read[Request any, Response stated](
+func read[Request proto.Message, Response stated](
 	ctx context.Context, c *Client, method func(service, context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
 	return reading[Request, Response]{method: method}.one(ctx, c, request)
@@ -170,6 +173,11 @@ func (c *Client) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledg
 	return read(ctx, c, service.Held, request)
 }
 
+// Pending lists the calls that a service has deferred and not ended.
+func (c *Client) Pending(ctx context.Context, request *ledgerv1.PendingRequest) (*ledgerv1.PendingResponse, error) {
+	return read(ctx, c, service.Pending, request)
+}
+
 // Routes returns the state of the routes with every peer. What it says of handlers, validators and relays is one
 // node's word.
 func (c *Client) Routes(ctx context.Context, request *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
@@ -197,7 +205,7 @@ func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest
 		return nil, err
 	}
 	if settings, invalid := registry.Decode(response.Registry); invalid == nil {
-		c.learn(response.Height, settings.Root)
+		c.expect(settings.Root)
 	}
 	return response, nil
 }
@@ -211,7 +219,7 @@ func (c *Client) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*le
 
 // Evidence returns what a peer was last frozen for.
 func (c *Client) Evidence(ctx context.Context, request *ledgerv1.EvidenceRequest) (*ledgerv1.EvidenceResponse, error) {
-	if c.Witnesses() == 1 {
+	if c.believesOne() {
 		return call(ctx, c, service.Evidence, request)
 	}
 	// Its height is that of the freeze, and tells nothing of the answer's age.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -50,6 +52,8 @@ func (c *Client) lease(caller context.Context) *lease {
 
 func (l *lease) service() service { return l.client.nodes[l.stay.index].service }
 
+func (l *lease) link() *mux.Transport { return l.client.nodes[l.stay.index].link.Mux }
+
 // failed leaves the node if err is its fault, and returns the error for the caller.
 func (l *lease) failed(err error) error {
 	switch {
@@ -74,11 +78,22 @@ type Carry struct {
 	stream ledgerv1connect.LedgerServiceCarryClientStream
 	// upload is the echo of the last large request.
 	upload atomic.Uint64
+
+	mu sync.Mutex
+	// echoes are those that the node owes, oldest first. unechoed counts the bytes since the last was asked for.
+	echoes   []echo
+	unechoed int
+}
+
+type echo struct {
+	number uint64
+	done   func(answered bool)
 }
 
 // Carry opens a relay's stream. A refusal shows at the first Receive.
 func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 	lease := c.lease(ctx)
+	defer lease.link().Await(0)(false)
 	stream, err := lease.service().Carry(lease.ctx)
 	if err != nil {
 		defer lease.release()
@@ -90,11 +105,26 @@ func (c *Client) Carry(ctx context.Context) (*Carry, error) {
 // Send blocks while the node does not read. If the stream has ended it returns io.EOF, and Receive
 // returns the reason.
 func (s *Carry) Send(request *ledgerv1.CarryRequest) error {
-	if request.GetEcho() != 0 && proto.Size(request) >= uploadBytes {
+	size := proto.Size(request)
+	if request.GetEcho() != 0 && size >= uploadBytes {
 		s.upload.Store(request.GetEcho())
 		s.lease.client.uploading.Store(true)
 	}
+	s.mu.Lock()
+	if s.unechoed += size; request.GetEcho() != 0 && !request.GetTacit() && s.lease.ctx.Err() == nil {
+		s.echoes, s.unechoed = append(s.echoes, echo{request.GetEcho(), s.lease.link().Await(s.unechoed)}), 0
+	}
+	s.mu.Unlock()
 	return s.stream.Send(request)
+}
+
+// settle ends the waits for the echoes up to one.
+func (s *Carry) settle(last uint64, answered bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; len(s.echoes) > 0 && s.echoes[0].number <= last; s.echoes = s.echoes[1:] {
+		s.echoes[0].done(answered)
+	}
 }
 
 // Receive returns the next heads and cursors.
@@ -104,6 +134,7 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 		return nil, s.lease.failed(err)
 	}
 	s.lease.client.heard.Store(true)
+	s.settle(response.GetEcho(), true)
 	if response.GetEcho() >= s.upload.Load() {
 		s.lease.client.uploading.Store(false)
 	}
@@ -111,11 +142,12 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 }
 
 // Moved counts the bytes that have crossed the stream's connection, for other requests too.
-func (s *Carry) Moved() int64 { return s.lease.client.nodes[s.lease.stay.index].link.Moved() }
+func (s *Carry) Moved() int64 { return s.lease.link().Moved() }
 
 // Close ends the stream, and unblocks Send and Receive.
 func (s *Carry) Close() {
 	s.lease.release()
+	s.settle(math.MaxUint64, false)
 	_ = s.stream.Close()
 }
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -21,6 +21,8 @@ const (
 	busyPeriods = 5
 	// Healthy nodes differ by a block, and by another while the probes travel.
 	maxLagBlocks = 2
+	// Surveys decide only which node a relay uses, so they go by seats that were confirmed within reseatEvery.
+	reseatEvery = 10 * time.Minute
 	// receiptWait lets the slowest link earn one.
 	receiptWait = 5 * time.Second
 )
@@ -50,19 +52,30 @@ func (c *Client) watch() {
 		from := c.stay.Load()
 		c.heard.Store(false)
 		link := c.nodes[from.index].link
-		moved := link.Moved()
+		moved := link.Mux.Moved()
 		heights := c.probe(c.life, len(c.nodes))
 		if heights[from.index] < 0 && (c.heard.Load() || c.moves(link, moved)) {
 			continue // The node is at work, and the probe is queued behind that.
 		}
 		c.moveTo(from, c.choose(from.index, heights), fmt.Errorf("heights of the nodes are %v", heights))
+		c.reseat(heights)
+	}
+}
+
+// reseat is for a client that reads only hints, and so may have missed a rotation: nodes answer, and have no seats.
+func (c *Client) reseat(heights []int64) {
+	answering := len(slices.DeleteFunc(slices.Clone(heights), func(height int64) bool { return height < 0 }))
+	if answering >= c.working() && c.count(func(int) bool { return true }) < c.working() {
+		ctx, cancel := context.WithTimeout(c.life, patience)
+		defer cancel()
+		_, _ = c.Seats(ctx) // The next comparison tries again.
 	}
 }
 
 // moves reports whether a link has been moving since it had counted so many bytes. What is on its way to the node
 // shows only by receipts, which are worth waiting for: a move would send it all again.
 func (c *Client) moves(link *rpc.Client, since int64) bool {
-	for began := time.Now(); mux.Earned(link.Moved()-since) < patience; {
+	for began := time.Now(); mux.Earned(link.Mux.Moved()-since) < patience; {
 		if !c.uploading.Load() || time.Since(began) > receiptWait || !wake.Sleep(c.life, lastRetry) {
 			return c.heard.Load()
 		}
@@ -82,13 +95,27 @@ func (c *Client) probe(ctx context.Context, enough int) (heights []int64) {
 	return heights
 }
 
-// SurveyAll returns the brief survey of each node that answers in time. What Witnesses of them say, a sound one says.
-func (c *Client) SurveyAll(ctx context.Context) []*ledgerv1.SurveyResponse {
+// SurveyAll returns the brief survey of each seat that answers in time. What Witnesses of them say, a sound one says.
+func (c *Client) SurveyAll(ctx context.Context) (surveys []*ledgerv1.SurveyResponse) {
 	ask := func(node service, ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 		return briefOnly(node.Survey(ctx, request))
 	}
-	surveys := poll(ctx, c, c.working(), ask, &ledgerv1.SurveyRequest{Brief: true})
-	return slices.DeleteFunc(surveys, func(survey *ledgerv1.SurveyResponse) bool { return survey == nil })
+	if !inLast(reseatEvery, &c.seated) || c.count(func(int) bool { return true }) < c.working() {
+		if _, err := c.Seats(ctx); err != nil {
+			return nil
+		}
+		c.seated.Store(new(time.Now()))
+	}
+	byName := map[string]*ledgerv1.SurveyResponse{}
+	for node, survey := range poll(ctx, c, c.working(), ask, &ledgerv1.SurveyRequest{Brief: true}) {
+		if survey != nil {
+			byName[c.nodes[node].Name] = survey
+		}
+	}
+	for _, name := range c.trust.Set().Distinct(slices.Sorted(maps.Keys(byName))...) {
+		surveys = append(surveys, byName[name])
+	}
+	return surveys
 }
 
 // briefOnly keeps nothing that is much larger in memory than it was on the link.
@@ -103,24 +130,31 @@ func briefOnly(response *ledgerv1.SurveyResponse, err error) (*ledgerv1.SurveyRe
 	return &ledgerv1.SurveyResponse{Brief: brief, Height: response.GetHeight()}, nil
 }
 
-// poll returns each node's answer, or nil. Once enough have answered, the rest have only as long again.
+// poll returns each node's answer, or nil. Once enough seats have answered, the rest have only as long again.
 func poll[Request, Response any](ctx context.Context, c *Client, enough int,
 	method func(service, context.Context, Request) (*Response, error), request Request,
 ) []*Response {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	responses, began := make([]*Response, len(c.nodes)), time.Now()
-	var answered atomic.Int64
+	var mu sync.Mutex
 	var asking sync.WaitGroup
+	stragglers := time.AfterFunc(patience, cancel)
+	defer stragglers.Stop()
+	hurry := sync.OnceFunc(func() { stragglers.Reset(time.Since(began) + straggle) })
 	for i, n := range c.nodes {
 		asking.Go(func() {
+			done := n.link.Mux.Await(0)
 			response, err := method(n.service, ctx, request)
-			if err != nil {
+			if done(err == nil); err != nil {
 				return
 			}
+			c.meet(ctx, i)
+			mu.Lock()
+			defer mu.Unlock()
 			responses[i] = response
-			if answered.Add(1) == int64(enough) && enough < len(c.nodes) {
-				time.AfterFunc(time.Since(began)+straggle, cancel)
+			if c.count(func(node int) bool { return responses[node] != nil }) >= enough && enough < len(c.nodes) {
+				hurry()
 			}
 		})
 	}
@@ -133,7 +167,16 @@ func signed(height uint64) int64 { return int64(min(height, 1<<62)) }
 // believed is the greatest of the nodes' figures that a sound validator is sure to have reached, so liars
 // cannot draw clients by claiming to be ahead.
 func (c *Client) believed(figures []int64) int64 {
-	return slices.Sorted(slices.Values(figures))[len(figures)-c.Witnesses()]
+	byName := map[string]int64{}
+	for node, figure := range figures {
+		if other, listed := byName[c.nodes[node].Name]; !listed || figure > other {
+			byName[c.nodes[node].Name] = figure
+		}
+	}
+	if reached, known := c.trust.Set().Reached(byName); known {
+		return reached
+	}
+	return min(0, slices.Min(figures))
 }
 
 // choose returns the node to use.

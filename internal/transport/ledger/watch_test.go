@@ -15,7 +15,11 @@ func TestChoose(t *testing.T) {
 		{"all silent", []int64{-1, -1}, 0},
 	} {
 		var client Client
-		client.thresholds.Store(&thresholds{witnesses: (len(c.heights)-1)/3 + 1})
+		for _, name := range "abcd"[:len(c.heights)] {
+			client.config.Nodes = append(client.config.Nodes, Node{Name: string(name)})
+			client.nodes = append(client.nodes, node{Node: Node{Name: string(name)}})
+		}
+		client.trust = newTrust(client.config, nil)
 		if got := client.choose(0, c.heights); got != c.want {
 			t.Errorf("%s: chose node %d, want %d", c.name, got, c.want)
 		}

@@ -23,6 +23,8 @@ type Transport struct {
 	end     context.CancelCauseFunc
 	running sync.WaitGroup
 	moved   atomic.Int64
+	awaited *awaited
+	open    atomic.Pointer[conn]
 
 	mu     sync.Mutex
 	latest *attempt
@@ -49,6 +51,7 @@ var errClosed = errors.New("the client is closed")
 // NewTransport does no I/O. The dial must have a timeout of its own.
 func NewTransport(dial func(context.Context) (net.Conn, error), config Config) *Transport {
 	t := &Transport{config: config, dial: dial}
+	t.awaited = t.newAwaited()
 	t.life, t.end = context.WithCancelCause(context.Background())
 	return t
 }
@@ -71,13 +74,19 @@ func (t *Transport) attempt() (*attempt, error) {
 		a := &attempt{done: make(chan struct{})}
 		t.latest = a
 		t.running.Go(func() {
+			defer t.awaited.Heard() // The next connection is judged afresh.
 			var socket net.Conn
 			if socket, a.err = t.dial(t.life); a.err != nil {
 				close(a.done)
 				return
 			}
 			a.conn = newConn(t.life, socket, t.config)
-			a.conn.moved = &t.moved
+			a.conn.moved, a.conn.awaited = &t.moved, t.awaited
+			t.open.Store(a.conn)
+			defer t.open.CompareAndSwap(a.conn, nil)
+			if t.awaited.Heard(); t.config.Silent != nil {
+				t.awaited.Measure()
+			}
 			close(a.done)
 			a.conn.run()
 		})

@@ -23,6 +23,8 @@ type conn struct {
 	config Config
 	// accept starts a call. Only a server has it.
 	accept func(call uint32, procedure string) error
+	// awaited is a client's.
+	awaited *awaited
 	// ctx ends with the connection, and its cause says why.
 	ctx  context.Context
 	fail context.CancelCauseFunc
@@ -214,6 +216,9 @@ func unuse(streams []*stream) {
 func (c *conn) Read(into []byte) (int, error) {
 	n, err := c.socket.Read(into)
 	c.heard.Store(int64(time.Since(c.born)))
+	if c.awaited != nil {
+		c.awaited.Heard()
+	}
 	return n, err
 }
 
@@ -295,6 +300,8 @@ func (c *conn) dispatch(h header, body []byte) error {
 		}
 	case h.kind == kindPong && len(body) == 4 && !server:
 		c.moved.Add(int64(binary.BigEndian.Uint32(body)))
+	case h.kind == kindPong && len(body) == 0 && c.awaited != nil:
+		c.awaited.Echoed()
 	case h.kind == kindPong:
 	case h.kind == kindOpen && server && s == nil:
 		return c.accept(h.call, string(body))

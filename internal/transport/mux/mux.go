@@ -37,6 +37,8 @@ type Config struct {
 	Decode func(encoded []byte, message proto.Message) error
 	// Ping is the silence after which the peer is probed, and PingTimeout how long it then has.
 	Ping, PingTimeout time.Duration
+	// Silent, if set, is called when a client finds its server silent: see Transport.Await. It must not block.
+	Silent func()
 }
 
 const (

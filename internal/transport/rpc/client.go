@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -43,6 +44,8 @@ type ClientConfig struct {
 	// Unprobed, if set, is asked at each dial of a mux client whether nothing is awaited on the connection unasked. The
 	// kernel then sends no probes, so a cut shows only when the client next sends or pings.
 	Unprobed func() bool
+	// Silent is as in mux.Config.
+	Silent func()
 	// MaxMessageBytes bounds each response message. Zero means DefaultMaxMessageBytes.
 	MaxMessageBytes int
 	// AnswerBytes has lower bounds for a mux client, by procedure.
@@ -56,15 +59,21 @@ type ClientConfig struct {
 // when first used, and again when used after a failure. It is safe for concurrent use.
 type Client struct {
 	*connect.Client
+	// Mux is nil over HTTP.
+	Mux   *mux.Transport
 	close func()
-	moved func() int64
+	// conns is nil unless the client speaks HTTP.
+	conns *connections
 }
 
 // Close breaks the client's connections, which fails its calls in progress, and makes no more.
 func (c *Client) Close() { c.close() }
 
-// Moved is mux.Transport.Moved, and zero over HTTP.
-func (c *Client) Moved() int64 { return c.moved() }
+// Heard returns when the server of an HTTP client last sent a byte.
+func (c *Client) Heard() time.Time { return c.conns.made.Add(time.Duration(c.conns.heard.Load())) }
+
+// Break is Close for an HTTP client that may connect again.
+func (c *Client) Break() { c.conns.drop(false) }
 
 // NewMuxClient returns a client of a ledger that speaks package mux's format. It does no I/O.
 func NewMuxClient(config ClientConfig) (*Client, error) {
@@ -97,9 +106,9 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	ping := cmp.Or(config.Ping, defaultPing)
 	transport := mux.NewTransport(dial, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
-		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping,
+		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping, Silent: config.Silent,
 	})
-	return &Client{connect.NewClient(transport, config.Interceptors...), transport.Close, transport.Moved}, nil
+	return &Client{connect.NewClient(transport, config.Interceptors...), transport, transport.Close, nil}, nil
 }
 
 // NewClient returns a client that speaks HTTP/2. It does no I/O.
@@ -110,7 +119,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 	}
 	tlsConfig.NextProtos = []string{"h2", PinningProtocol}
 	ping := cmp.Or(config.Ping, defaultPing)
-	conns := &connections{open: map[*clientConn]struct{}{}, silence: ping + min(ping, socket.CutTimeout)}
+	conns := &connections{
+		open: map[*clientConn]struct{}{}, silence: ping + min(ping, socket.CutTimeout), made: time.Now(),
+	}
 	transport := &http.Transport{
 		DialContext:         conns.dial,
 		TLSClientConfig:     tlsConfig,
@@ -135,7 +146,9 @@ func NewClient(config ClientConfig) (*Client, error) {
 		connecthttp.WithReadMaxBytes(cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes)),
 	}, config.Options...)
 	calls := connecthttp.NewTransport(direct{transport}, "https://"+config.Address, options...)
-	return &Client{connect.NewClient(calls, config.Interceptors...), conns.close, func() int64 { return 0 }}, nil
+	return &Client{
+		connect.NewClient(calls, config.Interceptors...), nil, func() { conns.drop(true) }, conns,
+	}, nil
 }
 
 var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
@@ -144,16 +157,19 @@ var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive,
 type connections struct {
 	// silence is how long a server may send nothing.
 	silence time.Duration
+	// heard is the time from made to the last byte.
+	made  time.Time
+	heard atomic.Int64
 
 	mu     sync.Mutex
 	open   map[*clientConn]struct{}
 	closed bool
 }
 
-func (c *connections) close() {
+func (c *connections) drop(forGood bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.closed = true
+	c.closed = c.closed || forGood
 	for conn := range c.open {
 		_ = conn.Conn.Close()
 	}
@@ -192,7 +208,9 @@ func (c *clientConn) Read(into []byte) (int, error) {
 			_ = c.SetReadDeadline(time.Now().Add(c.owner.silence / silentLooks)) // Read reports a closed connection.
 		}
 		if n, err := c.Conn.Read(into); !errors.Is(err, os.ErrDeadlineExceeded) {
-			c.heard = true
+			if c.heard = true; n > 0 {
+				c.owner.heard.Store(int64(time.Since(c.owner.made)))
+			}
 			return n, err
 		}
 	}

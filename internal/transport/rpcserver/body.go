@@ -6,15 +6,16 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
 	// A message that has begun may pause for stallWait. In all it may take that long, and a second for
-	// each slowestBytes of it that have come.
+	// each slowestBytes of it that have come. Messages that share a link share these too: see link.
 	stallWait    = 10 * time.Second
 	slowestBytes = 16 << 10
+	// longestPause holds however many share the link.
+	longestPause = 5 * time.Minute
 
 	// envelopeBytes is the flags and length before each message of a stream, in every protocol.
 	envelopeBytes = 5
@@ -29,49 +30,112 @@ type timedBody struct {
 	body io.Reader
 	// streaming says that the body is any number of messages, and not one that is due at once.
 	streaming bool
-	// alarm breaks a Read that waits too long.
-	alarm   *time.Timer
-	stalled atomic.Bool
+	link      *link
 	// onEnd, if set, is called at the end of the body.
 	onEnd func()
 
-	// envelope, received and waited are those of the present message.
-	envelope [envelopeBytes]byte
-	received int64
-	waited   time.Duration
-	ended    bool
+	ended bool
+
+	// The link's lock guards the rest.
+
+	// alarm breaks a Read that waits too long.
+	alarm            *time.Timer
+	waiting, stalled bool
+	// began is the link's clock at the start of the present Read.
+	began linkTime
+	// envelope, received and waited are those of the present message, and before is what the link had carried by its
+	// start.
+	envelope         [envelopeBytes]byte
+	received, before int64
+	waited           linkTime
 }
 
 // newTimedBody calls interrupt, from another goroutine, to fail a Read of body.
-func newTimedBody(body io.Reader, streaming bool, interrupt func()) *timedBody {
-	b := &timedBody{body: body, streaming: streaming}
+func newTimedBody(body io.Reader, streaming bool, shared *link, interrupt func()) *timedBody {
+	b := &timedBody{body: body, streaming: streaming, link: shared}
 	b.alarm = time.AfterFunc(time.Hour, func() {
-		b.stalled.Store(true)
-		interrupt()
+		if b.judge() {
+			interrupt()
+		}
 	})
 	b.alarm.Stop()
 	return b
 }
 
-func (b *timedBody) Read(into []byte) (n int, err error) {
-	if b.streaming && b.received == 0 {
-		n, err = b.body.Read(into)
-	} else {
-		began := time.Now()
-		b.alarm.Reset(min(stallWait, stallWait+time.Duration(b.received)*time.Second/slowestBytes-b.waited))
-		n, err = b.body.Read(into)
-		b.alarm.Stop()
-		b.waited += time.Since(began)
-	}
-	if b.stalled.Load() {
+func (b *timedBody) Read(into []byte) (int, error) {
+	b.beginRead()
+	n, err := b.body.Read(into)
+	if stalled := b.endRead(into[:n]); stalled {
 		return 0, ErrStalled
 	}
-	b.count(into[:n])
 	b.ended = errors.Is(err, io.EOF)
 	if b.ended && b.onEnd != nil {
 		b.onEnd()
 	}
 	return n, err
+}
+
+func (b *timedBody) beginRead() {
+	b.link.mu.Lock()
+	defer b.link.mu.Unlock()
+	if b.received == 0 {
+		b.before = b.link.carried
+	}
+	if b.waiting = !b.streaming || b.received > 0; b.waiting {
+		b.began = b.link.now()
+		b.link.waiting++
+		b.alarm.Reset(b.left(b.began))
+	}
+}
+
+func (b *timedBody) endRead(data []byte) (stalled bool) {
+	l := b.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.now()
+	if b.waiting {
+		b.alarm.Stop()
+		b.waiting, b.waited = false, b.waitedBy(now)
+		l.waiting--
+	} else {
+		b.before = l.carried
+	}
+	if len(data) > 0 {
+		l.carried, l.heard = l.carried+int64(len(data)), now.whole
+	}
+	b.count(data)
+	return b.stalled
+}
+
+// judge reports whether the present Read has waited too long. If it may go on, the alarm is set again.
+func (b *timedBody) judge() (stalled bool) {
+	b.link.mu.Lock()
+	defer b.link.mu.Unlock()
+	if !b.waiting {
+		return false
+	}
+	if left := b.left(b.link.now()); left > 0 {
+		b.alarm.Reset(left)
+	} else {
+		b.stalled = true
+	}
+	return b.stalled
+}
+
+func (b *timedBody) waitedBy(now linkTime) linkTime {
+	return linkTime{b.waited.whole + now.whole - b.began.whole, b.waited.share + now.share - b.began.share}
+}
+
+// left is how much longer the present Read may wait, if nothing changes on the link.
+func (b *timedBody) left(now linkTime) time.Duration {
+	l, waited := b.link, b.waitedBy(now)
+	ofLink := timeLeft(now.whole-max(b.began.whole, l.heard), waited.whole, l.carried-b.before)
+	ofShare := timeLeft(now.share-b.began.share, waited.share, b.received)
+	return min(ofLink, ofShare*time.Duration(l.waiting), longestPause-(now.whole-b.began.whole))
+}
+
+func timeLeft(paused, waited time.Duration, bytes int64) time.Duration {
+	return stallWait - max(paused, waited-time.Duration(bytes)*(time.Second/slowestBytes))
 }
 
 // count notes what has come, and starts afresh at the end of each message of a stream.
@@ -89,7 +153,7 @@ func (b *timedBody) count(data []byte) {
 		}
 		data, b.received = data[taken:], b.received+taken
 		if b.received >= envelopeBytes && b.received == b.length() {
-			b.received, b.waited = 0, 0
+			b.received, b.waited, b.before = 0, linkTime{}, b.link.carried-int64(len(data))
 		}
 	}
 }
@@ -103,12 +167,15 @@ func (b *timedBody) Close() error { return nil }
 
 // withDeadlines times each request's body. streams has the paths whose clients send many messages.
 func withDeadlines(next http.Handler, streams map[string]bool) http.Handler {
+	links := &links{byHost: map[string]*link{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		shared := links.join(r.RemoteAddr)
+		defer links.leave(shared)
 		controller := http.NewResponseController(w)
 		// The mutex keeps a late alarm from a writer whose handler has returned.
 		var mu sync.Mutex
 		over := false
-		body := newTimedBody(r.Body, streams[r.URL.Path], func() {
+		body := newTimedBody(r.Body, streams[r.URL.Path], shared, func() {
 			mu.Lock()
 			defer mu.Unlock()
 			if !over {

@@ -48,7 +48,7 @@ func TestOnlyAMessageThatHasBegunMustKeepComing(t *testing.T) {
 					_, _ = to.Write(p.data)
 				}
 			}()
-			_, err := io.ReadAll(newTimedBody(from, test.streaming, func() { from.Close() }))
+			_, err := io.ReadAll(newTimedBody(from, test.streaming, newLink(""), func() { from.Close() }))
 			if errors.Is(err, ErrStalled) != test.stalls || err != nil && !test.stalls {
 				t.Errorf("%s: %v", name, err)
 			}

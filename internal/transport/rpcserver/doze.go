@@ -11,11 +11,13 @@ import (
 
 	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 const (
-	// LongestDoze is the most that a request can wait unread because of Doze.
-	LongestDoze = 50 * time.Millisecond
+	// LongestDoze is the most that a request can wait unread because of Doze. It is under the silence after which
+	// the Go client probes its gateway.
+	LongestDoze = 125 * time.Millisecond
 	// dozeBytes are worth waking for at once.
 	dozeBytes = 64 << 10
 	// A client that makes requests beside a dozing stream has one delayed in this time, at most.
@@ -23,6 +25,10 @@ const (
 	// A response of responseBytes or more may have to wait for the client's credit. Less is bookkeeping.
 	responseBytes      = 1 << 10
 	awakeAfterResponse = 20 * time.Millisecond
+	// creditRecordBytes is the TLS record of one window update. HTTP/2 writes two for each 4 KiB that it reads.
+	creditRecordBytes = 35
+	// A doze ends once so much has been read in it, long before the client could be out of credit.
+	mostDozedBytes = rpc.StreamWindowBytes / 8
 )
 
 // Doze lets what the client sends next wait in the kernel for up to the given time, so that many small
@@ -58,6 +64,12 @@ type dozingConn struct {
 	// alarm ends the latest doze. It is nil until the first.
 	alarm      *time.Timer
 	awakeUntil time.Time
+	// dozedBytes have been read since the latest doze began.
+	dozedBytes int
+
+	// writing guards credit, which has the window updates that wait for the end of a doze.
+	writing sync.Mutex
+	credit  []byte
 }
 
 type dozerKey struct{}
@@ -81,7 +93,7 @@ func (c *dozingConn) doze(length time.Duration) {
 	if c.dozing || time.Now().Before(c.awakeUntil) {
 		return
 	}
-	c.dozing = true
+	c.dozing, c.dozedBytes = true, 0
 	c.wakeAt(dozeBytes)
 	c.alarm = time.AfterFunc(length, func() { c.rouse(0) })
 }
@@ -115,12 +127,42 @@ func (c *dozingConn) rouse(awake time.Duration) {
 		c.dozing = false
 		c.alarm.Stop()
 		c.wakeAt(1)
+		go func() { _, _ = c.Write(nil) }() // The reader reports a broken connection.
 	}
 }
 
+// dozed counts bytes that were read, and reports whether the connection dozes and how many it has read meanwhile.
+func (c *dozingConn) dozed(bytes int) (dozing bool, total int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dozedBytes += bytes
+	return c.dozing, c.dozedBytes
+}
+
+func (c *dozingConn) Read(into []byte) (int, error) {
+	count, err := c.Conn.Read(into)
+	if dozing, total := c.dozed(count); dozing && total >= mostDozedBytes {
+		c.rouse(0)
+	}
+	return count, err
+}
+
+// Write sends the credit that waits first.
 func (c *dozingConn) Write(data []byte) (int, error) {
 	if len(data) >= responseBytes {
 		c.rouse(awakeAfterResponse)
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	switch dozing, _ := c.dozed(0); {
+	case dozing && len(data) == creditRecordBytes:
+		c.credit = append(c.credit, data...)
+		return len(data), nil
+	case len(c.credit) > 0:
+		credit := c.credit
+		c.credit = nil
+		written, err := c.Conn.Write(append(credit, data...))
+		return max(written-len(credit), 0), err
 	}
 	return c.Conn.Write(data)
 }

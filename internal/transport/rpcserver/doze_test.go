@@ -54,6 +54,40 @@ func TestADozeIsShortAndYieldsToOtherWork(t *testing.T) {
 	})
 }
 
+// counter is a connection that gives any read, and counts its writes and their bytes.
+type counter struct {
+	net.Conn
+	writes, bytes int
+}
+
+func (*counter) Read(into []byte) (int, error) { return len(into), nil }
+
+func (c *counter) Write(data []byte) (int, error) {
+	c.writes, c.bytes = c.writes+min(len(data), 1), c.bytes+len(data)
+	return len(data), nil
+}
+
+func TestADozesCreditGoesInOneWriteBeforeTheClientNeedsIt(t *testing.T) {
+	for name, end := range map[string]func(*dozingConn){
+		"its time":   func(*dozingConn) { time.Sleep(LongestDoze) },
+		"many bytes": func(conn *dozingConn) { _, _ = conn.Read(make([]byte, mostDozedBytes)) },
+		"a request":  (*dozingConn).requested,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			socket := &counter{}
+			conn := &dozingConn{Conn: socket, wakeAt: func(int) {}}
+			conn.doze(LongestDoze)
+			for range 10 {
+				_, _ = conn.Write(make([]byte, creditRecordBytes))
+			}
+			end(conn)
+			if synctest.Wait(); socket.writes != 1 || socket.bytes != 10*creditRecordBytes {
+				t.Errorf("a doze that was ended by %s wrote %d bytes in %d writes", name, socket.bytes, socket.writes)
+			}
+		})
+	}
+}
+
 // Bytes that came during a doze must wake the reader at its end, though no more follow them.
 func TestAReaderIsWokenWhenItsDozeEnds(t *testing.T) {
 	f := &fixture{t: t}

@@ -3,7 +3,7 @@ package rpcserver
 import "tidewater.example/ferry/internal/network/identity"
 
 // Charges cannot bound the sum of all relays, since hundreds of sound ones each keep a stream open that holds next to
-// nothing. So the sum counts what calls do hold. See journal/bug-many-relays-exhaust-a-node-together.md.
+// nothing. So the sum counts what calls do hold. See journal/bugs/many-relays-exhaust-a-node-together.md.
 const (
 	// ownerBytes is what the callers of one Claim.Owner may hold together, and allOwnersBytes those of all.
 	ownerBytes     = AccountBytes

@@ -55,7 +55,11 @@ func bareResults(out []byte, in *codec.Reader) []byte {
 }
 
 func bareNotice(out []byte, in *codec.Reader) []byte {
-	out = codec.AppendBytes(append(out, in.Byte()), in.Bytes())
+	kind := in.Byte()
+	out = codec.AppendBytes(append(out, kind), in.Bytes())
 	in.Bytes()
+	if NoticeKind(kind) == Backlog {
+		out = codec.AppendBytes(out, in.Rest())
+	}
 	return out
 }

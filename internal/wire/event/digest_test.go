@@ -59,6 +59,8 @@ func TestNoChangeThatKeepsTheDigestChangesMoreThanASentence(t *testing.T) {
 		Logs:     (&event.Log{Service: "desk", Data: []byte("log")}).AppendTo(nil),
 		Notices:  (&event.Notice{Kind: event.Frozen, Peer: "bank", Text: "forked"}).AppendTo(nil),
 	}
+	backlog := event.Notice{Kind: event.Backlog, Peer: "bank", Queue: event.Queue{Callee: "echo", Open: 9, Waiting: 5}}
+	block.Notices = backlog.AppendTo(block.Notices)
 	digest := block.Digest()
 	for name, c := range map[string]struct {
 		section   []byte

@@ -153,18 +153,36 @@ type Verdict struct {
 	Reason contract.Reason
 	// Payload and Result are kept for workers' services only, which act on them.
 	Payload, Result []byte
+	// WasPending marks the second verdict of a call whose first was Pending. These come in any order.
+	WasPending bool
 }
+
+const (
+	// wasPendingBit is added to a verdict's reason.
+	wasPendingBit = 0x80
+	// longMark follows the reason in both verdicts of a call that was deferred. It is no length, so a program of the
+	// fourth release fails there, where it would take either verdict for a rollback.
+	longMark = "\x80\x00"
+)
 
 // AppendTo adds the verdict to its section.
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		return append(codec.AppendBytes(append(v.Append(out), byte(v.Reason)), v.Payload), v.Result...)
+		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit)
+		if out = append(v.Append(out), reason); reason >= byte(contract.Pending) {
+			out = append(out, longMark...)
+		}
+		return append(codec.AppendBytes(out, v.Payload), v.Result...)
 	})
 }
 
 // ReadVerdict decodes one record, without its length.
 func ReadVerdict(r *codec.Reader) Verdict {
-	return Verdict{Place: ReadPlace(r), Reason: contract.Reason(r.Byte()), Payload: r.Bytes(), Result: r.Rest()}
+	place, reason := ReadPlace(r), r.Byte()
+	if reason >= byte(contract.Pending) {
+		r.Expect(longMark)
+	}
+	return Verdict{place, contract.Reason(reason &^ wasPendingBit), r.Bytes(), r.Rest(), reason&wasPendingBit != 0}
 }
 
 // Verdicts decodes a section.
@@ -227,25 +245,55 @@ const (
 	Upgraded
 	// KeyReplaced has this ledger's new encryption key as its Text.
 	KeyReplaced
+	// Backlog has a Queue and no Text. It needs rules 5.
+	Backlog
 )
 
-// Notice is a rare event for operators.
+// Notice is an event that concerns no single call. All but Backlog are rare, and for operators.
 type Notice struct {
-	Kind NoticeKind
-	Peer string
-	Text string
+	Kind  NoticeKind
+	Peer  string
+	Text  string
+	Queue Queue
+}
+
+// Queue is how the calls to a peer stand, or those to one of its services, after a block that has heard from it (R8).
+type Queue struct {
+	Callee string
+	// Open calls have no receipt, and are not known to be held. Of those, the Waiting ones lack only their turn.
+	Open, Waiting uint64
+	// Passed counts the block's receipts.
+	Passed uint64
+}
+
+// HasRareNotice reports whether a section has more than backlogs.
+func HasRareNotice(section []byte) bool {
+	for notice, err := range Notices(section) {
+		if err != nil || notice.Kind != Backlog {
+			return true
+		}
+	}
+	return false
 }
 
 // AppendTo adds the notice to its section.
 func (n *Notice) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		return codec.AppendBytes(codec.AppendBytes(append(out, byte(n.Kind)), n.Peer), n.Text)
+		out = codec.AppendBytes(codec.AppendBytes(append(out, byte(n.Kind)), n.Peer), n.Text)
+		if q := &n.Queue; n.Kind == Backlog {
+			out = codec.AppendUints(codec.AppendBytes(out, q.Callee), q.Open, q.Waiting, q.Passed)
+		}
+		return out
 	})
 }
 
 // Notices decodes a section.
 func Notices(section []byte) iter.Seq2[Notice, error] {
 	return records(section, func(r *codec.Reader) Notice {
-		return Notice{Kind: NoticeKind(r.Byte()), Peer: r.Text(), Text: r.Text()}
+		n := Notice{Kind: NoticeKind(r.Byte()), Peer: r.Text(), Text: r.Text()}
+		if n.Kind == Backlog {
+			n.Queue = Queue{Callee: r.Text(), Open: r.Uint(), Waiting: r.Uint(), Passed: r.Uint()}
+		}
+		return n
 	})
 }

@@ -49,6 +49,10 @@ const (
 	Postdated
 	// PeerClosed means that the peer is suspended, or that it or this ledger is leaving (R21).
 	PeerClosed
+	// Revoked means that the operation came under a token that is no longer registered (R25).
+	Revoked
+	// Unsupported means that the peer has not named a feature (R26). With RetryAfter, it is being asked.
+	Unsupported
 )
 
 // Refusal reports whether the operation was refused.

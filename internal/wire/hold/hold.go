@@ -10,14 +10,14 @@ package hold
 import "time"
 
 const (
-	// Rules is the first version of the rules under which a ledger's nodes hold.
-	Rules = 3
 	// MaxBytes is the size from which a delivery is not held. It costs more for its bytes than for its wake-ups.
 	MaxBytes = 32 << 10
 	// MaxRunBytes is where a node lets go at once of all that it holds.
 	MaxRunBytes = 128 << 10
 	// MaxRun is the same in transactions, and so bounds the work that one bad header wastes.
 	MaxRun = 64
+	// LeastInterval is the shortest in which releases save more wake-ups than they cause.
+	LeastInterval = 250 * time.Millisecond
 
 	// The last release before a cut leaves both standbys the time to step in. The one before it does so on busy
 	// machines too, where their waits are longer.

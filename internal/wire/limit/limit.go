@@ -36,6 +36,13 @@ const (
 	HandlerBytes = 4 << 20
 )
 
+// Timers (L6).
+const (
+	TimerDelay    = 366 * 24 * time.Hour
+	TimerBytes    = 1 << 10
+	ServiceTimers = 1 << 20
+)
+
 // Proofs, which have room for several hundred validators.
 const (
 	RootBytes        = 32 << 10

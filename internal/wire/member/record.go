@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -69,7 +70,20 @@ type Record struct {
 
 // Owns reports whether a process's name is one that a member may publish. No two members own one name,
 // since neither may own the name of the other.
-func Owns(member, process string) bool { return strings.HasPrefix(process, member+".") }
+func Owns(member, process string) bool {
+	return len(process) > len(member) && process[len(member)] == '.' && strings.HasPrefix(process, member)
+}
+
+// Owners yields every name that Owns a process's, shortest first.
+func Owners(process string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range len(process) {
+			if process[i] == '.' && !yield(process[:i]) {
+				return
+			}
+		}
+	}
+}
 
 func (r *Record) unsigned(out []byte) []byte {
 	out = codec.AppendUints(codec.AppendBytes(codec.AppendBytes(append(out, Tag), r.Network), r.Name), r.Number)

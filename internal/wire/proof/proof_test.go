@@ -129,8 +129,8 @@ func TestEvidenceProvesOnlyTheDeliveryThatFrozeItsSource(t *testing.T) {
 		}
 		return proof.VerifyFreeze(brokertest.Verifiers(), trust(port), &delivery.Seal, &evidence)
 	}
-	head, _, _ := bank.View().Outgoing("port")
-	if freeze, err := verify(); err != nil || freeze.Taken != head {
+	second, _ := bank.View().Segment("port", 2)
+	if freeze, err := verify(); err != nil || freeze.Taken != (route.Cursor{Segment: 1, Link: second.Previous}) {
 		t.Fatalf("got %+v, %v", freeze, err)
 	}
 	for at := range evidence.Freeze {

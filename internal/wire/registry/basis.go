@@ -2,9 +2,6 @@ package registry
 
 import "crypto/sha256"
 
-// BasisRules is the first version of the rules under which a change may have a basis.
-const BasisRules = 3
-
 const basisDomain = "ferry/basis/v1"
 
 // BasisOf is the digest of the entry that a change would overwrite, or of null if there is none.
@@ -23,12 +20,10 @@ func (r *Registry) BasisOf(change Change) Key {
 	return sha256.Sum256(append([]byte(basisDomain), mustMarshal(old)...))
 }
 
-// Bind ties a change to the registry that it was derived from, where the rules allow that. All that it copied from
-// there is then either true or never takes effect. See journal/admin-changes.md.
+// Bind ties a change to the registry that it was derived from. All that it copied from there is then
+// either true or never takes effect. See journal/admin-changes.md.
 func (r *Registry) Bind(change Change) Change {
-	if r.Versions.Rules >= BasisRules {
-		change.Basis = new(r.BasisOf(change))
-	}
+	change.Basis = new(r.BasisOf(change))
 	return change
 }
 

@@ -33,6 +33,8 @@ type Change struct {
 	SetAdmin   *Key     `json:"set_admin,omitempty"`
 	// SetMember approves a member and its record key, or enters a later record of it (R20).
 	SetMember *member.Record `json:"set_member,omitempty"`
+	// SetEndorsers replaces Registry.Endorsers.
+	SetEndorsers *Endorsers `json:"set_endorsers,omitempty"`
 	// SetKeyWindowS changes Registry.KeyWindowS.
 	SetKeyWindowS int64  `json:"set_key_window_s,omitempty"`
 	RemoveRelay   string `json:"remove_relay,omitempty"`
@@ -48,10 +50,11 @@ type Change struct {
 	Trust     *Trust `json:"trust,omitempty"`
 	// Reseal names a peer that trusts this ledger's present validators by hand. They attest some of the
 	// segments that wait for it, and the answer is event.TooLate once they have attested all.
-	Reseal  string   `json:"reseal,omitempty"`
-	Thaw    *Thaw    `json:"thaw_and_pardon,omitempty"`
-	Upgrade *Upgrade `json:"upgrade,omitempty"`
-	Waive   *Waiver  `json:"waive,omitempty"`
+	Reseal  string    `json:"reseal,omitempty"`
+	Thaw    *Thaw     `json:"thaw_and_pardon,omitempty"`
+	Upgrade *Upgrade  `json:"upgrade,omitempty"`
+	SetPace *PacePlan `json:"set_pace,omitempty"`
+	Waive   *Waiver   `json:"waive,omitempty"`
 	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
 	VoidOrder *OrderID `json:"void_order,omitempty"`
 
@@ -82,26 +85,21 @@ type Waiver struct {
 	Index uint64 `json:"index"`
 }
 
-// VoidRules is the first version under which an admin can take an order back.
-const VoidRules = 4
-
 // OrderID names an order to skip a call, by its height and the hash of its content.
 type OrderID struct {
 	Height uint64 `json:"height"`
 	Hash   Key    `json:"hash"`
 }
 
-// Rules is the first version of the rules that has the change.
+// Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
-	switch {
-	case c.VoidOrder != nil:
-		return VoidRules
-	case c.Basis != nil:
-		return BasisRules
-	case c.DropRecord != "":
-		return dropRules
+	if c.SetEndorsers != nil {
+		return EndorserRules
 	}
-	return FirstRules
+	if c.SetPace != nil {
+		return PaceRules
+	}
+	return 0
 }
 
 // Encode gives the change's one encoding, the body of a txn.Admin operation.
@@ -160,6 +158,8 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		next.Tokens, err = set(r.Tokens, *change.SetToken, nil)
 	case change.SetMember != nil:
 		err = next.setMember(change.SetMember)
+	case change.SetEndorsers != nil:
+		err = next.setEndorsers(*change.SetEndorsers)
 	case change.SetAdmin != nil:
 		next.Admin = *change.SetAdmin
 	case change.SetKeyWindowS != 0:
@@ -178,7 +178,7 @@ func (r *Registry) With(change Change) (*Registry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &next, next.Validate()
+	return &next, next.validateAfter(r)
 }
 
 func find[T entry](list []T, name string) int {

@@ -8,27 +8,12 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-// Each of these is the first version of the rules that does what it says.
-const (
-	dropRules = 3 // lets an admin drop a record
-	// ShutOutRules keeps a relay shut out through the drop of its member's record, and the next approval.
-	ShutOutRules = 4
-	leavingRules = 4 // takes a suspended member's word that it is leaving
-)
-
 // Member returns the record of an approved member, or nil.
 func (r *Registry) Member(name string) *member.Record {
 	if at := slices.IndexFunc(r.Members, func(m *member.Record) bool { return m.Name == name }); at >= 0 {
 		return r.Members[at]
 	}
 	return nil
-}
-
-// ShutOut reports whether a member's record lists a relay that the admin has removed.
-func (r *Registry) ShutOut(name string) bool {
-	record := r.Member(name)
-	return record != nil &&
-		slices.ContainsFunc(record.Relays, func(relay member.Relay) bool { return find(r.Relays, relay.Name) < 0 })
 }
 
 // Suspended reports whether the admin has suspended a peer.
@@ -49,7 +34,7 @@ func (r *Registry) Takes(ledger string, record *member.Record) error {
 		return err
 	case record.Name == ledger:
 		return errors.New("a ledger takes its own record only from its admin")
-	case r.Suspended(record.Name) && (r.Versions.Rules < leavingRules || !onlyLeaves(held, record)):
+	case r.Suspended(record.Name) && !onlyLeaves(held, record):
 		return fmt.Errorf("%s has suspended %s", ledger, record.Name)
 	}
 	return nil
@@ -87,10 +72,13 @@ func (r *Registry) setMember(record *member.Record) error {
 	} else {
 		r.Members[slices.Index(r.Members, held)] = record
 	}
-	r.Relays = slices.DeleteFunc(slices.Clone(r.Relays), func(relay Node) bool {
+	unlisted := func(relay Node) bool {
 		return member.Owns(record.Name, relay.Name) &&
 			!slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key})
-	})
+	}
+	if r.Relays = slices.Clip(r.Relays); slices.ContainsFunc(r.Relays, unlisted) {
+		r.Relays = slices.DeleteFunc(slices.Clone(r.Relays), unlisted)
+	}
 	for _, relay := range record.Relays {
 		if !slices.Contains(before, relay) && find(r.Relays, relay.Name) < 0 {
 			r.Relays = append(r.Relays, Node{relay.Name, relay.Key})
@@ -110,20 +98,32 @@ func (r *Registry) dropRecord(name string) error {
 		return fmt.Errorf("%s is %v, and only its record stops new calls to it: suspend it first", name, held.Standing)
 	}
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(m *member.Record) bool { return m == held })
-	if r.Versions.Rules >= ShutOutRules {
-		for _, relay := range held.Relays {
-			r.Dropped = append(slices.Clip(r.Dropped), Node{relay.Name, relay.Key})
-		}
+	for _, relay := range held.Relays {
+		r.Dropped = append(slices.Clip(r.Dropped), Node{relay.Name, relay.Key})
 	}
 	return nil
 }
 
-func (r *Registry) validateMembers() error {
-	if slices.Contains(r.Members, nil) {
+func validateMembers(old, members []*member.Record) error {
+	if slices.Contains(members, nil) {
 		return errors.New("a member has no record")
 	}
-	for i, m := range r.Members {
-		for j, other := range r.Members {
+	if slices.EqualFunc(old, members, func(a, b *member.Record) bool { return a == b || a.Name == b.Name }) {
+		return nil
+	}
+	// claims counts, for each name, the members that have it or that it would own.
+	claims := make(map[string]int, len(members))
+	for _, m := range members {
+		claims[m.Name]++
+		for owner := range member.Owners(m.Name) {
+			claims[owner]++
+		}
+	}
+	for i, m := range members {
+		if claims[m.Name] == 1 {
+			continue
+		}
+		for j, other := range members {
 			if i != j && (m.Name == other.Name || member.Owns(m.Name, other.Name)) {
 				return fmt.Errorf("the members %s and %s could give their processes the same names", m.Name, other.Name)
 			}

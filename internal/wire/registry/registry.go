@@ -15,6 +15,9 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// OldestRules is the first version of the rules that this release runs or serves.
+const OldestRules = 4
+
 // DefaultStallLimit is how long a call may be not ready, unless its service says otherwise (R5).
 const DefaultStallLimit = 30 * time.Second
 
@@ -47,10 +50,15 @@ type Registry struct {
 	Relays    []Node          `json:"relays,omitempty"`
 	Gateways  []Node          `json:"gateways,omitempty"`
 	Tokens    []Token         `json:"tokens,omitempty"`
+	// TokensWithdrawn says that a token has lost a service or been revoked under rules that let a batch name its
+	// tokens. A gateway's batch must then name them (R25).
+	TokensWithdrawn bool `json:"tokens_withdrawn,omitempty"`
 	// Members holds the latest record of each member that the admin has approved, the ledger's own among them.
 	Members []*member.Record `json:"members,omitempty"`
 	// Dropped has the relays of the records that were dropped, so that a later approval brings only new ones.
 	Dropped []Node `json:"dropped,omitempty"`
+	// Endorsers is zero unless the admin has named some.
+	Endorsers Endorsers `json:"endorsers,omitzero"`
 	// VoidOrders are the orders to skip a call that the admin has taken back. Each drops those out of reach.
 	VoidOrders []OrderID `json:"void_orders,omitempty"`
 	// KeyWindowS is DefaultKeyWindowS if zero.
@@ -59,6 +67,9 @@ type Registry struct {
 	Versions Versions `json:"versions,omitzero"`
 	// Upgrade is planned, and has not yet taken effect.
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
+	// Pace is zero until an admin's first PacePlan has taken effect.
+	Pace     Pace      `json:"pace,omitzero"`
+	PacePlan *PacePlan `json:"pace_plan,omitempty"`
 }
 
 // Genesis is the registry with which a ledger starts.
@@ -72,6 +83,17 @@ func (r *Registry) Service(name string) *Service { return named(r.Services, name
 
 // Token is Peer for a token.
 func (r *Registry) Token(name string) *Token { return named(r.Tokens, name) }
+
+// Shared reports whether two lists are the same memory. A registry mostly shares with the one before it each list that
+// has not changed, so what was derived from that list need not be derived again.
+func Shared[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
+
+// Own leaves out the lists that grow with the network.
+func (r *Registry) Own() *Registry {
+	own := *r
+	own.Peers, own.Relays, own.Members, own.Dropped = nil, nil, nil, nil
+	return &own
+}
 
 // Peer is another ledger.
 type Peer struct {
@@ -180,16 +202,23 @@ func (t Token) validate() error {
 }
 
 // Validate makes the checks that need neither contracts nor verifiers.
-func (r *Registry) Validate() error {
+func (r *Registry) Validate() error { return r.validateAfter(new(Registry)) }
+
+// validateAfter passes over what is as it was in a valid registry.
+func (r *Registry) validateAfter(old *Registry) error {
 	if r.Admin == (Key{}) {
 		return errors.New("the ledger has no admin key")
 	}
-	return errors.Join(r.validateKeyWindow(), r.validateMembers(), validateList("peer", r.Peers),
-		validateList("service", r.Services),
-		validateList("relay", r.Relays), validateList("gateway", r.Gateways), validateList("token", r.Tokens))
+	return errors.Join(r.validateKeyWindow(), validateMembers(old.Members, r.Members),
+		validateList("peer", old.Peers, r.Peers), validateList("service", old.Services, r.Services),
+		validateList("relay", old.Relays, r.Relays), validateList("gateway", old.Gateways, r.Gateways),
+		validateList("token", old.Tokens, r.Tokens))
 }
 
-func validateList[T entry](what string, list []T) error {
+func validateList[T entry](what string, old, list []T) error {
+	if Shared(old, list) {
+		return nil
+	}
 	seen := make(map[string]bool, len(list))
 	for _, item := range list {
 		name := item.name()

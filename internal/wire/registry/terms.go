@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 )
 
 const maxWindow = 1 << 40
+
+// mostFollowed bounds how far a peer's word alone raises a window, since a source keeps the calls that fill one.
+// That is 16 times the defaults.
+var mostFollowed = Terms{PairCalls: 1 << 22, PairBytes: 2 << 30, RouteCalls: 1 << 24, RouteBytes: 8 << 30}
 
 // Terms is what one ledger accepts from another.
 type Terms struct {
@@ -39,6 +44,30 @@ func DefaultTerms(blockSteps, blockBytes int, interval time.Duration) Terms {
 		IntakeMessages: max(1, uint64(blockSteps)*1000/intervalMs),
 		IntakeBytes:    max(1, uint64(blockBytes)*1000/intervalMs),
 	}
+}
+
+func (t *Terms) fields() [len(route.Accepted{})]*uint64 {
+	return [...]*uint64{
+		&t.PayloadBytes, &t.SegmentBytes, &t.DeliveryBytes, &t.PairCalls, &t.PairBytes, &t.RouteCalls, &t.RouteBytes,
+		&t.IntakeMessages, &t.IntakeBytes,
+	}
+}
+
+// Stated gives the terms as they travel on a route (R26).
+func (t Terms) Stated() (stated route.Accepted) {
+	for i, value := range t.fields() {
+		stated[i] = *value
+	}
+	return stated
+}
+
+// Following returns the terms to send by, once the peer has stated what it accepts. None is lower than before.
+func (t Terms) Following(stated route.Accepted) Terms {
+	most := mostFollowed.Stated()
+	for i, value := range t.fields() {
+		*value = max(*value, min(stated[i], cmp.Or(most[i], stated[i])))
+	}
+	return t
 }
 
 type term struct {

@@ -19,9 +19,6 @@ const (
 // FirstRules is the version of the broker's rules on a ledger whose state names none.
 const FirstRules = 2
 
-// PossessionRules is the first version under which every node's program proves which validator keys it holds.
-const PossessionRules = 3
-
 // Versions says which code makes a ledger's blocks. Every later build must be able to read it from
 // the registry, and every earlier one too, for that is how it learns that it must stop.
 type Versions struct {
@@ -46,6 +43,14 @@ func (r *Registry) InForce() Versions {
 		}
 	}
 	return least.With(r.Versions)
+}
+
+// At gives the versions of the block at a height, which follows this registry's.
+func (r *Registry) At(height uint64) Versions {
+	if r.Upgrade != nil && height >= r.Upgrade.Height {
+		return r.InForce().With(r.Upgrade.Versions)
+	}
+	return r.InForce()
 }
 
 // HasContract reports whether a service may be given the contract.
@@ -76,7 +81,7 @@ func (v Versions) Above(others Versions) (later Versions) {
 // Empty reports whether v names nothing.
 func (v Versions) Empty() bool { return v.Rules == 0 && len(v.Contracts) == 0 }
 
-// String reads like "rules 3, contract bank 2".
+// String reads like "rules 5, contract bank 2".
 func (v Versions) String() string {
 	var parts []string
 	if v.Rules != 0 {
@@ -159,7 +164,7 @@ func (b Build) Newest() Versions {
 	return newest
 }
 
-// String reads like "rules [2 3], contract bank [1 2]".
+// String reads like "rules [4 5], contract bank [1 2]".
 func (b Build) String() string {
 	text := fmt.Sprint("rules ", b.Rules)
 	for _, name := range slices.Sorted(maps.Keys(b.Contracts)) {

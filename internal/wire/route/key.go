@@ -130,7 +130,6 @@ func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldK
 	if err := verifiers.CheckExpiry(r.Root, r.NowMs); err != nil {
 		return HeldKey{}, err
 	}
-	verifiers = verifiers.under(r.Rules)
 	trusted := Trust{Network: r.Network, Ledger: r.Source, Root: r.Root}
 	if _, err := trusted.Follow(verifiers, untrusted.rotations, KeyTopic, untrusted.proof); err != nil {
 		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)

@@ -47,35 +47,60 @@ const (
 	Cancel
 	// Rotation carries the sender's next trust root, as the last message of a segment (R14).
 	Rotation
+	_ // saltKind
+	// Terms carries a Stated, and is only for a ledger that has ReadsTerms (R26).
+	Terms
+	// Backlog carries a Queue, and is only for a ledger that has ReadsBacklog.
+	Backlog
+	// Load carries a Busy, and is only for a ledger that has ReadsLoad.
+	Load
+	// longCall is the first byte of a Call that has Long set.
+	longCall
+	// Ending is the second receipt of a long call whose first said Pending. These two are for ReadsLong.
+	Ending
 )
+
+// namesCall is false for the kinds that concern a whole route.
+func (k Kind) namesCall() bool { return k != Rotation && k != Terms && k != Backlog && k != Load }
 
 // MaxMessageOverhead bounds what a message adds to its Body in a segment: length, kind, pair, index and deadline.
 const MaxMessageOverhead = 5 + 1 + 2*(1+limit.NameBytes) + 1 + 10 + 10
 
 // Message is one entry of a segment. It names no ledger: both come from the seal (R2).
 type Message struct {
-	Kind  Kind
+	Kind Kind
+	// Long says that a call may be deferred.
+	Long  bool
 	Pair  Pair
 	Index uint64
 	// DeadlineMs is a call's deadline, in Unix milliseconds of the destination's block time.
 	DeadlineMs int64
 	// Reason is a receipt's verdict.
 	Reason contract.Reason
-	// Body is a call's payload, a receipt's result or a rotation's encoded trust root.
+	// Body is a call's payload, a receipt's result, or the encoding of what another kind carries.
 	Body []byte
+}
+
+// OfLongCall reports whether only a ledger that has ReadsLong can read the message.
+func (m *Message) OfLongCall() bool {
+	return m.Long || m.Kind == Ending || m.Reason == contract.Pending
 }
 
 // AppendHead encodes all of the message but its Body, which follows with no length.
 func (m *Message) AppendHead(out []byte) []byte {
-	out = append(out, byte(m.Kind))
-	if m.Kind == Rotation {
+	first := m.Kind
+	if m.Long {
+		first = longCall
+	}
+	out = append(out, byte(first))
+	if !m.Kind.namesCall() {
 		return out
 	}
 	out = codec.AppendUints(m.Pair.Append(out), m.Index)
 	switch m.Kind {
 	case Call:
 		out = codec.AppendUints(out, uint64(m.DeadlineMs))
-	case Receipt:
+	case Receipt, Ending:
 		out = append(out, byte(m.Reason))
 	}
 	return out
@@ -93,7 +118,10 @@ func (m *Message) AppendTo(segment []byte) []byte {
 func ReadMessage(segment *codec.Reader) Message {
 	r := codec.NewReader(segment.Bytes())
 	m := Message{Kind: Kind(r.Byte())}
-	if m.Kind != Rotation {
+	if m.Kind == longCall {
+		m.Kind, m.Long = Call, true
+	}
+	if m.Kind.namesCall() {
 		m.Pair, m.Index = ReadPair(&r), r.Uint()
 		if m.Index == 0 || !ValidName(m.Pair.From) || !ValidName(m.Pair.To) {
 			r.Fail()
@@ -103,8 +131,10 @@ func ReadMessage(segment *codec.Reader) Message {
 	case Call:
 		m.DeadlineMs, m.Body = r.Int(), r.Rest()
 	case Receipt:
+		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Pending))), r.Rest()
+	case Ending:
 		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Failed))), r.Rest()
-	case Rotation:
+	case Rotation, Terms, Backlog, Load:
 		m.Body = r.Rest()
 	case Cancel:
 	default:

@@ -25,8 +25,6 @@ type Receiver struct {
 	Key HeldKey
 	// NowMs is the destination's block time, by which Root may have expired (R22).
 	NowMs int64
-	// Rules is the version in force at the destination. A relay leaves it out.
-	Rules uint32
 }
 
 // Intake is what an accepted delivery brings.
@@ -63,7 +61,7 @@ func (r Receiver) Check(verifiers *Verifiers, untrusted *Delivery) (Intake, erro
 	if err := verifiers.CheckExpiry(r.Root, r.NowMs); err != nil {
 		return Intake{}, err
 	}
-	attested, err := untrusted.checkProof(verifiers.under(r.Rules), r.Root)
+	attested, err := untrusted.checkProof(verifiers, r.Root)
 	if err != nil {
 		return Intake{}, err
 	}

@@ -42,8 +42,6 @@ type Attested struct {
 	// TimeMs is about when the block was made, by its own ledger's clock.
 	TimeMs     int64
 	Commitment Hash
-	// Rules, if set, is the first version under which a ledger takes the attestation. Earlier builds refuse its form.
-	Rules uint32
 }
 
 // Verifier checks the attestations of one kind of ledger. Both methods are pure functions.
@@ -67,9 +65,6 @@ const rememberedHeaders = 1024
 // a header's signatures once. It is safe for concurrent use.
 type Verifiers struct {
 	kinds map[string]Verifier
-	// whole, if set, gives the answers, of which these take only those that hold under rules.
-	whole *Verifiers
-	rules uint32
 
 	mu            sync.Mutex
 	recent, older map[Hash]func() (Attested, error)
@@ -77,14 +72,6 @@ type Verifiers struct {
 
 // NewVerifiers takes the verifier of each TrustRoot.Kind.
 func NewVerifiers(kinds map[string]Verifier) *Verifiers { return &Verifiers{kinds: kinds} }
-
-// under returns the verifiers of a ledger with a version of the rules. Zero is any version.
-func (v *Verifiers) under(rules uint32) *Verifiers {
-	if rules == 0 {
-		return v
-	}
-	return &Verifiers{kinds: v.kinds, whole: v, rules: rules}
-}
 
 // CheckRoot reports whether a root is of a known kind and fit to be trusted.
 func (v *Verifiers) CheckRoot(root TrustRoot) error {
@@ -140,13 +127,6 @@ func (v *Verifiers) Check(trusted TrustRoot, untrusted Proof) (Attested, error) 
 
 // Attested returns what an attestation proves, if the root made it.
 func (v *Verifiers) Attested(root TrustRoot, attestation []byte) (Attested, error) {
-	if v.whole != nil {
-		attested, err := v.whole.Attested(root, attestation)
-		if attested.Rules > v.rules {
-			return Attested{}, fmt.Errorf("the attestation needs rules %d at its destination", attested.Rules)
-		}
-		return attested, err
-	}
 	verifier, known := v.kinds[root.Kind]
 	if !known || len(attestation) > limit.AttestationBytes {
 		return Attested{}, errors.New("unknown kind of trust root, or oversized attestation")

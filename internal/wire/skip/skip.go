@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// FirstRules is the first version of the rules that obeys orders.
-	FirstRules = 3
 	// Reach is how many blocks from its height an order holds. A stuck block was never decided, and the one that
 	// takes its place may lack the call, which a relay or gateway then brings again.
 	Reach = 4096
@@ -31,15 +29,19 @@ const (
 type Call struct {
 	// Handler is the name of its field in contract.Contract.
 	Handler string
-	Pair    contract.Pair
-	// A Send has its Key, because its index is not fixed before its block is. Any other handler has its Index.
+	// Pair has its own service at both ends for an Invoke or a Timer.
+	Pair contract.Pair
+	// A Send or Invoke has its Key, because no index is fixed before its block is. Any other handler has its Index.
 	Index uint64
 	Key   string
 }
 
+// ByKey reports whether the handler runs for an app, and is named by its Key.
+func (c Call) ByKey() bool { return c.Handler == "Send" || c.Handler == "Invoke" }
+
 // Ledger is the one on which the handler runs.
 func (c Call) Ledger() string {
-	if c.Handler == "Execute" {
+	if c.Handler == "Execute" || c.Handler == "Abandon" {
 		return c.Pair.To.Ledger
 	}
 	return c.Pair.From.Ledger
@@ -47,7 +49,7 @@ func (c Call) Ledger() string {
 
 func (c Call) String() string {
 	which := fmt.Sprint("index ", c.Index)
-	if c.Handler == "Send" {
+	if c.ByKey() {
 		which = "key " + c.Key
 	}
 	return fmt.Sprintf("%s for %s of %v -> %v lane %d", c.Handler, which, c.Pair.From, c.Pair.To, c.Pair.Lane)

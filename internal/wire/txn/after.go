@@ -9,9 +9,6 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// StrictAfterRules is the first version of the rules under which a strict after can be met.
-const StrictAfterRules = 4
-
 // A strict after is strictPrefix, an AfterDigest in hex, and a key. It is met only by a call under that key whose own
 // after had that digest, so it stands for all the calls before that one too (R7). No call has such a key, and a ledger
 // under older rules therefore takes it as unmet. See journal/sender-order.md.
@@ -86,4 +83,30 @@ func cutHex(text, prefix string, out []byte) (rest string, found bool) {
 	}
 	_, err := hex.Decode(out, []byte(rest[:digits]))
 	return rest[digits:], err == nil
+}
+
+// SeriesRules is the first version of the rules under which a call may have a series.
+const SeriesRules = 5
+
+// seriesPrefix starts no after that can be met, so a series never has the digest of one.
+const seriesPrefix = BrokerKeyPrefix + "@"
+
+// DigestSeries gives Op.Series. It is zero for the empty name.
+func DigestSeries(name string) AfterDigest {
+	if name == "" {
+		return AfterDigest{}
+	}
+	return DigestAfter(seriesPrefix + name)
+}
+
+// InSeries reports whether a Send names a series.
+func (op *Op) InSeries() bool { return op.Series != AfterDigest{} }
+
+// Mark is what a ledger keeps with a Send's key, for the call that follows it to name: its series, or else the digest
+// of its after, if it has one.
+func (op *Op) Mark() AfterDigest {
+	if op.InSeries() || op.After == "" {
+		return op.Series
+	}
+	return DigestAfter(op.After)
 }

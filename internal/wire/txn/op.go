@@ -25,7 +25,7 @@ type Kind uint8
 
 // The operations, with the fields that each uses.
 const (
-	// Send saves a call: Service, Key, After, Peer, Lane, Timeout, Body.
+	// Send saves a call: Service, Key, After, Series, Peer, Lane, Timeout, Body.
 	Send Kind = iota + 1
 	// Withdraw returns the call saved under a key, or bars the key: Service, Key.
 	Withdraw
@@ -35,7 +35,28 @@ const (
 	Vote
 	// Admin applies the registry.Change encoded in Body.
 	Admin
+	// Ballot is several votes on one pair, which take one step: Service, Peer, Lane, Round, Votes.
+	Ballot
+	// Sign says that a shift is at work on a pair: Service, Peer, Lane, Round. With Accept, its gateway times the calls
+	// that it hands over. An Index names one that was handed over Timeout ago.
+	Sign
+	// Join adds a copy to a worker's crew, and Leave takes one out: Service, and a Round that has the copy's name.
+	// With Accept, the last copy stays.
+	Join
+	Leave
+	// Applied says that a worker has applied the verdicts of the blocks before Index: Service. Without Accept, it says
+	// that the worker will make no more such reports.
+	Applied
+	// Swamped says that a worker has more calls than it can take: Service.
+	Swamped
+	// Complete is a worker's end of a pending call from Peer: Service, Peer, Lane, Index, Accept, Body.
+	Complete
+	// Invoke runs a contract's handler of that name: Service, Key, Body.
+	Invoke
 )
+
+// sendInSeries is the first byte of a Send that has a series, which comes next.
+const sendInSeries = 0x20
 
 // Op is one operation of a batch.
 type Op struct {
@@ -44,16 +65,21 @@ type Op struct {
 	Accept bool
 	// Oversized stands for an accepting vote's result that no transaction could hold.
 	Oversized bool
+	// Long marks a Send whose call may be deferred, and a Vote that defers one.
+	Long bool
 	// Service is the local service, without the ledger's name.
 	Service    string
 	Key, After string
+	// Series, unless it is zero, has After met only by a call that was saved in the same series (R7).
+	Series AfterDigest
 	// Peer is the service at the other end.
 	Peer contract.Address
 	// Timeout counts from the block that saves the call, in whole milliseconds. Zero is DefaultTimeout.
 	Timeout      time.Duration
 	Index, Round uint64
 	// Body is a payload, a vote's result or refusal text, or a change.
-	Body []byte
+	Body  []byte
+	Votes []Cast
 	// Digest is a Send's ContentDigest. Parse fills it in.
 	Digest route.Hash
 }
@@ -75,17 +101,22 @@ func (op *Op) Validate() error {
 				return fmt.Errorf("after: %w", err)
 			}
 		}
-	case Withdraw, Cancel, Vote:
+	case Withdraw, Cancel, Vote, Complete, Invoke:
+	case Ballot, Sign, Join, Leave, Applied, Swamped:
+		if err := op.checkWork(); err != nil {
+			return err
+		}
 	default:
 		return fmt.Errorf("unknown kind of operation %d", op.Kind)
 	}
 	if !route.ValidName(op.Service) {
 		return fmt.Errorf("service %.80q: a name is %s", op.Service, route.NameRule)
 	}
-	if (op.Kind == Send || op.Kind == Vote) && (!route.ValidName(op.Peer.Ledger) || !route.ValidName(op.Peer.Service)) {
+	namesPeer := op.Kind == Send || op.Kind == Vote || op.Kind == Ballot || op.Kind == Sign || op.Kind == Complete
+	if namesPeer && (!route.ValidName(op.Peer.Ledger) || !route.ValidName(op.Peer.Service)) {
 		return fmt.Errorf("%.140q is not ledger/service, where each name is %s", op.Peer.String(), route.NameRule)
 	}
-	if op.Kind == Vote {
+	if op.Kind == Vote || op.Kind >= Ballot && op.Kind != Invoke {
 		return nil
 	}
 	if op.Kind != Cancel && ReservedKey(op.Key) {
@@ -104,12 +135,23 @@ func checkKey(key string) error {
 
 // MaxSize bounds the operation's share of a batch's encoding.
 func (op *Op) MaxSize() int {
-	return 32 + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
+	size := 32 + len(op.Series) + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
 		len(op.Peer.Service) + len(op.Body)
+	for i := range op.Votes {
+		size += op.Votes[i].MaxSize()
+	}
+	return size
 }
 
 func (op *Op) append(out []byte) []byte {
-	out = append(out, byte(op.Kind))
+	if op.Kind == Send && op.Long {
+		out = append(out, longPrefix)
+	}
+	if op.Kind == Send && op.InSeries() {
+		out = append(append(out, sendInSeries), op.Series[:]...)
+	} else {
+		out = append(out, byte(op.Kind))
+	}
 	switch op.Kind {
 	case Send:
 		out = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(out, op.Service), op.Key), op.After)
@@ -120,28 +162,15 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(codec.AppendBytes(out, op.Service), op.Key)
 	case Vote:
 		out = codec.AppendUints(codec.AppendBytes(out, op.Service), op.Index, op.Round)
-		out = codec.AppendBytes(appendPeer(append(out, op.answer()), op.Peer, op.Lane), op.Body)
+		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
+	case Ballot, Sign, Join, Leave, Applied, Swamped:
+		out = op.appendWork(out)
+	case Complete, Invoke:
+		out = op.appendLocal(out)
 	}
 	return out
-}
-
-// The answers that a vote can encode.
-const (
-	refuses = iota
-	accepts
-	acceptsOversized
-)
-
-func (op *Op) answer() byte {
-	switch {
-	case !op.Accept:
-		return refuses
-	case op.Oversized:
-		return acceptsOversized
-	}
-	return accepts
 }
 
 func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
@@ -149,24 +178,45 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	op.Kind = Kind(r.Byte())
+	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix {
+		if op.Long, op.Kind = true, Kind(r.Byte()); op.Kind != Send && op.Kind != sendInSeries {
+			r.Fail()
+		}
+	}
+	if op.Kind == sendInSeries {
+		op.Kind = Send
+		if copy(op.Series[:], r.Take(uint64(len(op.Series)))); !op.InSeries() {
+			r.Fail()
+		}
+	}
 	switch op.Kind {
 	case Send:
 		op.Service, op.Key, op.After = r.Text(), r.Text(), r.Text()
-		op.Timeout = time.Duration(r.UpTo(uint64(limit.Timeout.Milliseconds()))) * time.Millisecond
+		op.Timeout = readTimeout(r)
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Withdraw, Cancel:
 		op.Service, op.Key = r.Text(), r.Text()
 	case Vote:
 		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
-		answer := r.UpTo(acceptsOversized)
-		op.Accept, op.Oversized = answer != refuses, answer == acceptsOversized
+		answer := Answer(r.UpTo(uint64(Defers)))
+		if op.Long = answer == Defers; answer == Passes {
+			r.Fail()
+		}
+		op.Accept, op.Oversized = answer != Refuses, answer == AcceptsOversized
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
+	case Ballot, Sign, Join, Leave, Applied, Swamped:
+		op.readWork(r)
+	case Complete, Invoke:
+		op.readLocal(r)
 	default:
 		r.Fail()
 	}
+}
+
+func readTimeout(r *codec.Reader) time.Duration {
+	return time.Duration(r.UpTo(uint64(limit.Timeout.Milliseconds()))) * time.Millisecond
 }
 
 const contentDomain = "ferry/content/v1"
@@ -176,5 +226,11 @@ const contentDomain = "ferry/content/v1"
 func ContentDigest(to contract.Address, lane uint8, payload []byte) route.Hash {
 	var scratch [1024]byte
 	input := appendPeer(append(scratch[:0], contentDomain...), to, lane)
-	return sha256.Sum256(append(input, payload...))
+	if len(input)+len(payload) <= len(scratch) {
+		return sha256.Sum256(append(input, payload...))
+	}
+	long := sha256.New()
+	_, _ = long.Write(input) // Neither write fails.
+	_, _ = long.Write(payload)
+	return route.Hash(long.Sum(scratch[:0]))
 }

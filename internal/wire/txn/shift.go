@@ -18,13 +18,10 @@ func ShiftOf(round, ended uint64) Shift { return Shift(round - ended) }
 // NameOf returns what tells a round's shift from the others.
 func NameOf(round uint64) uint32 { return uint32(round >> 32) }
 
-// A worker that is busy with a call gives a sign of life this often. From SignRules on, blocks show those of a holder.
-const (
-	SignEvery = 250 * time.Millisecond
-	SignRules = 4
-)
+// SignEvery is how often a worker that is busy with a call gives a sign of life.
+const SignEvery = 250 * time.Millisecond
 
-// MakeSign turns a vote into a sign of life for its pair and round. Older rules take it for a vote on no call.
+// MakeSign turns a vote into what stands for a Sign before WorkRules.
 func (op *Op) MakeSign() { op.Index, op.Accept, op.Oversized = 0, true, true }
 
 // IsSign reports whether a vote is a sign of life.
@@ -36,6 +33,8 @@ type Baton struct {
 	Holder Shift
 	// Version rises in each block in which the holder changes, or a call that has a vote is decided.
 	Version uint32
+	// Crew, if not empty, holds the baton in Holder's place. It has the shift that serves each lot of pairs (W5).
+	Crew []Shift
 }
 
 // Begin returns a shift that may take the baton as it is now. The name must be random. Its top bit is

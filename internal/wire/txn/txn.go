@@ -22,7 +22,7 @@ import (
 const (
 	// BatchTag is a batch's first byte.
 	BatchTag = 2
-	// BatchOverhead bounds what a batch adds to its operations.
+	// BatchOverhead bounds what a batch adds to its operations and their tokens.
 	BatchOverhead = 1 + ed25519.PublicKeySize + 16 + 10 + 2 + ed25519.SignatureSize
 
 	batchDomain = "ferry/batch/v1"
@@ -50,6 +50,8 @@ type Batch struct {
 	Session  Session
 	Sequence uint64
 	Ops      []Op
+	// Tokens is nil, or has the token that each operation came under. They follow the operations.
+	Tokens []TokenID
 }
 
 // Target is the ledger that a batch is signed for.
@@ -62,7 +64,7 @@ func (t Target) signedBytes(unsigned []byte) []byte {
 
 // Sign encodes the batch as a transaction. The key must be that of Session.Signer.
 func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
-	size := BatchOverhead
+	size := BatchOverhead + TokenRunBytes
 	for i := range b.Ops {
 		size += b.Ops[i].MaxSize()
 	}
@@ -71,6 +73,7 @@ func (b *Batch) Sign(target Target, key ed25519.PrivateKey) []byte {
 	for i := range b.Ops {
 		out = b.Ops[i].append(out)
 	}
+	out = appendTokens(out, b.Tokens)
 	return append(out, ed25519.Sign(key, target.signedBytes(out))...)
 }
 
@@ -139,6 +142,9 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 	batch.Ops = make([]Op, r.UpTo(uint64(min(limit.BatchOps, r.Len()))))
 	for i := range batch.Ops {
 		batch.Ops[i].read(&r)
+	}
+	if r.Len() > ed25519.SignatureSize {
+		batch.Tokens = readTokens(&r, len(batch.Ops))
 	}
 	signature := r.Take(ed25519.SignatureSize)
 	if r.Done() != nil || len(batch.Ops) == 0 {

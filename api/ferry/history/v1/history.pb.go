@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: ferry/history/v1/history.proto
 
-// What the nodes of one ledger tell each other of the blocks that have gone to its archive.
+// What the nodes of one ledger tell each other of its old blocks.
 
 package historyv1
 
@@ -71,10 +71,16 @@ func (x *SpanRequest) GetSpan() uint64 {
 
 type SpanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The manifest by which the node reads the span, with its key. Empty if it has none.
+	// For a span that was archived before rules 5, the manifest that the node has pinned, with its key.
 	Manifest []byte `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	// It has all the blocks on its own disk.
-	Held          bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	// It lacks some of them, because the ledger's nodes have left them to the archive.
+	Dropped bool `protobuf:"varint,3,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The span's page of the catalog, if the node has it.
+	Page []byte `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// The place of the archive in which the node has found the whole span in its present form, if it has.
+	ArchivedIn    string `protobuf:"bytes,5,opt,name=archived_in,json=archivedIn,proto3" json:"archived_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +127,27 @@ func (x *SpanResponse) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *SpanResponse) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *SpanResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *SpanResponse) GetArchivedIn() string {
+	if x != nil {
+		return x.ArchivedIn
+	}
+	return ""
 }
 
 type ProofRequest struct {
@@ -217,10 +244,14 @@ const file_ferry_history_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1eferry/history/v1/history.proto\x12\x10ferry.history.v1\x1a\x1cferry/ledger/v1/ledger.proto\"!\n" +
 	"\vSpanRequest\x12\x12\n" +
-	"\x04span\x18\x01 \x01(\x04R\x04span\">\n" +
+	"\x04span\x18\x01 \x01(\x04R\x04span\"\x8d\x01\n" +
 	"\fSpanResponse\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x12\n" +
-	"\x04held\x18\x02 \x01(\bR\x04held\"&\n" +
+	"\x04held\x18\x02 \x01(\bR\x04held\x12\x18\n" +
+	"\adropped\x18\x03 \x01(\bR\adropped\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\fR\x04page\x12\x1f\n" +
+	"\varchived_in\x18\x05 \x01(\tR\n" +
+	"archivedIn\"&\n" +
 	"\fProofRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"=\n" +
 	"\rProofResponse\x12,\n" +

@@ -27,7 +27,7 @@ type SecretRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// A digest of the keys of the nodes that the caller takes to be the ledger's, and so would pass the secret on to.
-	// A node that lists others refuses with `failed_precondition`. The third release leaves it out.
+	// A node that lists others refuses with `failed_precondition`.
 	Nodes         []byte `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

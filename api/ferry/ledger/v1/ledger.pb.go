@@ -224,19 +224,31 @@ const (
 	Trouble_TROUBLE_EXPIRING_TRUST_ROOT Trouble = 6
 	// The node's program lacks a version of the planned upgrade, and will stop there.
 	Trouble_TROUBLE_OUTDATED_NODE Trouble = 7
+	// The node or the archive lacks a sound copy of an old block, and the node cannot mend that now.
+	Trouble_TROUBLE_FEW_COPIES Trouble = 8
+	// Neither a node nor the archive has one.
+	Trouble_TROUBLE_LOST_BLOCK Trouble = 9
+	// The archive is said to keep versions, and the node has not seen it do so.
+	Trouble_TROUBLE_UNVERSIONED_ARCHIVE Trouble = 10
+	// The node archives nothing until the ledger's rules are raised.
+	Trouble_TROUBLE_WAITING_ARCHIVE Trouble = 11
 )
 
 // Enum value maps for Trouble.
 var (
 	Trouble_name = map[int32]string{
-		0: "TROUBLE_UNSPECIFIED",
-		1: "TROUBLE_FULL_DISK",
-		2: "TROUBLE_FILLING_DISK",
-		3: "TROUBLE_BLOCKED_ADAPTER",
-		4: "TROUBLE_LOW_FUNDS",
-		5: "TROUBLE_EXPIRED_TRUST_ROOT",
-		6: "TROUBLE_EXPIRING_TRUST_ROOT",
-		7: "TROUBLE_OUTDATED_NODE",
+		0:  "TROUBLE_UNSPECIFIED",
+		1:  "TROUBLE_FULL_DISK",
+		2:  "TROUBLE_FILLING_DISK",
+		3:  "TROUBLE_BLOCKED_ADAPTER",
+		4:  "TROUBLE_LOW_FUNDS",
+		5:  "TROUBLE_EXPIRED_TRUST_ROOT",
+		6:  "TROUBLE_EXPIRING_TRUST_ROOT",
+		7:  "TROUBLE_OUTDATED_NODE",
+		8:  "TROUBLE_FEW_COPIES",
+		9:  "TROUBLE_LOST_BLOCK",
+		10: "TROUBLE_UNVERSIONED_ARCHIVE",
+		11: "TROUBLE_WAITING_ARCHIVE",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_UNSPECIFIED":         0,
@@ -247,6 +259,10 @@ var (
 		"TROUBLE_EXPIRED_TRUST_ROOT":  5,
 		"TROUBLE_EXPIRING_TRUST_ROOT": 6,
 		"TROUBLE_OUTDATED_NODE":       7,
+		"TROUBLE_FEW_COPIES":          8,
+		"TROUBLE_LOST_BLOCK":          9,
+		"TROUBLE_UNVERSIONED_ARCHIVE": 10,
+		"TROUBLE_WAITING_ARCHIVE":     11,
 	}
 )
 
@@ -343,7 +359,9 @@ type CarryRequest struct {
 	// A delivery that is accepted need not be answered, unless the route's root or room changes with it.
 	Tacit bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
 	// The relay's name, in its first request. It counts only if the ledger lists it with the caller's key.
-	Relay         string `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay string `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
+	// In the first request of a relay that attends ledgers by MusterService, and so is not to be prompted to sweep.
+	Attends       bool `protobuf:"varint,15,opt,name=attends,proto3" json:"attends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +443,13 @@ func (x *CarryRequest) GetRelay() string {
 		return x.Relay
 	}
 	return ""
+}
+
+func (x *CarryRequest) GetAttends() bool {
+	if x != nil {
+		return x.Attends
+	}
+	return false
 }
 
 type CarryResponse struct {
@@ -2122,6 +2147,120 @@ func (x *PairsResponse) GetPairs() []*v1.PairStatus {
 	return nil
 }
 
+type PendingRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRequest) Reset() {
+	*x = PendingRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRequest) ProtoMessage() {}
+
+func (x *PendingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRequest.ProtoReflect.Descriptor instead.
+func (*PendingRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PendingRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *PendingRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type PendingResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Calls  []*v1.PendingCall      `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingResponse) Reset() {
+	*x = PendingResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingResponse) ProtoMessage() {}
+
+func (x *PendingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingResponse.ProtoReflect.Descriptor instead.
+func (*PendingResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PendingResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PendingResponse) GetCalls() []*v1.PendingCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *PendingResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type HeldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only pairs of this local service, if set.
@@ -2133,7 +2272,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2284,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[24]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2297,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2180,14 +2319,16 @@ type HeldResponse struct {
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Pairs  []*v1.PairStatus       `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	// All held pairs on the ledger.
-	Total         uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Total uint64 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	// The workers that report what they have applied, and are behind. Only if no service is named.
+	Unapplied     []*UnappliedVerdicts `protobuf:"bytes,4,rep,name=unapplied,proto3" json:"unapplied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2340,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[25]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2353,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2236,6 +2377,84 @@ func (x *HeldResponse) GetTotal() uint64 {
 	return 0
 }
 
+func (x *HeldResponse) GetUnapplied() []*UnappliedVerdicts {
+	if x != nil {
+		return x.Unapplied
+	}
+	return nil
+}
+
+// UnappliedVerdicts says that a worker has yet to report some executed calls as applied.
+type UnappliedVerdicts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The first block that it has not applied, and the last in which one of its calls was executed.
+	From    uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// Since when it has been behind and reported no progress, in block time.
+	SinceUnixMs   int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnappliedVerdicts) Reset() {
+	*x = UnappliedVerdicts{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnappliedVerdicts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnappliedVerdicts) ProtoMessage() {}
+
+func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnappliedVerdicts.ProtoReflect.Descriptor instead.
+func (*UnappliedVerdicts) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *UnappliedVerdicts) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *UnappliedVerdicts) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *UnappliedVerdicts) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *UnappliedVerdicts) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
 type RoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2244,7 +2463,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2475,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[26]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2488,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 type RoutesResponse struct {
@@ -2293,7 +2512,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2524,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2537,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -2389,7 +2608,7 @@ type TroubleReport struct {
 
 func (x *TroubleReport) Reset() {
 	*x = TroubleReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2620,7 @@ func (x *TroubleReport) String() string {
 func (*TroubleReport) ProtoMessage() {}
 
 func (x *TroubleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2633,7 @@ func (x *TroubleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleReport.ProtoReflect.Descriptor instead.
 func (*TroubleReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TroubleReport) GetKind() Trouble {
@@ -2453,7 +2672,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2684,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2697,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -2520,7 +2739,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2751,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2764,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -2575,7 +2794,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2806,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2819,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -2638,14 +2857,18 @@ type InboxResponse struct {
 	Holder  uint64 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// For as many of the pairs as fit, in order, and for one at least.
-	Inboxes       []*Inbox `protobuf:"bytes,4,rep,name=inboxes,proto3" json:"inboxes,omitempty"`
+	Inboxes []*Inbox `protobuf:"bytes,4,rep,name=inboxes,proto3" json:"inboxes,omitempty"`
+	// The baton's crew.
+	Crew []uint64 `protobuf:"varint,5,rep,packed,name=crew,proto3" json:"crew,omitempty"`
+	// How far block time is ahead of the clock that judges deadlines. Zero before rules 5.
+	AheadMs       int64 `protobuf:"varint,6,opt,name=ahead_ms,json=aheadMs,proto3" json:"ahead_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2880,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2893,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -2701,20 +2924,36 @@ func (x *InboxResponse) GetInboxes() []*Inbox {
 	return nil
 }
 
+func (x *InboxResponse) GetCrew() []uint64 {
+	if x != nil {
+		return x.Crew
+	}
+	return nil
+}
+
+func (x *InboxResponse) GetAheadMs() int64 {
+	if x != nil {
+		return x.AheadMs
+	}
+	return 0
+}
+
 type Inbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pair  *v1.PairStatus         `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
 	// Calls that are sure to be rolled back are left out.
 	Calls []*v1.WaitingCall `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
 	// The index after which to read on.
-	Through       uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// The service does not allow the caller, so all its calls are left out. They come back if it is allowed in time.
+	Barred        bool `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2726,7 +2965,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2739,7 +2978,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -2763,15 +3002,24 @@ func (x *Inbox) GetThrough() uint64 {
 	return 0
 }
 
+func (x *Inbox) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
 type RegistryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer may leave out the peers, relays and members, which grow with the network.
+	OwnOnly       bool `protobuf:"varint,1,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +3031,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +3044,14 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RegistryRequest) GetOwnOnly() bool {
+	if x != nil {
+		return x.OwnOnly
+	}
+	return false
 }
 
 type RegistryResponse struct {
@@ -2812,7 +3067,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3079,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3092,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -2874,7 +3129,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3141,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3154,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2933,7 +3188,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3200,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3213,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2984,7 +3239,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3251,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3264,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3032,7 +3287,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3299,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3312,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3088,7 +3343,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x1cferry/ledger/v1/ledger.proto\x12\x0fferry.ledger.v1\x1a\x15ferry/v1/status.proto\"X\n" +
 	"\x05Watch\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x125\n" +
-	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\x82\x02\n" +
+	"\binterest\x18\x02 \x01(\x0e2\x19.ferry.ledger.v1.InterestR\binterestJ\x04\b\x03\x10\x04\"\x9c\x02\n" +
 	"\fCarryRequest\x122\n" +
 	"\boutgoing\x18\x01 \x03(\v2\x16.ferry.ledger.v1.WatchR\boutgoing\x122\n" +
 	"\bincoming\x18\x02 \x03(\v2\x16.ferry.ledger.v1.WatchR\bincoming\x12\x1e\n" +
@@ -3098,7 +3353,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04echo\x18\x04 \x01(\x04R\x04echo\x12$\n" +
 	"\rannouncements\x18\f \x03(\fR\rannouncements\x12\x14\n" +
 	"\x05tacit\x18\r \x01(\bR\x05tacit\x12\x14\n" +
-	"\x05relay\x18\x0e \x01(\tR\x05relayJ\x04\b\x05\x10\b\"\x8b\x02\n" +
+	"\x05relay\x18\x0e \x01(\tR\x05relay\x12\x18\n" +
+	"\aattends\x18\x0f \x01(\bR\aattendsJ\x04\b\x05\x10\b\"\x8b\x02\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
@@ -3244,14 +3500,27 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05pairs\x18\x01 \x03(\v2\x0e.ferry.v1.PairR\x05pairs\"S\n" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
-	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"=\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\">\n" +
+	"\x0ePendingRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"j\n" +
+	"\x0fPendingResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
+	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.PendingCallR\x05calls\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"=\n" +
 	"\vHeldRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"h\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xaa\x01\n" +
 	"\fHeldResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\x04R\x05total\"\x0f\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\x12@\n" +
+	"\tunapplied\x18\x04 \x03(\v2\".ferry.ledger.v1.UnappliedVerdictsR\tunapplied\"\x7f\n" +
+	"\x11UnappliedVerdicts\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\"\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\"\x0f\n" +
 	"\rRoutesRequest\"\xd0\x02\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
@@ -3284,17 +3553,21 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x8b\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xba\x01\n" +
 	"\rInboxResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x04R\x06holder\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\rR\aversion\x120\n" +
-	"\ainboxes\x18\x04 \x03(\v2\x16.ferry.ledger.v1.InboxR\ainboxes\"x\n" +
+	"\ainboxes\x18\x04 \x03(\v2\x16.ferry.ledger.v1.InboxR\ainboxes\x12\x12\n" +
+	"\x04crew\x18\x05 \x03(\x04R\x04crew\x12\x19\n" +
+	"\bahead_ms\x18\x06 \x01(\x03R\aaheadMs\"\x90\x01\n" +
 	"\x05Inbox\x12(\n" +
 	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\x11\n" +
-	"\x0fRegistryRequest\"\\\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\",\n" +
+	"\x0fRegistryRequest\x12\x19\n" +
+	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\\\n" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
@@ -3333,7 +3606,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\xe3\x01\n" +
+	"\rSECTION_PROOF\x10\a*\xd1\x02\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -3342,7 +3615,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x11TROUBLE_LOW_FUNDS\x10\x04\x12\x1e\n" +
 	"\x1aTROUBLE_EXPIRED_TRUST_ROOT\x10\x05\x12\x1f\n" +
 	"\x1bTROUBLE_EXPIRING_TRUST_ROOT\x10\x06\x12\x19\n" +
-	"\x15TROUBLE_OUTDATED_NODE\x10\a2\xf1\b\n" +
+	"\x15TROUBLE_OUTDATED_NODE\x10\a\x12\x16\n" +
+	"\x12TROUBLE_FEW_COPIES\x10\b\x12\x16\n" +
+	"\x12TROUBLE_LOST_BLOCK\x10\t\x12\x1f\n" +
+	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
+	"\x12\x1b\n" +
+	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\xbf\t\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
@@ -3353,7 +3631,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04Find\x12\x1c.ferry.ledger.v1.FindRequest\x1a\x1d.ferry.ledger.v1.FindResponse\x12I\n" +
 	"\x06Lookup\x12\x1e.ferry.ledger.v1.LookupRequest\x1a\x1f.ferry.ledger.v1.LookupResponse\x12F\n" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
-	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12I\n" +
+	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12L\n" +
+	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12I\n" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
@@ -3373,7 +3652,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -3403,27 +3682,31 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*LookupResponse)(nil),    // 25: ferry.ledger.v1.LookupResponse
 	(*PairsRequest)(nil),      // 26: ferry.ledger.v1.PairsRequest
 	(*PairsResponse)(nil),     // 27: ferry.ledger.v1.PairsResponse
-	(*HeldRequest)(nil),       // 28: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 29: ferry.ledger.v1.HeldResponse
-	(*RoutesRequest)(nil),     // 30: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 31: ferry.ledger.v1.RoutesResponse
-	(*TroubleReport)(nil),     // 32: ferry.ledger.v1.TroubleReport
-	(*Validators)(nil),        // 33: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 34: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 35: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 36: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 37: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 38: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 39: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 40: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 41: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 42: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 43: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 44: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 45: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 46: ferry.v1.PairStatus
-	(*v1.RouteStatus)(nil),    // 47: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 48: ferry.v1.WaitingCall
+	(*PendingRequest)(nil),    // 28: ferry.ledger.v1.PendingRequest
+	(*PendingResponse)(nil),   // 29: ferry.ledger.v1.PendingResponse
+	(*HeldRequest)(nil),       // 30: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 31: ferry.ledger.v1.HeldResponse
+	(*UnappliedVerdicts)(nil), // 32: ferry.ledger.v1.UnappliedVerdicts
+	(*RoutesRequest)(nil),     // 33: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 34: ferry.ledger.v1.RoutesResponse
+	(*TroubleReport)(nil),     // 35: ferry.ledger.v1.TroubleReport
+	(*Validators)(nil),        // 36: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),      // 37: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),         // 38: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 39: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 40: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 41: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 42: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 43: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 44: ferry.ledger.v1.QueryResponse
+	(*EvidenceRequest)(nil),   // 45: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 46: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 47: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 48: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 49: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 50: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 51: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 52: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -3439,56 +3722,60 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	20, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	44, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	47, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	23, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	45, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	44, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	46, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	46, // 18: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	47, // 19: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	33, // 20: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	32, // 21: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
-	3,  // 22: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
-	35, // 23: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	44, // 24: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	37, // 25: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	46, // 26: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	48, // 27: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	5,  // 28: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 29: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 30: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	21, // 31: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	14, // 32: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	16, // 33: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	18, // 34: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	24, // 35: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	26, // 36: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	28, // 37: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	30, // 38: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	34, // 39: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	38, // 40: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	40, // 41: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	42, // 42: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	6,  // 43: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 44: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 45: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	22, // 46: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	15, // 47: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	17, // 48: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	19, // 49: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	25, // 50: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	27, // 51: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	29, // 52: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	31, // 53: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	36, // 54: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	39, // 55: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	41, // 56: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	43, // 57: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	43, // [43:58] is the sub-list for method output_type
-	28, // [28:43] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	48, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	47, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	49, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	50, // 18: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	49, // 19: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	32, // 20: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
+	51, // 21: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	36, // 22: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	35, // 23: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
+	3,  // 24: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
+	38, // 25: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	47, // 26: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	40, // 27: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	49, // 28: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	52, // 29: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	5,  // 30: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 31: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 32: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	21, // 33: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	14, // 34: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	16, // 35: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	18, // 36: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	24, // 37: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	26, // 38: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	30, // 39: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	28, // 40: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	33, // 41: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	37, // 42: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	41, // 43: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	43, // 44: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	45, // 45: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	6,  // 46: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 47: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 48: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	22, // 49: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	15, // 50: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	17, // 51: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	19, // 52: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	25, // 53: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	27, // 54: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	31, // 55: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	29, // 56: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	34, // 57: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	39, // 58: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	42, // 59: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	44, // 60: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	46, // 61: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	46, // [46:62] is the sub-list for method output_type
+	30, // [30:46] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -3502,7 +3789,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,14 @@ type ExchangeRequest struct {
 	// The member that asks whether its route has drained.
 	Retiring string `protobuf:"bytes,4,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	// The peer that asks what it may send.
-	Sender        string `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sender string `protobuf:"bytes,5,opt,name=sender,proto3" json:"sender,omitempty"`
+	// Answer with no records. Ask it only of a node that has given a digest, since an earlier release ignores it.
+	DigestOnly bool `protobuf:"varint,6,opt,name=digest_only,json=digestOnly,proto3" json:"digest_only,omitempty"`
+	// A node that is starting or behind is to answer too, from its last block. It then takes no offers.
+	Stored bool `protobuf:"varint,16,opt,name=stored,proto3" json:"stored,omitempty"`
+	// A node may hold its answer for as long as it serves records with this digest. It does so for the ledger's
+	// nodes, gateways, relays and admin.
+	AfterDigest   []byte `protobuf:"bytes,17,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +112,27 @@ func (x *ExchangeRequest) GetSender() string {
 	return ""
 }
 
+func (x *ExchangeRequest) GetDigestOnly() bool {
+	if x != nil {
+		return x.DigestOnly
+	}
+	return false
+}
+
+func (x *ExchangeRequest) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
+}
+
+func (x *ExchangeRequest) GetAfterDigest() []byte {
+	if x != nil {
+		return x.AfterDigest
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -120,7 +148,9 @@ type ExchangeResponse struct {
 	// The terms that the ledger accepts from the sender, by their names in the network file.
 	Accepts map[string]int64 `protobuf:"bytes,6,rep,name=accepts,proto3" json:"accepts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// What this node runs with, which no record says for certain.
-	Archive       *Archive `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive *Archive `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Stays the same for as long as all the ledger's records do.
+	Digest        []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +230,13 @@ func (x *ExchangeResponse) GetAccepts() map[string]int64 {
 func (x *ExchangeResponse) GetArchive() *Archive {
 	if x != nil {
 		return x.Archive
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
 	}
 	return nil
 }
@@ -546,13 +583,17 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\x87\x01\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xe3\x01\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
 	"\x05roots\x18\x03 \x01(\bR\x05roots\x12\x1a\n" +
 	"\bretiring\x18\x04 \x01(\tR\bretiring\x12\x16\n" +
-	"\x06sender\x18\x05 \x01(\tR\x06sender\"\xb0\x03\n" +
+	"\x06sender\x18\x05 \x01(\tR\x06sender\x12\x1f\n" +
+	"\vdigest_only\x18\x06 \x01(\bR\n" +
+	"digestOnly\x12\x16\n" +
+	"\x06stored\x18\x10 \x01(\bR\x06stored\x12!\n" +
+	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\"\xc8\x03\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
@@ -560,7 +601,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x18\n" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12H\n" +
 	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x122\n" +
-	"\aarchive\x18\a \x01(\v2\x18.ferry.member.v1.ArchiveR\aarchive\x1a8\n" +
+	"\aarchive\x18\a \x01(\v2\x18.ferry.member.v1.ArchiveR\aarchive\x12\x16\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

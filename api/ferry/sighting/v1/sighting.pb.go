@@ -84,8 +84,10 @@ type AttestationsResponse struct {
 	Attestations [][]byte `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The last segment that this node's ledger has taken from that one. It proves nothing.
 	Taken uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
-	// This node has no state just now, so it cannot tell what its ledger has taken.
-	Unsure        bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// This node has no state just now, or knows that it lacks blocks, so its ledger may have taken more.
+	Unsure bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// It is unsure only because it has no state, and it knows of no block that its ledger has made.
+	Founding      bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,11 +143,20 @@ func (x *AttestationsResponse) GetUnsure() bool {
 	return false
 }
 
-// Handover is the last block that one set of validators attested.
+func (x *AttestationsResponse) GetFounding() bool {
+	if x != nil {
+		return x.Founding
+	}
+	return false
+}
+
+// Handover is the last block that one set of validators attested. Of the present set, it is the last that did any work.
 type Handover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	Attestation   []byte                 `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Height      uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Attestation []byte                 `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// The block's time. After a recovery, a later block may have a lower height.
+	TimeUnixMs    int64 `protobuf:"varint,3,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +203,13 @@ func (x *Handover) GetAttestation() []byte {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *Handover) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
 }
 
 type KeepRequest struct {
@@ -275,6 +293,202 @@ func (*KeepResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{4}
 }
 
+type LendRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the last answer, or empty.
+	AfterLedger   string `protobuf:"bytes,1,opt,name=after_ledger,json=afterLedger,proto3" json:"after_ledger,omitempty"`
+	AfterNode     string `protobuf:"bytes,2,opt,name=after_node,json=afterNode,proto3" json:"after_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LendRequest) Reset() {
+	*x = LendRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LendRequest) ProtoMessage() {}
+
+func (x *LendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LendRequest.ProtoReflect.Descriptor instead.
+func (*LendRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LendRequest) GetAfterLedger() string {
+	if x != nil {
+		return x.AfterLedger
+	}
+	return ""
+}
+
+func (x *LendRequest) GetAfterNode() string {
+	if x != nil {
+		return x.AfterNode
+	}
+	return ""
+}
+
+// LendResponse is empty if there are no more lists.
+type LendResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The key of the node that left the list, in hexadecimal.
+	Node          string       `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	List          *KeepRequest `protobuf:"bytes,3,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LendResponse) Reset() {
+	*x = LendResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LendResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LendResponse) ProtoMessage() {}
+
+func (x *LendResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LendResponse.ProtoReflect.Descriptor instead.
+func (*LendResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LendResponse) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *LendResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LendResponse) GetList() *KeepRequest {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+type ProceedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of their ledgers.
+	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProceedRequest) Reset() {
+	*x = ProceedRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProceedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProceedRequest) ProtoMessage() {}
+
+func (x *ProceedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProceedRequest.ProtoReflect.Descriptor instead.
+func (*ProceedRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ProceedRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+type ProceedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProceedResponse) Reset() {
+	*x = ProceedResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProceedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProceedResponse) ProtoMessage() {}
+
+func (x *ProceedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProceedResponse.ProtoReflect.Descriptor instead.
+func (*ProceedResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{8}
+}
+
 var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
@@ -282,20 +496,36 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"A\n" +
 	"\x13AttestationsRequest\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"h\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"\x84\x01\n" +
 	"\x14AttestationsResponse\x12\"\n" +
 	"\fattestations\x18\x01 \x03(\fR\fattestations\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
-	"\x06unsure\x18\x03 \x01(\bR\x06unsure\"D\n" +
+	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x1a\n" +
+	"\bfounding\x18\x04 \x01(\bR\bfounding\"f\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
-	"\vattestation\x18\x02 \x01(\fR\vattestation\"H\n" +
+	"\vattestation\x18\x02 \x01(\fR\vattestation\x12 \n" +
+	"\ftime_unix_ms\x18\x03 \x01(\x03R\n" +
+	"timeUnixMs\"H\n" +
 	"\vKeepRequest\x129\n" +
 	"\thandovers\x18\x01 \x03(\v2\x1b.ferry.sighting.v1.HandoverR\thandovers\"\x0e\n" +
-	"\fKeepResponse2\xbb\x01\n" +
+	"\fKeepResponse\"O\n" +
+	"\vLendRequest\x12!\n" +
+	"\fafter_ledger\x18\x01 \x01(\tR\vafterLedger\x12\x1d\n" +
+	"\n" +
+	"after_node\x18\x02 \x01(\tR\tafterNode\"n\n" +
+	"\fLendResponse\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x122\n" +
+	"\x04list\x18\x03 \x01(\v2\x1e.ferry.sighting.v1.KeepRequestR\x04list\"*\n" +
+	"\x0eProceedRequest\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\"\x11\n" +
+	"\x0fProceedResponse2\xd6\x02\n" +
 	"\x0fSightingService\x12_\n" +
 	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
-	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
+	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12G\n" +
+	"\x04Lend\x12\x1e.ferry.sighting.v1.LendRequest\x1a\x1f.ferry.sighting.v1.LendResponse\x12P\n" +
+	"\aProceed\x12!.ferry.sighting.v1.ProceedRequest\x1a\".ferry.sighting.v1.ProceedResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
 
 var (
 	file_ferry_sighting_v1_sighting_proto_rawDescOnce sync.Once
@@ -309,25 +539,34 @@ func file_ferry_sighting_v1_sighting_proto_rawDescGZIP() []byte {
 	return file_ferry_sighting_v1_sighting_proto_rawDescData
 }
 
-var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*AttestationsRequest)(nil),  // 0: ferry.sighting.v1.AttestationsRequest
 	(*AttestationsResponse)(nil), // 1: ferry.sighting.v1.AttestationsResponse
 	(*Handover)(nil),             // 2: ferry.sighting.v1.Handover
 	(*KeepRequest)(nil),          // 3: ferry.sighting.v1.KeepRequest
 	(*KeepResponse)(nil),         // 4: ferry.sighting.v1.KeepResponse
+	(*LendRequest)(nil),          // 5: ferry.sighting.v1.LendRequest
+	(*LendResponse)(nil),         // 6: ferry.sighting.v1.LendResponse
+	(*ProceedRequest)(nil),       // 7: ferry.sighting.v1.ProceedRequest
+	(*ProceedResponse)(nil),      // 8: ferry.sighting.v1.ProceedResponse
 }
 var file_ferry_sighting_v1_sighting_proto_depIdxs = []int32{
 	2, // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
-	0, // 1: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
-	3, // 2: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
-	1, // 3: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
-	4, // 4: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: ferry.sighting.v1.LendResponse.list:type_name -> ferry.sighting.v1.KeepRequest
+	0, // 2: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
+	3, // 3: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
+	5, // 4: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
+	7, // 5: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
+	1, // 6: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
+	4, // 7: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
+	6, // 8: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
+	8, // 9: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ferry_sighting_v1_sighting_proto_init() }
@@ -341,7 +580,7 @@ func file_ferry_sighting_v1_sighting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_sighting_v1_sighting_proto_rawDesc), len(file_ferry_sighting_v1_sighting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,10 +41,16 @@ const (
 	GatewayServiceOutcomesProcedure = "/ferry.v1.GatewayService/Outcomes"
 	// GatewayServiceListCallsProcedure is the procedure name of the GatewayService's ListCalls RPC.
 	GatewayServiceListCallsProcedure = "/ferry.v1.GatewayService/ListCalls"
+	// GatewayServiceListPendingProcedure is the procedure name of the GatewayService's ListPending RPC.
+	GatewayServiceListPendingProcedure = "/ferry.v1.GatewayService/ListPending"
 	// GatewayServiceProveProcedure is the procedure name of the GatewayService's Prove RPC.
 	GatewayServiceProveProcedure = "/ferry.v1.GatewayService/Prove"
 	// GatewayServiceQueryProcedure is the procedure name of the GatewayService's Query RPC.
 	GatewayServiceQueryProcedure = "/ferry.v1.GatewayService/Query"
+	// GatewayServiceInvokeProcedure is the procedure name of the GatewayService's Invoke RPC.
+	GatewayServiceInvokeProcedure = "/ferry.v1.GatewayService/Invoke"
+	// GatewayServiceLogsProcedure is the procedure name of the GatewayService's Logs RPC.
+	GatewayServiceLogsProcedure = "/ferry.v1.GatewayService/Logs"
 	// GatewayServicePairsProcedure is the procedure name of the GatewayService's Pairs RPC.
 	GatewayServicePairsProcedure = "/ferry.v1.GatewayService/Pairs"
 	// GatewayServiceInfoProcedure is the procedure name of the GatewayService's Info RPC.
@@ -53,8 +59,12 @@ const (
 	GatewayServiceOffersProcedure = "/ferry.v1.GatewayService/Offers"
 	// GatewayServiceVoteProcedure is the procedure name of the GatewayService's Vote RPC.
 	GatewayServiceVoteProcedure = "/ferry.v1.GatewayService/Vote"
+	// GatewayServiceCompleteProcedure is the procedure name of the GatewayService's Complete RPC.
+	GatewayServiceCompleteProcedure = "/ferry.v1.GatewayService/Complete"
 	// GatewayServiceVerdictsProcedure is the procedure name of the GatewayService's Verdicts RPC.
 	GatewayServiceVerdictsProcedure = "/ferry.v1.GatewayService/Verdicts"
+	// GatewayServiceAppliedProcedure is the procedure name of the GatewayService's Applied RPC.
+	GatewayServiceAppliedProcedure = "/ferry.v1.GatewayService/Applied"
 )
 
 var (
@@ -114,6 +124,13 @@ var (
 			Procedure:  GatewayServiceListCallsProcedure,
 		}
 	})
+	gatewayServiceListPendingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListPending"),
+			Procedure:  GatewayServiceListPendingProcedure,
+		}
+	})
 	gatewayServiceProveSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -126,6 +143,20 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Query"),
 			Procedure:  GatewayServiceQueryProcedure,
+		}
+	})
+	gatewayServiceInvokeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Invoke"),
+			Procedure:  GatewayServiceInvokeProcedure,
+		}
+	})
+	gatewayServiceLogsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Logs"),
+			Procedure:  GatewayServiceLogsProcedure,
 		}
 	})
 	gatewayServicePairsSpec = sync.OnceValue(func() connect.Spec {
@@ -156,11 +187,25 @@ var (
 			Procedure:  GatewayServiceVoteProcedure,
 		}
 	})
+	gatewayServiceCompleteSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Complete"),
+			Procedure:  GatewayServiceCompleteProcedure,
+		}
+	})
 	gatewayServiceVerdictsSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Verdicts"),
 			Procedure:  GatewayServiceVerdictsProcedure,
+		}
+	})
+	gatewayServiceAppliedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Applied"),
+			Procedure:  GatewayServiceAppliedProcedure,
 		}
 	})
 )
@@ -184,10 +229,16 @@ type GatewayServiceClient interface {
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
+	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
+	// Invoke runs a contract's Invoke handler, on the gateway's own ledger. It succeeds at most once for a key.
+	Invoke(context.Context, *v1.InvokeRequest) (*v1.InvokeResponse, error)
+	// Logs streams what a contract's handlers have logged.
+	Logs(context.Context, *v1.LogsRequest) (GatewayServiceLogsClientStream, error)
 	// Pairs reads this ledger's counters for pairs.
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Info names the ledger and the token's services.
@@ -196,8 +247,12 @@ type GatewayServiceClient interface {
 	Offers(context.Context, *v1.OffersRequest) (GatewayServiceOffersClientStream, error)
 	// Vote submits a worker's answers. Several requests may be in flight at once.
 	Vote(context.Context, *v1.VoteRequest) (*v1.VoteResponse, error)
+	// Complete ends a call that a worker has deferred.
+	Complete(context.Context, *v1.CompleteRequest) (*v1.CompleteResponse, error)
 	// Verdicts streams the final decisions on calls to a worker, in index order for each pair.
 	Verdicts(context.Context, *v1.VerdictsRequest) (GatewayServiceVerdictsClientStream, error)
+	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
+	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the ferry.v1.GatewayService service. Multiple
@@ -263,6 +318,26 @@ func (s GatewayServiceOutcomesClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// GatewayServiceLogsClientStream is the client stream for the GatewayService's Logs RPC.
+type GatewayServiceLogsClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s GatewayServiceLogsClientStream) Receive() (*v1.LogsResponse, error) {
+	var res v1.LogsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s GatewayServiceLogsClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // GatewayServiceOffersClientStream is the client stream for the GatewayService's Offers RPC.
 type GatewayServiceOffersClientStream struct {
 	stream connect.ClientStream
@@ -322,10 +397,16 @@ type GatewayServiceHandler interface {
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
+	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
+	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
+	// Invoke runs a contract's Invoke handler, on the gateway's own ledger. It succeeds at most once for a key.
+	Invoke(context.Context, *v1.InvokeRequest) (*v1.InvokeResponse, error)
+	// Logs streams what a contract's handlers have logged.
+	Logs(context.Context, *v1.LogsRequest, GatewayServiceLogsServerStream) error
 	// Pairs reads this ledger's counters for pairs.
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Info names the ledger and the token's services.
@@ -334,8 +415,12 @@ type GatewayServiceHandler interface {
 	Offers(context.Context, *v1.OffersRequest, GatewayServiceOffersServerStream) error
 	// Vote submits a worker's answers. Several requests may be in flight at once.
 	Vote(context.Context, *v1.VoteRequest) (*v1.VoteResponse, error)
+	// Complete ends a call that a worker has deferred.
+	Complete(context.Context, *v1.CompleteRequest) (*v1.CompleteResponse, error)
 	// Verdicts streams the final decisions on calls to a worker, in index order for each pair.
 	Verdicts(context.Context, *v1.VerdictsRequest, GatewayServiceVerdictsServerStream) error
+	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
+	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
 }
 
 // RegisterGatewayServiceHandler registers svc as the ferry.v1.GatewayService implementation on
@@ -351,13 +436,18 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: gatewayServiceOutcomesSpec(), Handler: adapter.outcomes},
 		connect.Method{Spec: gatewayServiceListCallsSpec(), Handler: adapter.listCalls},
+		connect.Method{Spec: gatewayServiceListPendingSpec(), Handler: adapter.listPending},
 		connect.Method{Spec: gatewayServiceProveSpec(), Handler: adapter.prove},
 		connect.Method{Spec: gatewayServiceQuerySpec(), Handler: adapter.query},
+		connect.Method{Spec: gatewayServiceInvokeSpec(), Handler: adapter.invoke},
+		connect.Method{Spec: gatewayServiceLogsSpec(), Handler: adapter.logs},
 		connect.Method{Spec: gatewayServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: gatewayServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: gatewayServiceOffersSpec(), Handler: adapter.offers},
 		connect.Method{Spec: gatewayServiceVoteSpec(), Handler: adapter.vote},
+		connect.Method{Spec: gatewayServiceCompleteSpec(), Handler: adapter.complete},
 		connect.Method{Spec: gatewayServiceVerdictsSpec(), Handler: adapter.verdicts},
+		connect.Method{Spec: gatewayServiceAppliedSpec(), Handler: adapter.applied},
 	)
 }
 
@@ -398,6 +488,21 @@ func (s GatewayServiceOutcomesServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s GatewayServiceOutcomesServerStream) Send(res *v1.OutcomesResponse) error {
+	return s.stream.Send(res)
+}
+
+// GatewayServiceLogsServerStream is the server stream for the GatewayService's Logs RPC.
+type GatewayServiceLogsServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s GatewayServiceLogsServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s GatewayServiceLogsServerStream) Send(res *v1.LogsResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -466,12 +571,24 @@ func (UnimplementedGatewayServiceHandler) ListCalls(context.Context, *v1.ListCal
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListCalls is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListPending is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Prove is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Query is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Invoke(context.Context, *v1.InvokeRequest) (*v1.InvokeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Invoke is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Logs(context.Context, *v1.LogsRequest, GatewayServiceLogsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Logs is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error) {
@@ -490,8 +607,16 @@ func (UnimplementedGatewayServiceHandler) Vote(context.Context, *v1.VoteRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Vote is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) Complete(context.Context, *v1.CompleteRequest) (*v1.CompleteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Complete is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Verdicts(context.Context, *v1.VerdictsRequest, GatewayServiceVerdictsServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Verdicts is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Applied is not implemented")
 }
 
 type gatewayServiceClient struct {
@@ -562,6 +687,14 @@ func (c *gatewayServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsR
 	return &res, nil
 }
 
+func (c *gatewayServiceClient) ListPending(ctx context.Context, req *v1.ListPendingRequest) (*v1.ListPendingResponse, error) {
+	var res v1.ListPendingResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListPendingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *gatewayServiceClient) Prove(ctx context.Context, req *v1.ProveRequest) (*v1.ProveResponse, error) {
 	var res v1.ProveResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceProveSpec(), req, &res); err != nil {
@@ -576,6 +709,22 @@ func (c *gatewayServiceClient) Query(ctx context.Context, req *v1.QueryRequest) 
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *gatewayServiceClient) Invoke(ctx context.Context, req *v1.InvokeRequest) (*v1.InvokeResponse, error) {
+	var res v1.InvokeResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceInvokeSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Logs(ctx context.Context, req *v1.LogsRequest) (GatewayServiceLogsClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, gatewayServiceLogsSpec(), req)
+	if err != nil {
+		return GatewayServiceLogsClientStream{}, err
+	}
+	return GatewayServiceLogsClientStream{stream: stream}, nil
 }
 
 func (c *gatewayServiceClient) Pairs(ctx context.Context, req *v1.PairsRequest) (*v1.PairsResponse, error) {
@@ -610,12 +759,28 @@ func (c *gatewayServiceClient) Vote(ctx context.Context, req *v1.VoteRequest) (*
 	return &res, nil
 }
 
+func (c *gatewayServiceClient) Complete(ctx context.Context, req *v1.CompleteRequest) (*v1.CompleteResponse, error) {
+	var res v1.CompleteResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceCompleteSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *gatewayServiceClient) Verdicts(ctx context.Context, req *v1.VerdictsRequest) (GatewayServiceVerdictsClientStream, error) {
 	stream, err := c.client.CallServerStream(ctx, gatewayServiceVerdictsSpec(), req)
 	if err != nil {
 		return GatewayServiceVerdictsClientStream{}, err
 	}
 	return GatewayServiceVerdictsClientStream{stream: stream}, nil
+}
+
+func (c *gatewayServiceClient) Applied(ctx context.Context, req *v1.AppliedRequest) (*v1.AppliedResponse, error) {
+	var res v1.AppliedResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceAppliedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
 }
 
 type gatewayServiceHandler struct{ svc GatewayServiceHandler }
@@ -704,6 +869,18 @@ func (h gatewayServiceHandler) listCalls(ctx context.Context, _ connect.Spec, st
 	return stream.Send(res)
 }
 
+func (h gatewayServiceHandler) listPending(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListPendingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListPending(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h gatewayServiceHandler) prove(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.ProveRequest
 	if err := stream.Receive(&req); err != nil {
@@ -726,6 +903,26 @@ func (h gatewayServiceHandler) query(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) invoke(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.InvokeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Invoke(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) logs(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.LogsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.Logs(ctx, &req, GatewayServiceLogsServerStream{stream: stream})
 }
 
 func (h gatewayServiceHandler) pairs(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
@@ -772,10 +969,34 @@ func (h gatewayServiceHandler) vote(ctx context.Context, _ connect.Spec, stream 
 	return stream.Send(res)
 }
 
+func (h gatewayServiceHandler) complete(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.CompleteRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Complete(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h gatewayServiceHandler) verdicts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req v1.VerdictsRequest
 	if err := stream.Receive(&req); err != nil {
 		return err
 	}
 	return h.svc.Verdicts(ctx, &req, GatewayServiceVerdictsServerStream{stream: stream})
+}
+
+func (h gatewayServiceHandler) applied(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AppliedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Applied(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
 }

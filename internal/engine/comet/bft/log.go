@@ -5,27 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"reflect"
 	"slices"
-	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/engine/comet/decide"
-	"tidewater.example/ferry/internal/storage/files"
 )
 
-// Log is the file of the messages that CometBFT has had at one height, in CometBFT's own encoding.
-// Replaying them gives a validator back its lock.
-type Log struct {
-	Disk vfs.FS
-	Path string
-	// Contents returns once the transactions of every block that CometBFT has seen are on the disk.
-	Contents func() error
+// Log keeps the messages that CometBFT has had at one height, in CometBFT's own encoding. Replaying them gives a
+// validator back its lock.
+//
+// A write returns once it is on the disk, with the transactions of every block that CometBFT has seen.
+type Log interface {
+	// ReadLog may return entries of other heights too, and a torn one at the end.
+	ReadLog(height int64) ([]byte, error)
+	// ReplaceLog takes effect all at once. It is a machine's first write.
+	ReplaceLog(height int64, entries []byte) error
+	// ExtendLog adds entries to a height that has so many bytes.
+	ExtendLog(height int64, at int, entries []byte) error
 }
 
 // logged is one entry of the log, with its vote if it is one.
@@ -37,19 +37,11 @@ type logged struct {
 	ends  bool
 }
 
-// read returns what the log holds for one height.
-func (l Log) read(height int64) (entries []logged, err error) {
-	names, err := l.rotated()
+// readLog returns what the log holds for one height.
+func readLog(l Log, height int64) (entries []logged, err error) {
+	written, err := l.ReadLog(height)
 	if err != nil {
-		return nil, err
-	}
-	var written []byte
-	for _, name := range append(names, l.Path) {
-		more, err := files.Read(l.Disk, name)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("read CometBFT's log: %w", err)
-		}
-		written = append(written, more...)
+		return nil, fmt.Errorf("read CometBFT's log: %w", err)
 	}
 	for decoder := consensus.NewWALDecoder(bytes.NewReader(written)); ; {
 		// There is no entry at the end of the log, or where its last write was torn.
@@ -76,9 +68,9 @@ func (l Log) read(height int64) (entries []logged, err error) {
 	}
 }
 
-// Votes returns those that the log holds for a height.
-func (l Log) Votes(height int64) (votes []decide.Vote, err error) {
-	entries, err := l.read(height)
+// LoggedVotes returns those that the log holds for a height.
+func LoggedVotes(l Log, height int64) (votes []decide.Vote, err error) {
+	entries, err := readLog(l, height)
 	for _, entry := range entries {
 		if entry.vote != nil {
 			votes = append(votes, *entry.vote)
@@ -87,26 +79,13 @@ func (l Log) Votes(height int64) (votes []decide.Vote, err error) {
 	return votes, err
 }
 
-// rotated lists the files that CometBFT's own writer moved aside under an earlier release, oldest first.
-func (l Log) rotated() (paths []string, err error) {
-	dir := l.Disk.PathDir(l.Path)
-	names, err := l.Disk.List(dir)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		suffix, found := strings.CutPrefix(name, l.Disk.PathBase(l.Path)+".")
-		if found && strings.Trim(suffix, "0123456789") == "" {
-			paths = append(paths, l.Disk.PathJoin(dir, name))
-		}
-	}
-	return paths, err
-}
-
-// open leaves only one height's entries in the log, durably, and returns its writer.
+// openLog leaves only one height's entries in the log, durably, and returns its writer.
 //
 // A replay counts only a validator's first vote in each place. A lock may rest on a faulty one's second, so
 // its first is left out. That one may have taken the machine to a round, so the end of each round is written out:
 // a replay that stayed behind would ignore the proposal that it had locked on.
-func (l Log) open(e *Epoch, height int64) (_ *logWriter, err error) {
-	entries, err := l.read(height)
+func openLog(l Log, e *Epoch, height int64) (_ *logWriter, err error) {
+	entries, err := readLog(l, height)
 	if err != nil {
 		return nil, err
 	}
@@ -116,11 +95,8 @@ func (l Log) open(e *Epoch, height int64) (_ *logWriter, err error) {
 			votes.Add(*entry.vote)
 		}
 	}
-	w := &logWriter{height: height}
+	w := &logWriter{log: l, height: height}
 	w.encoder = consensus.NewWALEncoder(&w.entries)
-	if w.file, err = l.Disk.Create(l.Path+".new", vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
-	}
 	var round int32
 	for _, entry := range entries {
 		for ; round < entry.round; round++ {
@@ -133,34 +109,18 @@ func (l Log) open(e *Epoch, height int64) (_ *logWriter, err error) {
 			err = errors.Join(err, w.encoder.Encode(entry.TimedWALMessage))
 		}
 	}
-	if err = errors.Join(err, w.sync()); err == nil {
-		err = l.replace()
-	}
 	if err != nil {
-		return nil, errors.Join(err, w.file.Close())
+		return nil, err
 	}
-	return w, nil
-}
-
-// replace puts the new file in the place of all the old ones.
-func (l Log) replace() error {
-	rotated, err := l.rotated()
-	if err == nil {
-		err = l.Disk.Rename(l.Path+".new", l.Path)
-	}
-	for _, path := range rotated {
-		if err == nil {
-			err = l.Disk.Remove(path)
-		}
-	}
-	return errors.Join(err, files.SyncDir(l.Disk, l.Disk.PathDir(l.Path)))
+	w.synced = w.entries.Len()
+	return w, l.ReplaceLog(height, w.entries.Bytes())
 }
 
 // logWriter takes the place of CometBFT's own, which syncs five times a block, and after one failed write
 // refuses every later vote in silence. This one keeps a height's entries in memory until a signature rests
-// on them. Each height overwrites the last, whose block the driver has by then. It belongs to CometBFT's goroutine.
+// on them. It belongs to CometBFT's goroutine.
 type logWriter struct {
-	file    vfs.File
+	log     Log
 	encoder *consensus.WALEncoder
 	height  int64
 	entries bytes.Buffer
@@ -194,10 +154,7 @@ func (w *logWriter) WriteSync(message consensus.WALMessage) error { return w.Wri
 func (*logWriter) FlushAndSync() error { return nil }
 
 func (w *logWriter) sync() error {
-	if _, err := w.file.WriteAt(w.entries.Bytes()[w.synced:], int64(w.synced)); err != nil {
-		return err
-	}
-	if err := w.file.SyncData(); err != nil {
+	if err := w.log.ExtendLog(w.height, w.synced, w.entries.Bytes()[w.synced:]); err != nil {
 		return err
 	}
 	w.synced = w.entries.Len()
@@ -212,6 +169,6 @@ func (w *logWriter) SearchForEndHeight(height int64, _ *consensus.WALSearchOptio
 	return io.NopCloser(bytes.NewReader(slices.Clone(w.entries.Bytes()))), true, nil
 }
 
-func (*logWriter) Start() error  { return nil }
-func (w *logWriter) Stop() error { return w.file.Close() }
-func (*logWriter) Wait()         {}
+func (*logWriter) Start() error { return nil }
+func (*logWriter) Stop() error  { return nil }
+func (*logWriter) Wait()        {}

@@ -92,7 +92,7 @@ func Start(ctx context.Context, cfg Config) (*Machine, error) {
 		parent = cfg.Parent.commit
 	}
 	before := epoch.stateBefore(cfg.Height, parent)
-	writer, err := cfg.Log.open(epoch, cfg.Height)
+	writer, err := openLog(cfg.Log, epoch, cfg.Height)
 	if err != nil {
 		return nil, fmt.Errorf("prepare CometBFT's log: %w", err)
 	}
@@ -112,7 +112,7 @@ func Start(ctx context.Context, cfg Config) (*Machine, error) {
 	m.state = consensus.NewState(m.settings, before, executor, blocks, stepper{m}, evidence)
 	m.state.SetTimeoutTicker(lasting{m.ticker})
 	m.state.SetLogger(log)
-	m.state.SetPrivValidator(voter{m, writer, cfg.Log.Contents})
+	m.state.SetPrivValidator(voter{m, writer})
 	writer.install(m.state)
 
 	// Consensus needs a bus, and a reactor to drain its statistics. The bus is stopped, so publishing to it
@@ -152,7 +152,7 @@ func (m *Machine) run(reactor *consensus.Reactor) {
 	_, _ = reactor.Stop(), m.ticker.Stop() // both were started just above
 }
 
-// Stop returns once the machine has closed its log, and can sign no more.
+// Stop returns once the machine can write and sign no more.
 func (m *Machine) Stop() {
 	m.cancel()
 	m.running.Wait()

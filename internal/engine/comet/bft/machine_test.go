@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"reflect"
 	"testing"
 	"time"
@@ -90,13 +89,26 @@ func (c council) signer(t *testing.T, dir string, as decide.Address) *Signer {
 	return NewSigner(last, c.Epoch, c.keys[as])
 }
 
+type memoryLog struct{ written []byte }
+
+func (l *memoryLog) ReadLog(int64) ([]byte, error) { return l.written, nil }
+
+func (l *memoryLog) ReplaceLog(height int64, entries []byte) error {
+	return l.ExtendLog(height, 0, entries)
+}
+
+func (l *memoryLog) ExtendLog(_ int64, at int, entries []byte) error {
+	l.written = append(l.written[:at:at], entries...)
+	return nil
+}
+
 // starter returns what starts the machine of a height's fourth proposer, on the same files each time.
 func (c council) starter(t *testing.T, height int64, parent *types.Commit, view decide.Outlook) func() *Machine {
 	dir := t.TempDir()
 	view.Turns, view.Self = c.Turns, c.Proposer(height, 3)
 	cfg := Config{
 		Signer: c.signer(t, dir, view.Self), Height: height, Parent: &Block{commit: parent}, Outlook: &view,
-		Log:    Log{vfs.Default, filepath.Join(dir, "log"), func() error { return nil }},
+		Log:    new(memoryLog),
 		Logger: slog.New(slog.DiscardHandler),
 	}
 	return func() *Machine { return must(Start(t.Context(), cfg)) }

@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
@@ -30,10 +28,6 @@ const signedFile, passedFile = "last-signed", "last-passed"
 // beside the keys with the last signature and the last round passed, and the signatures of its own that peers have
 // shown it. Either may fall short after a start, which the node's standing allows for.
 type LastSigned struct {
-	// Lazy lets the signatures of round 0 leave before they are synced. That saves two or three syncs a block,
-	// and every start skips that round.
-	Lazy atomic.Bool
-
 	mu           sync.Mutex
 	file, passed *watermark.File
 	recalled     map[decide.Step]bool
@@ -62,7 +56,7 @@ func openSteps(disk vfs.FS, path string) (*watermark.File, error) {
 
 // ForgetLastSigned deletes the files in a directory, which must be closed.
 func ForgetLastSigned(disk vfs.FS, dir string) error {
-	return errors.Join(disk.Remove(disk.PathJoin(dir, signedFile)), disk.Remove(disk.PathJoin(dir, passedFile)))
+	return errors.Join(disk.RemoveAll(disk.PathJoin(dir, signedFile)), disk.RemoveAll(disk.PathJoin(dir, passedFile)))
 }
 
 // Close follows the last machine's Stop.
@@ -73,22 +67,6 @@ func (l *LastSigned) Number() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return max(l.file.Mark().Height, l.passed.Mark().Height)
-}
-
-// Outruns reports whether the last steps were taken on later data than that which has this log, and decides this height
-// next. A block's prevotes are in the log before its precommit is signed.
-func (l *LastSigned) Outruns(log Log, next int64) (bool, error) {
-	if decide.StepNumbered(l.Number()).Height > next {
-		return true, nil
-	}
-	votes, err := log.Votes(next)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.ContainsFunc([]watermark.Mark{l.file.Previous(), l.file.Mark()}, func(mark watermark.Mark) bool {
-		step := decide.StepNumbered(mark.Height)
-		return step.Height == next && step.Kind == decide.Precommit && mark.Digest != (decide.Hash{}) &&
-			!slices.ContainsFunc(votes, func(vote decide.Vote) bool { return vote.Block.Hash == mark.Digest })
-	}), err
 }
 
 // Passed is the last step that Pass was given. The two belong to one goroutine.
@@ -124,7 +102,8 @@ func (l *LastSigned) record(at decide.Step, digest, detail []byte) error {
 	if mark != last && (taken || at.Round >= decide.MaxRounds) {
 		return errWithheld
 	}
-	if at.Round == 0 && l.Lazy.Load() {
+	// Every start skips round 0, so its signatures may leave first. That saves two or three syncs a block.
+	if at.Round == 0 {
 		return l.file.Note(mark)
 	}
 	return l.file.Advance(mark)
@@ -179,8 +158,7 @@ func (s *Signer) LastVotes(height int64) (votes []decide.Vote) {
 // exceptions are the proposal and the prevote of round 0: no lock can precede them, and neither makes one.
 type voter struct {
 	*Machine
-	log      *logWriter
-	contents func() error
+	log *logWriter
 }
 
 func (v voter) GetPubKey() (crypto.PubKey, error) {
@@ -216,12 +194,7 @@ func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 // syncIf ends the node on a failed write. It signs nothing more meanwhile, since a second sync may falsely succeed.
 func (v voter) syncIf(needed bool) error {
 	if needed && v.ctx.Err() == nil {
-		// The transactions go first, or a replay could lock on a block that nobody can run.
-		err := v.contents()
-		if err == nil {
-			err = v.log.sync()
-		}
-		if err != nil {
+		if err := v.log.sync(); err != nil {
 			v.tell(fmt.Errorf("sync before a signature: %w", err))
 			v.cancel()
 		}

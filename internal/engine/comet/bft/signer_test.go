@@ -14,14 +14,13 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/decide"
 )
 
-func TestOnlyALazyVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
+func TestOnlyAVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
 	c := newCouncil(4)
 	self := c.Turns[0]
 	for _, test := range []struct {
-		lazy  bool
 		round int32
 		want  error
-	}{{true, 0, nil}, {true, 1, syscall.ENOSPC}, {false, 0, syscall.ENOSPC}, {false, 1, syscall.ENOSPC}} {
+	}{{0, nil}, {1, syscall.ENOSPC}} {
 		dir, failing := t.TempDir(), false
 		last := must(OpenLastSigned(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if failing && op.Kind == errorfs.OpFileSyncData && op.Path == filepath.Join(dir, "last-signed") {
@@ -30,7 +29,6 @@ func TestOnlyALazyVoteOfRound0LeavesWithoutItsSync(t *testing.T) {
 			return nil
 		})), dir))
 		t.Cleanup(func() { _ = last.Close() })
-		last.Lazy.Store(test.lazy)
 		failing = true
 		vote := c.vote(self, step(10, test.round, decide.Prevote), someBlock("one"))
 		signed, err := NewSigner(last, c.Epoch, c.keys[self]).signVote(cometVote(vote).ToProto())

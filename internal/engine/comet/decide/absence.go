@@ -1,5 +1,11 @@
 package decide
 
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+)
+
 // doubtTurns is how long a validator is first passed over, and how long a miss is held against it.
 const doubtTurns = 16
 
@@ -13,23 +19,55 @@ type misses struct {
 // outlook finds the validators who will not propose, from half an interval before the slot. Their rounds are
 // then spent before the slot, and cost no time. A wrong guess costs one vote for nothing, or one quick round.
 //
-// A validator is present if its node is connected, signing, and has the last block. It may be a little late with that.
+// A validator is present if its node is connected, signing and not silent, and has the last block. It may be a little
+// late with that.
 func (n *Node) outlook() *Outlook {
 	b := n.ballot
-	view := &Outlook{Turns: b.Turns, Self: n.self, Slot: b.slot, Patience: n.cfg.Patience(), Held: b.longestHold}
+	view := &Outlook{Turns: b.Turns, Self: n.self, Slot: b.slot, Patience: n.cfg.Patience()}
+	view.Held = max(b.longestHold, n.strain)
 	ready := n.others(func(p *peer) bool { return isSigning(p) && p.Height >= b.Height-1 })
 	nearly := n.others(func(p *peer) bool { return isSigning(p) && p.Height == b.Height-2 })
+	audible := n.others(func(p *peer) bool { return isSigning(p) && (!p.silent || n.strain > 0) })
 	for turn, validator := range b.Turns {
 		trusted := (ready[turn] || n.holds(validator)) && n.misses[validator].until < b.Height
-		if trusted || !n.due(b.slot.Add(-n.cfg.Interval/2)) || nearly[turn] && !n.due(b.opened.Add(view.Patience/2)) {
+		if trusted && (audible[turn] || n.holds(validator)) || !n.due(b.slot.Add(-n.cfg.Interval/2)) ||
+			nearly[turn] && audible[turn] && !n.due(b.opened.Add(view.Patience/2+n.strain)) {
 			continue
 		}
 		if view.Absent == nil {
 			view.Absent = map[Address]bool{}
 		}
-		view.Absent[validator], b.skipped[validator] = true, true
+		view.Absent[validator] = true
+		// One that is found silent only after a long wait has wasted its turn all the same.
+		if !trusted || b.busy.IsZero() || n.facts.Now.Before(b.expected().Add(view.Patience/2)) {
+			b.skipped[validator] = true
+		}
 	}
 	return view
+}
+
+// SetSilent says whether a peer seems to have hung.
+func (n *Node) SetSilent(peer int, silent bool) (was bool) {
+	was, n.peers[peer].silent = n.peers[peer].silent, silent
+	return was
+}
+
+// Awaits returns the time from which a peer's silence is to be judged, or zero. While a proposal is owed, that is for
+// its proposer, and for as many of the next as may have failed with it.
+func (n *Node) Awaits(peer int) time.Time {
+	b, turn := n.ballot, n.peers[peer].turn
+	if n.machine == nil || b == nil || b.busy.IsZero() || n.facts.Decided || turn == noTurn {
+		return time.Time{}
+	}
+	if p := b.offers[n.round()]; p != nil && p.givenTo == n.machine {
+		return time.Time{}
+	}
+	for ahead := range int32(quorum.Faulty(len(b.Turns))) {
+		if n.proposer(n.round()+ahead) == n.turns[turn] {
+			return b.expected()
+		}
+	}
+	return time.Time{}
 }
 
 // Decided notes the turns that were wasted before the round that decided the ballot. After two a
@@ -37,6 +75,7 @@ func (n *Node) outlook() *Outlook {
 // clear it, or a faulty one could waste every other turn for good.
 func (n *Node) Decided(decided int32) {
 	b := n.ballot
+	n.noteStrain()
 	doubt := doubtTurns * int64(len(b.Turns))
 	for round := range min(decided, int32(len(b.Turns))) {
 		if proposer := n.proposer(round); n.Joined() && !b.skipped[proposer] {

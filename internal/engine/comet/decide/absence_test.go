@@ -89,3 +89,38 @@ func TestAProposerCannotWasteEveryOtherTurn(t *testing.T) {
 		t.Errorf("it wasted %d turns, and the validators in doubt are %v", wasted, n.misses)
 	}
 }
+
+func TestSilenceIsJudgedOnlyWhileAProposalIsOwed(t *testing.T) {
+	n := watcher()
+	awaited := func() (names []string) {
+		for i, name := range n.cfg.Peers {
+			if !n.Awaits(i).IsZero() {
+				names = append(names, name)
+			}
+		}
+		return names
+	}
+	if got := awaited(); got != nil {
+		t.Errorf("an idle ledger awaits %q", got)
+	}
+	n.ballot.busy = n.facts.Now
+	if got := awaited(); !slices.Equal(got, []string{"b", "c"}) || !n.Awaits(0).Equal(n.ballot.slot) {
+		t.Errorf("a busy ledger awaits %q from %v", got, n.Awaits(0))
+	}
+	n.Proposed(Offer{})
+	if got := awaited(); got != nil {
+		t.Errorf("with the proposal in hand it awaits %q", got)
+	}
+}
+
+func TestASilentProposerIsAbsentAndHasMissedOnlyIfThatTookLongToFind(t *testing.T) {
+	for waited, misses := range map[time.Duration]int{100 * time.Millisecond: 0, 2 * time.Second: 1} {
+		n := watcher()
+		n.ballot.busy, n.facts.Now = n.facts.Now, n.ballot.slot.Add(waited)
+		n.SetSilent(0, true)
+		absent := n.absent()
+		if n.Decided(1); !slices.Equal(absent, []Address{"b"}) || len(n.misses) != misses {
+			t.Errorf("after %v, %q are absent and the misses are %v", waited, absent, n.misses)
+		}
+	}
+}

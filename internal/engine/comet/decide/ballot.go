@@ -24,6 +24,12 @@ type ballot struct {
 	Ballot
 	// The ballot is opened once the last block is attested, and is busy from the first sign that a block is needed.
 	begun, slot, opened, busy time.Time
+	// lastCut is LastStamp on the clock of Facts.Now.
+	lastCut time.Time
+	// lastTook is how long after it was expected that block was decided.
+	lastTook time.Duration
+	// reseated is when a node with no seat last looked for a key.
+	reseated time.Time
 
 	votes  *Tally
 	offers map[int32]*offer
@@ -70,9 +76,13 @@ func (n *Node) Begin(now, ledgerNow time.Time, next Ballot) {
 		Ballot: next, begun: now, slot: now, votes: NewTally(len(next.Turns)), offers: map[int32]*offer{},
 		gathered: map[Hash]error{}, skipped: map[Address]bool{},
 	}
+	if last := n.ballot; last != nil {
+		b.lastTook = last.overdue(now)
+	}
 	if !next.LastStamp.IsZero() {
-		n.nextSlot = n.cfg.plan(n.nextSlot, next.LastStamp, ledgerNow)
+		n.nextSlot = n.cfg.plan(n.cfg.charge(n.nextSlot, next.LastStamp, b.lastTook), next.LastStamp, ledgerNow)
 		b.slot = now.Add(n.nextSlot.Sub(ledgerNow))
+		b.lastCut = now.Add(min(0, next.LastStamp.Sub(ledgerNow)))
 	}
 	n.ballot, n.cannotRun = b, false
 }
@@ -85,7 +95,7 @@ func (n *Node) CannotRun() { n.cannotRun = true }
 func (n *Node) Seat(attested int64, own []Address, self Address, firstFormat bool) {
 	n.self, n.awaited = self, 0
 	if firstFormat {
-		n.awaited = len(n.peers)
+		n.awaited = n.listedPeers()
 	}
 	n.advance(attested, n.ballot.Turns, own)
 	n.wakeBy(n.facts.Now)
@@ -143,6 +153,13 @@ func (n *Node) proposer(round int32) Address { return n.ballot.Turns.Proposer(n.
 
 // expected is when a busy ballot's block should be cut.
 func (b *ballot) expected() time.Time { return later(b.slot, b.busy) }
+
+func (b *ballot) overdue(now time.Time) time.Duration {
+	if b.busy.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(b.expected()))
+}
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {

@@ -7,8 +7,12 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// connectWithin is enough for a peer on another continent to dial again, shake hands and report.
-const connectWithin = 1500 * time.Millisecond
+const (
+	// connectWithin is enough for a peer on another continent to dial again, shake hands and report.
+	connectWithin = 1500 * time.Millisecond
+	// vouchWithin is how long a starting node gets no further, before it gives up on its siblings' word and searches.
+	vouchWithin = 5 * time.Second
+)
 
 // Proof is the attestation of a later block than the node has. The zero value is none.
 type Proof struct {
@@ -39,37 +43,48 @@ func (n *Node) Searched(awaited string) {
 	n.judge()
 }
 
-// lookAround keeps the two waits that follow a start: for the sources of later blocks, and for slow peers.
+// lookAround keeps the two waits that follow a start: for slow peers, and for word of later blocks.
 func (n *Node) lookAround() {
 	if n.startedAt.IsZero() {
 		n.startedAt = n.facts.Now
-		n.search()
 	}
 	if n.early && n.due(n.startedAt.Add(connectWithin)) {
 		n.early = false
 		n.judge()
 	}
+	if n.ballot == nil {
+		n.reviewSearch()
+	}
 }
 
-func (n *Node) search() {
-	n.searching, n.searchedFrom = true, n.height
-	n.do(Search{})
-}
-
-// reviewProof forgets a proof once the node has that block, or its validators have handed over. The sources are asked
-// again after a handover, since the node could not check what the new validators had signed. So they are whenever a
-// node that is starting has got further, since they answered for the block that it had.
+// reviewProof forgets a proof once the node has that block, or its validators have handed over.
 func (n *Node) reviewProof() {
-	handedOver := n.proven > 0 && !n.proof.Root.Equal(n.ballot.Root)
-	lapses := handedOver || n.proven > 0 && n.proven <= n.facts.Attested
-	if lapses {
+	if n.proven > 0 && (n.proven <= n.facts.Attested || !n.proof.Root.Equal(n.ballot.Root)) {
 		n.proof, n.proven = Proof{}, 0
-	}
-	if handedOver || n.isSearching() && n.hasOutgrownSearch() {
-		n.search()
-	}
-	if lapses {
 		n.judge()
+	}
+	n.reviewSearch()
+}
+
+// reviewSearch asks other ledgers only if the node's siblings do not vouch for it. It asks again whenever the node has
+// got further, since they answered for the block that it had. See journal/cold-starts.md.
+func (n *Node) reviewSearch() {
+	if n.advanced {
+		n.advanced, n.advancedAt = false, n.facts.Now
+	}
+	asked := n.searchedFrom != unasked
+	switch {
+	case !n.isSearching():
+		if asked && n.searching {
+			n.searchedFrom, n.unanswered = unasked, ""
+			n.do(StopSearch{})
+		}
+	case asked && !n.hasOutgrownSearch():
+	case n.isLeftBehind(func(p *peer) bool { return n.isPast(p) && p.Witness }): // Copying may take long.
+		n.advanced = true
+	case !n.mayBeVouchedFor() || n.due(later(n.startedAt, n.advancedAt).Add(vouchWithin)):
+		n.searching, n.searchedFrom = true, n.height
+		n.do(Search{})
 	}
 }
 
@@ -81,6 +96,14 @@ func (n *Node) rememberProof() {
 	}
 }
 
+// IsBehind reports whether a node that does not answer knows of blocks that its host's state lacks.
+func (n *Node) IsBehind() bool {
+	f := &n.facts
+	lacks := max(n.marked, n.proven, f.Height, f.Base) > f.Attested || !f.Loaded && f.Height > 0
+	passed := overAThird(n.count(func(p *peer) bool { return p.connected && p.Height > n.height }), len(n.turns))
+	return !n.answering && (lacks || passed || n.ballot == nil || f.Held != "")
+}
+
 // isOvertaken reports whether a later block keeps this node from answering. One that answers already is often a
 // moment behind a peer, so it has a patience in which to get a block that is near.
 func (n *Node) isOvertaken() bool {
@@ -88,9 +111,9 @@ func (n *Node) isOvertaken() bool {
 	return n.proven > 0 && (!n.answering || !near || n.due(n.provenAt.Add(n.cfg.Patience())))
 }
 
-// isStranded reports whether a node with no state has been shown a later block that no peer offers. Peers that wait
-// for another ledger report nothing, and that ledger may be waiting for this node to have a state. Each ballot has a
-// moment first, since a last block that no node has attested needs signatures and cannot be copied.
+// isStranded reports whether a node with no state has been shown a later block that no peer offers. Peers on the last
+// release report nothing while they wait for another ledger, and that may be waiting for this node to have a state.
+// Each ballot has a moment first, since a last block that no node has attested needs signatures and cannot be copied.
 func (n *Node) isStranded() bool {
 	offered := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.connected && p.Height > n.height })
 	return !n.facts.Loaded && n.proven > n.facts.Height && !offered && !n.canFollow() &&

@@ -6,6 +6,8 @@ import "time"
 type (
 	// Search asks for later blocks than the last, in place of any earlier search. The caller owes a call of Searched.
 	Search struct{}
+	// StopSearch calls off a Search that is not needed after all.
+	StopSearch struct{}
 	// Remember syncs a proof, for the search after the next start.
 	Remember Proof
 	// Admit starts or stops taking the peers' transactions.

@@ -29,12 +29,25 @@ type Facts struct {
 	TimeMs int64
 	// Unstored is when the last block was decided if the store still lacks it, and otherwise zero.
 	Unstored time.Time
+	// ClockSteady says that the machine's clock has not been set lately.
+	ClockSteady bool
 	// Loaded says that the host has a state, and Whole that the history has no gap.
 	Loaded, Whole bool
 	// LacksParent says that no machine can run for want of the last block's precommits.
 	LacksParent bool
-	// Work says that the ledger needs a block. It is read only while the ballot is Idle.
+	// Unlifted, if set, is why the node may neither sign nor answer under the ledger's rules.
+	Unlifted string
+	// LiftsTo is as in Report.
+	LiftsTo uint32
+	// Base is the last block that the node's generation has inherited. No vote leads there, so the node must copy it.
+	Base int64
+	// Held, if set, is why nodes of another generation keep this one from taking any part.
+	Held string
+	// Work says that the ledger needs a block at its next slot. It is read only while the ballot is Idle.
 	Work bool
+	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.
+	Chore  bool
+	Wanted int64
 	// Decided says that the ballot has its decision.
 	Decided bool
 	Trial   Trial
@@ -48,6 +61,8 @@ type Node struct {
 	self   Address
 	passed Step
 	misses map[Address]misses
+	// strain is how long this node has lately held its prevotes, if that was long.
+	strain time.Duration
 	// nextSlot is on the ledger's clock.
 	nextSlot time.Time
 	// ballot is nil while the node copies its peers' state, and machine unless one runs.
@@ -73,25 +88,32 @@ type Node struct {
 
 // New returns a node that awaits calls of Begin and Seat.
 func New(cfg Config) *Node {
-	// A second's worth of blocks, or two, is an ordinary delay on a busy machine.
-	maxLag := max(2, int64(time.Second/cfg.Interval))
 	n := &Node{
-		cfg: cfg, standing: newStanding(len(cfg.Peers), max(cfg.Marked, cfg.Traced), maxLag), passed: cfg.Passed,
+		cfg: cfg, standing: newStanding(len(cfg.Peers), max(cfg.Marked, cfg.Traced), 0), passed: cfg.Passed,
 		misses: map[Address]misses{},
 	}
 	// The waits hold from the first Seat, at which a lone validator has heard from everyone.
 	n.searching, n.early = true, true
+	n.allowLag()
 	return n
 }
 
 // Next returns what is to be done now. The list is valid until the next call.
 func (n *Node) Next(facts Facts) []any {
+	if n.ballot == nil && n.cannotRun {
+		facts.Unlifted = n.facts.Unlifted // It holds until the block has been copied, which may be never.
+	}
 	n.facts, n.effects, n.deadline = facts, n.effects[:0], facts.Now.Add(reportEvery)
 	n.last = Dated{facts.Height, facts.TimeMs}
+	n.allowLag()
 	n.lookAround()
-	if n.ballot != nil {
+	switch held := facts.Held != ""; {
+	case n.ballot != nil && held:
+		n.setAnswering(false)
+		n.halt()
+	case n.ballot != nil:
 		n.follow()
-	} else if n.canFollow() && !n.cannotRun {
+	case held || n.canFollow() && !n.cannotRun && facts.Height >= facts.Base:
 		n.do(StopCopying{})
 	}
 	n.rememberProof()
@@ -129,8 +151,8 @@ func (n *Node) follow() {
 		b.opened = f.Now
 	}
 	n.reviewProof()
-	mustCopy := n.tooFarBehind() || n.cannotRun || n.isStranded()
-	n.setAnswering(!mustCopy && f.Loaded && n.mayAnswer() && !n.isOvertaken())
+	mustCopy := n.tooFarBehind() || n.cannotRun || n.isStranded() || f.Height < f.Base
+	n.setAnswering(!mustCopy && f.Loaded && f.Unlifted == "" && n.mayAnswer() && !n.isOvertaken())
 
 	// The last block has its moment to be published, unless the store is about to be copied over or must name new
 	// validators.
@@ -144,7 +166,7 @@ func (n *Node) follow() {
 		n.do(Copy{})
 		return
 	}
-	if !b.opened.IsZero() && !f.Decided {
+	if !b.opened.IsZero() && !f.Decided && f.Unlifted == "" {
 		n.steer()
 	}
 	n.repair()

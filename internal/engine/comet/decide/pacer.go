@@ -32,18 +32,41 @@ func LedgerTime(own time.Time, peers []time.Time, nodes int) time.Time {
 	return own
 }
 
-// Pacer plans blocks on a grid of the Unix clock, so that their interval is the configured one. Every
-// validator keeps the plan when it votes as well as when it proposes, so no minority can force the pace.
-type Pacer struct{ Interval, Phase time.Duration }
+// SavedSlots is how many unused slots a ledger keeps. A node that misses all their blocks at once must still be able to
+// get them whole from its peers.
+const SavedSlots = 8
 
-// plan gives the slot after a block that had this slot and stamp. Each block uses up a slot, whatever its proposer
-// claims. A slot that has passed is taken at once, which is also how a node that is catching up never waits.
+// Pacer is a ledger's budget of blocks. Slots come on a grid of the Unix clock, and each block uses one up. Every
+// validator keeps the budget when it votes as well as when it proposes, so no minority can force the pace.
+type Pacer struct {
+	Interval, Phase time.Duration
+	// Saves is how many more of the slots that have passed unused may follow a block at once.
+	Saves int
+}
+
+// plan gives the slot after a block that had this slot and stamp, and is decided now. A slot that has passed is taken
+// at once, which is also how a node that is catching up never waits.
+//
+// A node that has just started does not know the block's slot, and counts on no saved one. If it then sees blocks
+// decided well before their slots, the others had some, or the clock was set back. It owes nothing for those.
 func (p Pacer) plan(slot, stamp, now time.Time) time.Time {
-	next := p.SlotAfter(later(slot, stamp))
-	if setBack := next.Sub(now) > 2*p.Interval+maxStampLead; setBack {
-		return p.SlotAfter(now)
+	if slot.IsZero() {
+		slot = stamp
 	}
-	return next
+	used := later(slot, stamp.Add(-time.Duration(p.Saves)*p.Interval))
+	if latest := now.Add(p.Interval / 2); used.After(latest) {
+		used = latest
+	}
+	return p.SlotAfter(used)
+}
+
+// charge gives the last slot that a block has used up, if it was decided so long after it was due. A slow block takes
+// saved slots too, so a ledger saves only by having no work, and never by falling behind.
+func (p Pacer) charge(slot, stamp time.Time, took time.Duration) time.Time {
+	if slot.IsZero() || !stamp.After(slot) {
+		return slot
+	}
+	return slot.Add(min(took.Round(p.Interval), stamp.Sub(slot)))
 }
 
 // SlotAfter is the first slot after a time of the ledger's clock.

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks.
-	reportEvery = 2 * time.Second
+	// reportEvery keeps the peers' view of this node's clock fresh while there are no blocks. An idle node with a
+	// steady clock has only its drift to tell.
+	reportEvery, idleReportEvery = 2 * time.Second, time.Minute
 	// explainAfter is how long a node makes no progress before it logs why it does not answer.
 	explainAfter = 2 * time.Second
 )
@@ -21,12 +22,14 @@ type Report struct {
 	Oldest int64 `json:"oldest"`
 	// Decided is the last block that it has run. Another node may have shown that one already.
 	Decided int64 `json:"decided"`
-	// Last is the last block that it holds. Earlier releases leave it out.
+	// Last is the last block that it holds.
 	Last Dated `json:"last"`
 	// Witness is false while the node knows that it may lack blocks that were shown to someone.
 	Witness bool `json:"witness"`
 	// OneShort says that the only such block is the next, which it has signed.
 	OneShort bool `json:"one_short"`
+	// Searching says that it has yet to find out whether there are later blocks. It is then neither of those.
+	Searching bool `json:"searching,omitempty"`
 	// Signing says that it takes part in deciding the next block.
 	Signing bool `json:"signing"`
 	// Keys are the addresses of the validator keys that it holds, and Proofs show that it does.
@@ -37,6 +40,10 @@ type Report struct {
 	Passed uint64 `json:"passed"`
 	// ClockUs is its machine's clock.
 	ClockUs int64 `json:"clock_us"`
+	// LiftsTo, if set, is the rules to which it is ready to lift a ledger that is under older ones.
+	LiftsTo uint32 `json:"lifts_to,omitempty"`
+	// Wanted, if set, is a height that it needs the ledger to reach, even with empty blocks.
+	Wanted int64 `json:"wanted,omitempty"`
 }
 
 // Dated is a decided block's height and time. The time is zero if it is unknown.
@@ -54,26 +61,38 @@ type told struct {
 
 // news is all that makes a report go out at once if it changes.
 type news struct {
-	height                     int64
+	height, wanted             int64
 	witness, oneShort, signing bool
+	searching                  bool
 	keys                       int
 	passed                     Step
+	liftsTo                    uint32
 }
 
 // Meet says that a peer has connected. It is owed a report.
 func (n *Node) Meet(peer int) { n.peers[peer].linked, n.told.reportedAt = true, time.Time{} }
 
 // report tells the peers how this node stands, if that has changed or they have not heard for a while.
-// It is silent while it searches for later blocks, so that no peer takes its word before hearing what it finds.
 func (n *Node) report() {
-	now := news{n.height, n.witness(), n.oneShort(), n.signing, len(n.own), n.passed}
-	if n.isSearching() || now == n.told.news && !n.due(n.told.reportedAt.Add(max(reportEvery, 3*n.cfg.Interval/2))) {
+	if n.facts.Held != "" {
+		return
+	}
+	now := news{
+		n.height, n.wanted(), n.witness(), n.oneShort(), n.signing, n.isSearching(), len(n.own), n.passed,
+		n.facts.LiftsTo,
+	}
+	every := max(reportEvery, 3*n.cfg.Interval/2)
+	if n.Idle() && n.answering && n.facts.Attested == n.facts.Height && n.facts.ClockSteady {
+		every = idleReportEvery
+	}
+	if now == n.told.news && !n.due(n.told.reportedAt.Add(every)) {
 		return
 	}
 	n.told.news, n.told.reportedAt = now, n.facts.Now
 	r := Report{
 		Height: n.height, Decided: max(n.facts.Height, n.marked), Witness: now.witness, OneShort: now.oneShort,
-		Signing: n.signing, Passed: n.passed.Number(), Last: n.last,
+		Searching: now.searching, Signing: n.signing, Passed: n.passed.Number(), Last: n.last, LiftsTo: now.liftsTo,
+		Wanted: now.wanted,
 	}
 	for _, key := range n.own {
 		r.Keys = append(r.Keys, []byte(key))
@@ -107,12 +126,14 @@ func (n *Node) obstacle() string {
 	}
 	stored, absent := n.facts.Height, n.names(func(p *peer) bool { return !p.linked })
 	switch {
+	case n.facts.Held != "":
+		return n.facts.Held
 	case n.isForsaken():
 		return "the other validators have gone on with another history than this node's: see \"Frozen peer\" in " +
 			"docs/runbook.md"
 	case n.proven > 0:
 		return n.proof.Explain(uint64(stored)) + remedy
-	case n.cfg.Marked > stored:
+	case n.cfg.Marked > stored && n.facts.Unlifted == "":
 		return fmt.Sprintf("its watermark shows that it signed block %d, and its data has only %d blocks", n.cfg.Marked,
 			stored) + remedy
 	case n.cfg.Traced > stored:
@@ -120,6 +141,8 @@ func (n *Node) obstacle() string {
 			stored) + remedy + "; if those blocks were of a false history, use `ferry vouch`"
 	case n.isSearching() && n.unanswered != "":
 		return n.unanswered
+	case n.facts.Unlifted != "":
+		return n.facts.Unlifted
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")
@@ -152,7 +175,7 @@ func (n *Node) IsLevel() bool { return n.cleared && !n.lagging && 3*n.reached > 
 
 func (n *Node) names(test func(*peer) bool) (names []string) {
 	for i, p := range n.peers {
-		if test(p) {
+		if !p.gone && test(p) {
 			names = append(names, n.cfg.Peers[i])
 		}
 	}

@@ -126,6 +126,7 @@ func (s *script) tell(w words) {
 		s.tell(words{"searched"})
 		s.tell(words{"ballot", "1"})
 		s.tell(words{"hear", "bcd", "0"})
+		s.node.cfg.Saves = int(w.named("saves"))
 		s.node.startedAt = origin.Add(-time.Hour)
 		s.tell(append(words{"ballot"}, w[1:]...))
 		s.tell(words{"hear", "bcd", fmt.Sprint(w.number(1) - 1), "signing"})
@@ -176,6 +177,10 @@ func (s *script) tell(w words) {
 		f.Trial.Failed = true
 	case "work":
 		f.Work = true
+	case "chore":
+		f.Chore = true
+	case "wanted":
+		f.Wanted = w.number(1)
 	case "decided":
 		f.Decided = true
 	case "orphaned":
@@ -202,8 +207,12 @@ func (s *script) tellOf(name string, w words) {
 			Step: Step{n.ballot.Height, w.offer().Round, Prevote}, Validator: Address(name), Block: w.offer().Block,
 		})
 	case "hear":
-		r := from(name, w.number(1), true)
-		r.Signing, r.Oldest = w.has("signing"), w.named("oldest")
+		r := from(name, w.number(1), !w.has("searching"))
+		r.Searching = w.has("searching")
+		if w.has("spare") {
+			r.Keys = nil
+		}
+		r.Signing, r.Oldest, r.Wanted = w.has("signing"), w.named("oldest"), w.named("wanted")
 		r.Signed = Step{r.Height + 1, int32(w.named("round")), Prevote}.Number()
 		if w.has("passed") {
 			r.Passed = r.Signed

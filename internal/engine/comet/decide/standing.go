@@ -3,12 +3,17 @@ package decide
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
-// noTurn is that of a peer which stands for no other validator.
-const noTurn = -1
+const (
+	// noTurn is that of a peer which stands for no other validator.
+	noTurn = -1
+	// unasked is the searchedFrom of a node that has no search.
+	unasked = math.MaxInt64
+)
 
 // peer is what one other node has reported since this process started.
 type peer struct {
@@ -23,6 +28,10 @@ type peer struct {
 	turn int
 	// parted says that its last block was of another history, when this node could last tell on this link.
 	parted bool
+	// silent says that it seems to have hung, though its link is up.
+	silent bool
+	// gone says that its place is empty.
+	gone bool
 }
 
 // standing decides from peers' reports whether this node may sign and answer.
@@ -44,9 +53,12 @@ type standing struct {
 	awaited int
 	// early is set for the moment after a start in which a peer that runs may not yet have connected.
 	early bool
-	// searching is set while it waits for the sources of later blocks than searchedFrom.
+	// searching is set until the sources have said whether they have later blocks than searchedFrom.
 	searching    bool
 	searchedFrom int64
+	// advanced says that it has got further since advancedAt.
+	advanced   bool
+	advancedAt time.Time
 	// proven is the height of a block that is attested and that this node lacks, or zero.
 	proven int64
 
@@ -70,7 +82,7 @@ type standing struct {
 }
 
 func newStanding(peers int, marked, maxLag int64) standing {
-	s := standing{marked: marked, maxLag: maxLag, searchedFrom: math.MaxInt64}
+	s := standing{marked: marked, maxLag: maxLag, searchedFrom: unasked}
 	for range peers {
 		s.peers = append(s.peers, &peer{turn: noTurn})
 	}
@@ -79,7 +91,7 @@ func newStanding(peers int, marked, maxLag int64) standing {
 
 // advance records a block, the validators of the next one and this node's keys.
 func (s *standing) advance(height int64, turns Turns, own []Address) {
-	s.height = height
+	s.height, s.advanced = height, s.advanced || height > s.height
 	if !slices.Equal(turns, s.turns) || !slices.Equal(own, s.own) {
 		s.turns, s.own, s.turnOf = turns, own, map[Address]int{}
 		for turn, validator := range turns {
@@ -148,14 +160,14 @@ func (s *standing) judge() {
 		}
 	}
 	everyone := !s.forgetful() && level >= s.awaited &&
-		self+s.count(func(p *peer) bool { return p.first <= s.height }) == size
+		self+s.count(func(p *peer) bool { return p.first <= s.height && !p.Searching }) == size
 	witnessed := s.quorumTestifies(func(r *Report) bool { return r.Height <= s.height })
 	lag := s.maxLag
 	if s.lagging || !s.cleared {
 		lag = 1
 	}
-	vouchedFor := everyone || witnessed && (!s.early || s.isRunning())
-	if !s.cleared && vouchedFor && s.proven == 0 {
+	caughtUp := everyone || witnessed && (!s.early || s.isRunning())
+	if !s.cleared && caughtUp && s.proven == 0 {
 		s.cleared, s.doubtful = true, s.height+2
 	}
 	s.current = s.current || s.quorumTestifies(func(r *Report) bool { return r.Decided <= s.height })
@@ -168,9 +180,26 @@ func (s *standing) judge() {
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
 func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.turns)) }
 
-// isSearching reports whether the node still waits for the sources of later blocks.
+// isSearching reports whether the node has yet to learn, from its siblings or elsewhere, if there are later blocks.
 func (s *standing) isSearching() bool {
-	return (s.searching || s.hasOutgrownSearch()) && !s.cleared && !s.isRunning()
+	return (s.searching || s.hasOutgrownSearch()) && !s.cleared && !s.isVouchedFor()
+}
+
+// isVouchedFor reports whether the start is warm: a sound validator is past its own search, and this node has every
+// block that it had. Each report is fresh, since it came on a link whose handshake this process took part in.
+func (s *standing) isVouchedFor() bool {
+	vouches := func(p *peer) bool { return p.testimony != nil && p.testimony.Height <= s.height }
+	return overAThird(s.count(vouches), len(s.turns))
+}
+
+// mayBeVouchedFor reports whether it may only be a matter of time. Validators that stay away while a quorum is in touch
+// are not waited for.
+func (s *standing) mayBeVouchedFor() bool {
+	size, may := len(s.turns), s.count(func(p *peer) bool { return p.testimony != nil })
+	if s.early || s.reached < quorum.Threshold(size) {
+		may += size - s.selves() - s.count(func(p *peer) bool { return p.heard })
+	}
+	return overAThird(may, size)
 }
 
 // hasOutgrownSearch reports whether the node has every block that it was shown, and more than it had when it asked.
@@ -218,12 +247,12 @@ func (s *standing) forgetful() bool { return s.height < s.marked }
 
 // witness reports whether others may rely on this node's height.
 func (s *standing) witness() bool {
-	return !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0 && s.proven <= s.height)
+	return !s.isSearching() && !s.forgetful() && (s.cleared || s.height > 0 && s.awaited == 0 && s.proven <= s.height)
 }
 
 // oneShort reports whether the only block that it is known to have lost is the next.
 func (s *standing) oneShort() bool {
-	return s.height+1 == s.marked && s.awaited == 0 && s.proven <= s.marked
+	return !s.isSearching() && s.height+1 == s.marked && s.awaited == 0 && s.proven <= s.marked
 }
 
 func (s *standing) holds(validator Address) bool { return slices.Contains(s.own, validator) }
@@ -300,29 +329,30 @@ func (s *standing) awaitsAttestation(p *peer) bool {
 }
 
 // tooFarBehind reports whether the next block is no longer to be had whole, so that the node must copy
-// its peers' state. Over a third must say so, unless the node has no work to lose by it. That is a third of the
-// validators, or of the nodes, whose keys may all have changed since this node's last block. As many spares may
-// lie as validators.
+// its peers' state. Over a third must say so, unless the node has no work to lose by it.
 func (s *standing) tooFarBehind() bool {
-	nodes, past, hasWork := 1, 0, false
+	hasWork := func(p *peer) bool { return !s.isPast(p) && (s.offersNext(p) || s.awaitsAttestation(p)) }
+	if !slices.ContainsFunc(s.peers, s.isPast) {
+		return false
+	}
+	return s.isLeftBehind(s.isPast) || !slices.ContainsFunc(s.peers, hasWork) && (!s.cleared || s.lagging)
+}
+
+// isLeftBehind reports whether over a third of the validators are past, or of the nodes, whose keys may all have
+// changed since this node's last block. As many spares may lie as validators.
+func (s *standing) isLeftBehind(isPast func(*peer) bool) bool {
+	nodes, past := 1, 0
 	for _, p := range s.peers {
 		if p.heard {
 			nodes++
 		}
-		if s.isPast(p) {
+		if isPast(p) {
 			past++
-		} else if s.offersNext(p) || s.awaitsAttestation(p) {
-			hasWork = true
 		}
-	}
-	if past == 0 {
-		return false
 	}
 	size := len(s.turns)
 	mayLie := quorum.Faulty(size) + min(quorum.Faulty(size), max(0, nodes-size))
-	trulyLeft := overAThird(s.count(s.isPast), size) || overAThird(past, max(size, nodes)) && past > mayLie
-	idle := !hasWork && (!s.cleared || s.lagging)
-	return trulyLeft || idle
+	return overAThird(s.count(isPast), size) || overAThird(past, max(size, nodes)) && past > mayLie
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.

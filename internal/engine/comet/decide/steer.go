@@ -57,10 +57,10 @@ func (n *Node) round() int32 {
 // takes each decision from a peer.
 func (n *Node) steer() {
 	b := n.ballot
-	othersHaveBegun := b.drafted || len(b.votes.votes)+len(b.offers) > 0
-	if b.busy.IsZero() && (n.facts.Work || othersHaveBegun || n.anyonePassed()) {
+	if b.busy.IsZero() && n.needsBlock() {
 		b.busy = n.facts.Now
 	}
+	n.lookForKey()
 	// Repeating its last votes contradicts nothing, so even a node that may not sign does that.
 	if n.self != "" && !b.repeated {
 		b.repeated = true
@@ -137,7 +137,7 @@ func (n *Node) beginning(view *Outlook) time.Time {
 	case view.Absent[proposer], n.facts.Trial.Failed:
 		return time.Time{}
 	case b.drafted || len(b.offers) > 0:
-		return b.expected().Add(3 * view.Patience) // its transactions are on their way
+		return b.expected().Add(3*view.Patience + n.strain) // its transactions are on their way
 	}
-	return b.expected().Add(view.Patience)
+	return b.expected().Add(view.Patience + n.strain)
 }

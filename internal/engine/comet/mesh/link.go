@@ -10,11 +10,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 const (
-	// An idle link sends an empty message after pingAfter, and a watched one that hears nothing for maxSilence ends.
-	pingAfter   = 1500 * time.Millisecond
+	// An idle link sends an empty message at each beat, and a watched one that hears nothing for maxSilence ends.
 	maxSilence  = 4 * time.Second
 	bufferBytes = 16 << 10
 	// queuedBytes is what a queued message costs beside its own bytes.
@@ -23,7 +24,7 @@ const (
 
 // Link is one open connection. Each message is its length as a varint, and then its bytes.
 type Link struct {
-	// Peer is the other end's index in Config.Peers.
+	// Peer is the other end's place in Config.Peers.
 	Peer int
 
 	conn   *tls.Conn
@@ -39,7 +40,7 @@ type Link struct {
 	mu     sync.Mutex
 	queue  []outgoing
 	queued int
-	wake   chan struct{}
+	more   wake.Signal
 	closed chan struct{}
 	writer sync.WaitGroup
 }
@@ -47,7 +48,7 @@ type Link struct {
 type outgoing struct{ head, body []byte }
 
 func newLink(conn *tls.Conn, peer int, lane Lane, watched bool, tamper Tamper) *Link {
-	l := &Link{Peer: peer, conn: conn, lane: lane, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	l := &Link{Peer: peer, conn: conn, lane: lane, more: wake.NewSignal(), closed: make(chan struct{})}
 	l.watched, l.tamper = watched, tamper
 	l.reader = bufio.NewReaderSize(patientReader{l}, 512)
 	l.writer.Go(l.write)
@@ -64,10 +65,7 @@ func (l *Link) Send(head, body []byte) {
 		return
 	}
 	l.queue = append(l.queue, outgoing{head, body})
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	wake.Raise(l.more)
 }
 
 // Receive waits for the next message.
@@ -90,7 +88,7 @@ func (l *Link) Receive() ([]byte, error) {
 // Heard returns when bytes last arrived, even if they were part of a message.
 func (l *Link) Heard() time.Time { return time.Unix(0, l.heard.Load()) }
 
-// StopPinging is for a link whose other end has said that it does not watch it. Nodes of the second release watch all.
+// StopPinging is for a link whose other end has said that it does not watch it.
 func (l *Link) StopPinging() { l.pingless.Store(true) }
 
 // Drop ends the link.
@@ -119,11 +117,11 @@ func (r patientReader) Read(into []byte) (int, error) {
 func (l *Link) write() {
 	defer l.Drop()
 	out := bufio.NewWriterSize(l.conn, bufferBytes)
-	idle := time.NewTimer(pingAfter)
+	idle := time.NewTimer(untilPing())
 	defer idle.Stop()
 	for {
 		select {
-		case <-l.wake:
+		case <-l.more:
 		case <-idle.C:
 			if l.pingless.Load() {
 				continue
@@ -154,6 +152,16 @@ func (l *Link) write() {
 		l.mu.Lock()
 		l.queued -= written
 		l.mu.Unlock()
-		idle.Reset(pingAfter)
+		if !l.pingless.Load() {
+			idle.Reset(untilPing())
+		}
 	}
+}
+
+// untilPing brings an idle link's pings onto the beat in a few steps, and leaves a busy link with none.
+func untilPing() time.Duration {
+	if wait := wake.NextBeat(); wait > wake.Beat*2/3 {
+		return wait
+	}
+	return wake.Beat * 2 / 3
 }

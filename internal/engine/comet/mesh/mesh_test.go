@@ -16,6 +16,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/live"
 )
 
 func must[T any](value T, err error) T {
@@ -59,7 +60,7 @@ func start(t *testing.T) *node {
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := mesh.Run(t.Context(), mesh.Config{
-			Key: own, Peers: []mesh.Peer{{Key: identity.Public(peer)}}, Listener: listener,
+			Key: own, Peers: live.Of(map[int]mesh.Peer{0: {Key: identity.Public(peer)}}), Listener: listener,
 			Logger: slog.New(slog.DiscardHandler),
 			Lanes:  slices.Repeat([]mesh.Lane{{MaxMessageBytes: 100, MaxQueuedBytes: 64 << 20, Serve: serve}}, 2),
 		}); err != nil {

@@ -2,7 +2,7 @@
 //
 // Source: ferry/history/v1/history.proto
 
-// What the nodes of one ledger tell each other of the blocks that have gone to its archive.
+// What the nodes of one ledger tell each other of its old blocks.
 package historyv1connect
 
 import (

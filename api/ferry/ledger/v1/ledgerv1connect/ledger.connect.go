@@ -45,6 +45,8 @@ const (
 	LedgerServicePairsProcedure = "/ferry.ledger.v1.LedgerService/Pairs"
 	// LedgerServiceHeldProcedure is the procedure name of the LedgerService's Held RPC.
 	LedgerServiceHeldProcedure = "/ferry.ledger.v1.LedgerService/Held"
+	// LedgerServicePendingProcedure is the procedure name of the LedgerService's Pending RPC.
+	LedgerServicePendingProcedure = "/ferry.ledger.v1.LedgerService/Pending"
 	// LedgerServiceRoutesProcedure is the procedure name of the LedgerService's Routes RPC.
 	LedgerServiceRoutesProcedure = "/ferry.ledger.v1.LedgerService/Routes"
 	// LedgerServiceInboxProcedure is the procedure name of the LedgerService's Inbox RPC.
@@ -128,6 +130,13 @@ var (
 			Procedure:  LedgerServiceHeldProcedure,
 		}
 	})
+	ledgerServicePendingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Pending"),
+			Procedure:  LedgerServicePendingProcedure,
+		}
+	})
 	ledgerServiceRoutesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -185,6 +194,8 @@ type LedgerServiceClient interface {
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
 	Held(context.Context, *v1.HeldRequest) (*v1.HeldResponse, error)
+	// Pending lists the calls that a service has deferred and not ended.
+	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -277,6 +288,8 @@ type LedgerServiceHandler interface {
 	Pairs(context.Context, *v1.PairsRequest) (*v1.PairsResponse, error)
 	// Held lists the pairs whose head cannot move.
 	Held(context.Context, *v1.HeldRequest) (*v1.HeldResponse, error)
+	// Pending lists the calls that a service has deferred and not ended.
+	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -302,6 +315,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceLookupSpec(), Handler: adapter.lookup},
 		connect.Method{Spec: ledgerServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
+		connect.Method{Spec: ledgerServicePendingSpec(), Handler: adapter.pending},
 		connect.Method{Spec: ledgerServiceRoutesSpec(), Handler: adapter.routes},
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
 		connect.Method{Spec: ledgerServiceRegistrySpec(), Handler: adapter.registry},
@@ -390,6 +404,10 @@ func (UnimplementedLedgerServiceHandler) Pairs(context.Context, *v1.PairsRequest
 
 func (UnimplementedLedgerServiceHandler) Held(context.Context, *v1.HeldRequest) (*v1.HeldResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Held is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Pending is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error) {
@@ -491,6 +509,14 @@ func (c *ledgerServiceClient) Pairs(ctx context.Context, req *v1.PairsRequest) (
 func (c *ledgerServiceClient) Held(ctx context.Context, req *v1.HeldRequest) (*v1.HeldResponse, error) {
 	var res v1.HeldResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceHeldSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Pending(ctx context.Context, req *v1.PendingRequest) (*v1.PendingResponse, error) {
+	var res v1.PendingResponse
+	if err := c.client.CallUnary(ctx, ledgerServicePendingSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -640,6 +666,18 @@ func (h ledgerServiceHandler) held(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.Held(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) pending(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.PendingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Pending(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,10 @@ const (
 	SightingServiceAttestationsProcedure = "/ferry.sighting.v1.SightingService/Attestations"
 	// SightingServiceKeepProcedure is the procedure name of the SightingService's Keep RPC.
 	SightingServiceKeepProcedure = "/ferry.sighting.v1.SightingService/Keep"
+	// SightingServiceLendProcedure is the procedure name of the SightingService's Lend RPC.
+	SightingServiceLendProcedure = "/ferry.sighting.v1.SightingService/Lend"
+	// SightingServiceProceedProcedure is the procedure name of the SightingService's Proceed RPC.
+	SightingServiceProceedProcedure = "/ferry.sighting.v1.SightingService/Proceed"
 )
 
 var (
@@ -47,14 +51,32 @@ var (
 			Procedure:  SightingServiceKeepProcedure,
 		}
 	})
+	sightingServiceLendSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Lend"),
+			Procedure:  SightingServiceLendProcedure,
+		}
+	})
+	sightingServiceProceedSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Proceed"),
+			Procedure:  SightingServiceProceedProcedure,
+		}
+	})
 )
 
 // SightingServiceClient is a client for the ferry.sighting.v1.SightingService service.
 type SightingServiceClient interface {
-	// Attestations returns the latest that this node has seen of the caller's ledger.
+	// Attestations returns the latest that this node has seen of the caller's ledger. For any ledger's nodes.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
-	// Keep stores the caller's handovers, unless it has left more of them before.
+	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
+	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
+	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
+	// Proceed has this node wait no longer for some members, until its process ends. For its admin, or its own key.
+	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 }
 
 // NewSightingServiceClient constructs a client for the ferry.sighting.v1.SightingService service.
@@ -65,10 +87,14 @@ func NewSightingServiceClient(client *connect.Client) SightingServiceClient {
 
 // SightingServiceHandler is an implementation of the ferry.sighting.v1.SightingService service.
 type SightingServiceHandler interface {
-	// Attestations returns the latest that this node has seen of the caller's ledger.
+	// Attestations returns the latest that this node has seen of the caller's ledger. For any ledger's nodes.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
-	// Keep stores the caller's handovers, unless it has left more of them before.
+	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
+	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
+	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
+	// Proceed has this node wait no longer for some members, until its process ends. For its admin, or its own key.
+	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 }
 
 // RegisterSightingServiceHandler registers svc as the ferry.sighting.v1.SightingService
@@ -78,6 +104,8 @@ func RegisterSightingServiceHandler(server *connect.Server, svc SightingServiceH
 	server.Register(
 		connect.Method{Spec: sightingServiceAttestationsSpec(), Handler: adapter.attestations},
 		connect.Method{Spec: sightingServiceKeepSpec(), Handler: adapter.keep},
+		connect.Method{Spec: sightingServiceLendSpec(), Handler: adapter.lend},
+		connect.Method{Spec: sightingServiceProceedSpec(), Handler: adapter.proceed},
 	)
 }
 
@@ -90,6 +118,14 @@ func (UnimplementedSightingServiceHandler) Attestations(context.Context, *v1.Att
 
 func (UnimplementedSightingServiceHandler) Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Keep is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Lend is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Proceed is not implemented")
 }
 
 type sightingServiceClient struct {
@@ -107,6 +143,22 @@ func (c *sightingServiceClient) Attestations(ctx context.Context, req *v1.Attest
 func (c *sightingServiceClient) Keep(ctx context.Context, req *v1.KeepRequest) (*v1.KeepResponse, error) {
 	var res v1.KeepResponse
 	if err := c.client.CallUnary(ctx, sightingServiceKeepSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Lend(ctx context.Context, req *v1.LendRequest) (*v1.LendResponse, error) {
+	var res v1.LendResponse
+	if err := c.client.CallUnary(ctx, sightingServiceLendSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Proceed(ctx context.Context, req *v1.ProceedRequest) (*v1.ProceedResponse, error) {
+	var res v1.ProceedResponse
+	if err := c.client.CallUnary(ctx, sightingServiceProceedSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -132,6 +184,30 @@ func (h sightingServiceHandler) keep(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.Keep(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) lend(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.LendRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Lend(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) proceed(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ProceedRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Proceed(ctx, &req)
 	if err != nil {
 		return err
 	}

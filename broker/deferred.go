@@ -1,0 +1,237 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// This is the destination's end of a long call. Its verdict in the pair's order may be Pending, and whichever ends it
+// first deletes its record, so it ends once (L2, L3). See journal/long-calls.md.
+
+// deferred is the record of a pending call.
+type deferred struct {
+	// number is its place in the roster.
+	number     uint64
+	deadlineMs int64
+	// appointment is that of its Abandon handler. A call that is overdue has none.
+	appointment slot
+	// A call can be cancelled once. cancelDue says that the appointment is for that.
+	cancelled, cancelDue bool
+	overdue              bool
+}
+
+func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
+	stored := s.reader.Get(s.keys.numbered(tagDeferred, p.id, index))
+	if stored == nil {
+		return d, false
+	}
+	r := codec.NewReader(stored)
+	d = deferred{r.Uint(), r.Int(), slot{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Bool()}
+	mustDecode("deferred call", r.Done())
+	return d, true
+}
+
+func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
+	out := codec.AppendUints(b.value[:0], d.number, uint64(d.deadlineMs), d.appointment.second, d.appointment.position)
+	out = codec.AppendBool(codec.AppendBool(codec.AppendBool(out, d.cancelled), d.cancelDue), d.overdue)
+	b.set(b.keys.numbered(tagDeferred, p.id, index), out)
+}
+
+// abandonAt writes the record with a new appointment.
+func (b *Block) abandonAt(p *pair, index uint64, d *deferred, dueMs int64) {
+	item := append(codec.AppendUints(nil, abandonAppointment, index), p.id...)
+	d.appointment = b.appoint(b.calendarOf(p.name.To), dueMs, item)
+	b.setDeferred(p, index, d)
+}
+
+func (b *Block) dropAppointment(p *pair, d *deferred) {
+	if d.appointment != (slot{}) {
+		b.unappoint(b.calendarOf(p.name.To), d.appointment)
+	}
+}
+
+// mayDefer is false for a call that is not long, and for a peer that has more open than any honest one (L1).
+func (b *Block) mayDefer(p *pair, call *route.Message) bool {
+	return call.Long && b.longTally(p.routes.id).deferred < routeLongWindows*p.routes.peer.Accept.RouteCalls
+}
+
+// keepDeferred follows the verdict Pending. No honest source's deadline is as far off as a timer may be.
+func (b *Block) keepDeferred(p *pair, call *route.Message) {
+	d := deferred{deadlineMs: min(call.DeadlineMs, b.clockMs+longestDelayMs)}
+	d.number = b.enrol(p, call.Index, b.inBlockTime(d.deadlineMs))
+	b.noteForWorker(p)
+	b.abandonAt(p, call.Index, &d, b.inBlockTime(d.deadlineMs)+1)
+	b.editLongTally(p.routes.id, func(t *longTally) { t.deferred++ })
+}
+
+// noteForWorker follows either verdict, since a worker must apply both. The caller touches the pair.
+func (b *Block) noteForWorker(p *pair) {
+	if b.service(p.name.To).isWorker() {
+		w := b.worker(p.name.To)
+		w.books.noteExecuted(b.env.Height, b.nowMs)
+		w.dirty = true
+	}
+}
+
+// cancelDeferred takes a cancel for a call that has had its turn.
+func (b *Block) cancelDeferred(p *pair, index uint64) {
+	if d, found := b.deferred(p, index); found && !d.cancelled {
+		b.dropAppointment(p, &d)
+		d.cancelled, d.cancelDue = true, true
+		b.abandonAt(p, index, &d, b.nowMs-b.nowMs%1000)
+	}
+}
+
+// abandon keeps a pending call's appointment. If the handler fails, the call stays pending.
+func (b *Block) abandon(index uint64, p *pair) {
+	d, _ := b.deferred(p, index)
+	reason, expired := contract.Expired, b.clockMs > d.deadlineMs
+	if d.cancelDue && !expired {
+		reason = contract.Cancelled
+	}
+	due := d.cancelDue || expired // Otherwise the clock has fallen (R24).
+	d.appointment, d.cancelDue = slot{}, false
+	b.setDeferred(p, index, &d)
+	agreed := due && b.runAbandon(p, index, reason)
+	switch _, open := b.deferred(p, index); {
+	case !open: // The handler has completed it.
+	case agreed:
+		b.endDeferred(&ending{p, index, reason, nil})
+	case !expired:
+		b.abandonAt(p, index, &d, b.inBlockTime(d.deadlineMs)+1)
+	default:
+		d.overdue = true
+		b.setDeferred(p, index, &d)
+		b.editLongTally(p.routes.id, func(t *longTally) { t.overdue++ })
+	}
+}
+
+func (b *Block) runAbandon(p *pair, index uint64, reason contract.Reason) (agreed bool) {
+	service := b.service(p.name.To)
+	if service == nil || service.handlers.Abandon == nil {
+		return true
+	}
+	h := b.openAside(Run{Service: service.Name, Handler: "Abandon", Pair: b.addresses(p), Index: index}, true)
+	h.asideParent = event.AppendParent(nil, p.place(index), true)
+	outcome := contract.Outcome{Pair: b.addresses(p), Index: index, Reason: reason}
+	return h.run(func() error { return service.handlers.Abandon(h, outcome) }) == nil
+}
+
+// ending is the last verdict on a pending call.
+type ending struct {
+	pair   *pair
+	index  uint64
+	reason contract.Reason
+	result []byte
+}
+
+func (b *Block) endDeferred(e *ending) {
+	p := e.pair
+	d, _ := b.deferred(p, e.index)
+	b.dropAppointment(p, &d)
+	b.store.Delete(b.keys.numbered(tagDeferred, p.id, e.index))
+	b.strike(p.name.To, d.number)
+	b.noteForWorker(p)
+	b.editLongTally(p.routes.id, func(t *longTally) {
+		if t.deferred--; d.overdue {
+			t.overdue--
+		}
+	})
+
+	verdict := event.Verdict{Place: p.place(e.index), Reason: e.reason, WasPending: true}
+	if b.service(p.name.To).isWorker() {
+		verdict.Result = e.result
+	}
+	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
+	message := route.Message{Kind: route.Ending, Pair: p.name, Index: e.index, Reason: e.reason, Body: e.result}
+	b.emit(&outgoing{pair: p, message: message})
+	p.routes.inbound.resultBytes += uint64(len(e.result))
+	b.produced += len(e.result)
+}
+
+// mayEnd returns the refusal of a completion, if there is one.
+func (b *Block) mayEnd(e *ending) (refusal event.Result) {
+	r := e.pair.routes
+	switch _, found := b.deferred(e.pair, e.index); {
+	case !found:
+		return refuse(event.TooLate, "call %d is not pending", e.index)
+	case uint64(len(e.result)) > r.peer.Send.PayloadBytes:
+		return refuse(event.TooLarge, "the result is %d bytes, and %s takes %d at most", len(e.result), r.peer.Name,
+			r.peer.Send.PayloadBytes)
+	case r.inbound.resultBytes > r.peer.Accept.RouteBytes:
+		refusal = refuse(event.Full, "%s has yet to ack a full window of results", r.peer.Name)
+		refusal.RetryAfter = b.retryAfter()
+	}
+	return refusal
+}
+
+// endingOf returns nil if the caller's ledger is no peer.
+func (b *Block) endingOf(service string, c *contract.Completion) *ending {
+	r := b.routesWith(c.From.Ledger)
+	if r == nil || !route.ValidName(c.From.Service) {
+		return nil
+	}
+	p := b.pair(r, false, route.Pair{From: c.From.Service, To: service, Lane: c.Lane})
+	e := &ending{p, c.Index, contract.Executed, slices.Clone(c.Result)}
+	if c.Refuse {
+		e.reason = contract.Refused
+	}
+	return e
+}
+
+// complete is a worker's completion.
+func (b *Block) complete(op *txn.Op) event.Result {
+	if !b.service(op.Service).isWorker() {
+		return refuse(event.UnknownService, "%s has no worker's service %s", b.broker.config.Ledger, op.Service)
+	}
+	e := b.endingOf(op.Service, &contract.Completion{
+		Pair: contract.Pair{From: op.Peer, Lane: op.Lane}, Index: op.Index, Refuse: !op.Accept, Result: op.Body,
+	})
+	if e == nil {
+		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
+	}
+	if refusal := b.mayEnd(e); refusal.Code.Refusal() {
+		return refusal
+	}
+	b.endDeferred(e)
+	return event.Result{Code: event.Done}
+}
+
+func (h *handlerContext) Defer() error {
+	if !h.mayDefer {
+		return contract.ErrNotLong
+	}
+	h.defers = true
+	return nil
+}
+
+func (h *handlerContext) Complete(completion contract.Completion) error {
+	if len(h.sends)+len(h.endings) >= MaxSends {
+		return errors.New(codeTooManySends)
+	}
+	b, refusal := h.block, event.Result{Code: event.TooLate}
+	var e *ending
+	h.inBrokerDo(func() {
+		if e = b.endingOf(h.service, &completion); e != nil && completion.To == b.ownPair(h.service).To {
+			refusal = b.mayEnd(e)
+		}
+	})
+	same := func(other *ending) bool { return other.pair == e.pair && other.index == e.index }
+	switch {
+	case refusal.Code == event.TooLate || slices.ContainsFunc(h.endings, same):
+		return contract.ErrNotPending
+	case refusal.Code == event.TooLarge:
+		return fmt.Errorf("%s: %d > %d", codeResultTooLarge, len(e.result), e.pair.routes.peer.Send.PayloadBytes)
+	case refusal.Code.Refusal():
+		return sendError(refusal)
+	}
+	h.endings = append(h.endings, e)
+	return nil
+}

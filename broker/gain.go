@@ -1,0 +1,28 @@
+package broker
+
+// gain is how many times the calls, and the bytes, of its own call a run of Execute sends, to all peers.
+type gain struct{ calls, bytes uint64 }
+
+func (g gain) max(other gain) gain { return gain{max(g.calls, other.calls), max(g.bytes, other.bytes)} }
+
+// sentWith is what the run will have sent with one more call, and the gain that this shows.
+func (h *handlerContext) sentWith(size uint64) (sent usage, shown gain) {
+	if !h.queued || h.isAside() || h.stepping.source {
+		return sent, shown
+	}
+	sent = usage{calls: 1, bytes: size}
+	for i := range h.sends {
+		sent.calls, sent.bytes = sent.calls+1, sent.bytes+uint64(len(h.sends[i].message.Body))
+	}
+	return sent, gain{sent.calls, min(MaxSends, 1+sent.bytes/max(1, h.callBytes))}
+}
+
+// showGain comes before a call joins the run's others, and returns the gain that all of them then show. The next such
+// run may find the route of an earlier call full, before it has shown anything.
+func (h *handlerContext) showGain(size uint64) gain {
+	_, shown := h.sentWith(size)
+	for i := range h.sends {
+		h.sends[i].gain = shown
+	}
+	return shown
+}

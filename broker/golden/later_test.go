@@ -1,0 +1,60 @@
+package golden_test
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// storiesSince has the stories of what came with a version of the rules. Earlier versions do not play them.
+var storiesSince = map[uint32]map[string]story{
+	5: {
+		"series": {play: series}, "restated terms": {play: restatedTerms}, "crews": {play: crews},
+		"pace": {play: pace}, "long calls": {play: longCalls},
+	},
+}
+
+// Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.
+func longCalls(w *world) {
+	ops := w.calls("app", 0, many("", 3)...)
+	for i := range ops {
+		ops[i].Long = true
+	}
+	for range 2 { // The first attempt has the peer greeted.
+		w.do(w.a, ops...)
+		w.carry(1)
+	}
+	w.do(w.a, about(txn.Cancel, ops[0]))
+	w.do(w.b, txn.Op{Kind: txn.Invoke, Service: "app", Key: "k", Body: []byte("done")})
+	w.carry(2)
+	w.pass(time.Hour)
+	w.carry(1)
+}
+
+func pace(w *world) {
+	w.a.Env.FollowsPace = true
+	w.change(w.a, registry.Change{SetPace: &registry.PacePlan{Pace: registry.Pace{BlockSteps: 1}}},
+		registry.Change{SetPace: &registry.PacePlan{Pace: registry.Pace{BlockMS: 200}}})
+	w.carry(1)
+}
+
+func series(w *world) {
+	ops := w.calls("app", 0, many("", 3)...)
+	for i, name := range []string{"one", "one", "other"} {
+		ops[i].Series = txn.DigestSeries(name)
+	}
+	ops[1].After, ops[2].After = ops[0].Key, ops[1].Key
+	w.do(w.a, ops...)
+}
+
+func restatedTerms(w *world) {
+	w.do(w.a, w.calls("app", 0, "")...)
+	w.carry(2)
+	accepting, sending := *w.b.View().Registry().Peer("a"), *w.a.View().Registry().Peer("b")
+	accepting.Accept.RouteCalls++
+	sending.Send.RouteCalls++
+	w.change(w.b, registry.Change{SetPeer: &accepting})
+	w.change(w.a, registry.Change{SetPeer: &sending})
+	w.carry(1)
+}

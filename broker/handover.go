@@ -1,0 +1,58 @@
+package broker
+
+import (
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// A worker's call stalls if it has been in hand for the stall limit, or if nothing has been heard of the worker for
+// that long (W6). A gateway says which calls are in hand, and the ledger keeps the time, so a call that crashes its
+// worker ends as surely as one that hangs. See journal/paced-workers.md.
+
+// handOver notes that the pair's calls up to an index have been in a worker's hands since a time.
+func (b *Block) handOver(p *pair, index uint64, sinceMs int64) {
+	if index <= max(p.handed, p.done) || index > p.received {
+		return
+	}
+	if !p.handedOver() {
+		p.handedMs = sinceMs
+	}
+	p.handed = index
+	b.touch(p)
+}
+
+func (p *pair) handedOver() bool { return p.handed > p.done }
+
+// awaitedSinceMs is when the stall limit began for a head that is held for a vote.
+func (b *Block) awaitedSinceMs(p *pair) int64 {
+	if p.handedOver() {
+		return max(p.heldSinceMs, p.handedMs)
+	}
+	return max(p.heldSinceMs, b.worker(p.name.To).attendedMs)
+}
+
+func (b *Block) attend(w *workerRecord) {
+	if w.attendedMs != b.nowMs {
+		w.attendedMs = b.nowMs
+		b.saveWorker(w)
+	}
+}
+
+// takeSign goes by the shift's name, so that a sign counts though its pair has just begun a new round.
+func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
+	holds := w.holder(p).Name() == txn.NameOf(op.Round)
+	if holds {
+		b.showSign(p, op.Round)
+	}
+	if op.Accept && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {
+		b.attend(w)
+		b.handOver(p, op.Index, max(b.nowMs-op.Timeout.Milliseconds(), 0))
+	}
+	return event.Result{Code: event.Done}
+}
+
+// showSign tells the other copies' gateways that the pair's holder is at work.
+func (b *Block) showSign(p *pair, round uint64) {
+	sign := event.Offer{Place: p.place(0), Last: p.received, Round: round}
+	b.events.Offers = sign.AppendTo(b.events.Offers)
+}

@@ -1,0 +1,66 @@
+package broker
+
+import (
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).
+func (b *Block) invoke(op *txn.Op, token string) event.Result {
+	// No service has such a name, so these keys are apart from those of calls.
+	keySpace := op.Service + "/"
+	id, digest := idOf(keySpace, op.Key), txn.ContentDigest(contract.Address{}, 0, op.Body)
+	switch known := b.keyed(&id, keySpace, op.Key); {
+	case known.saved() && known.digest != shortDigest(digest[:]):
+		return refuse(event.Conflict, "the key belongs to an invocation with another payload")
+	case known.saved():
+		return event.Result{Code: event.Known, SavedHeight: known.savedHeight}
+	case known.forgotten:
+		return refuse(event.Forgotten, "unknown: the key is older than the ledger's key window, and may have been used")
+	case b.postdated(&id):
+		return event.Result{Code: event.Postdated}
+	}
+	service := b.service(op.Service)
+	switch {
+	case service == nil:
+		return b.unknownService(op.Service)
+	case service.handlers.Invoke == nil:
+		return refuse(event.Declined, "the contract of %s has no Invoke handler", op.Service)
+	case b.env.Proposal.DiskLow:
+		return shortOfDisk
+	}
+	if why := b.noRunForApp(service); why != "" {
+		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
+	}
+	h := b.openAside(Run{Service: op.Service, Handler: "Invoke", Pair: b.ownPair(op.Service), Key: op.Key}, false)
+	if failed := h.run(func() error {
+		return service.handlers.Invoke(h, contract.Invocation{Key: op.Key, Token: token, Payload: h.lend(op.Body)})
+	}); failed != nil {
+		return b.declined(failed)
+	}
+	// The record is that of a call, with index 1 on no pair.
+	record := append(codec.AppendUints(b.value[:0], 0, 1, b.env.Height), digest[:len(shortDigest{})]...)
+	b.set(b.keys.whole(id.bytes[:]), record)
+	if b.noteKey(&id); id.dated() {
+		b.forgetLater(&id)
+	}
+	return event.Result{Code: event.Done}
+}
+
+// tokenOf names the token of the operation that is being run, if its batch names any.
+func (b *Block) tokenOf(batch *txn.Batch) string {
+	for _, token := range b.settings.Tokens {
+		if batch.Tokens != nil && txn.TokenIDOf(token.Hash) == batch.Tokens[len(b.results)] {
+			return token.Name
+		}
+	}
+	return ""
+}
+
+// ownPair names a run that belongs to no call.
+func (b *Block) ownPair(service string) contract.Pair {
+	own := contract.Address{Ledger: b.broker.config.Ledger, Service: service}
+	return contract.Pair{From: own, To: own}
+}

@@ -1,0 +1,112 @@
+package broker
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// A long call has a place in a window of its own, from its saving to its outcome (L1). So a pending call takes no room
+// from others, and its ending needs none.
+const (
+	// One callee may have as many as the route's window has calls, and all of them so many times that.
+	routeLongWindows = 2
+	// A peer that has not named the feature is greeted at most once in askEvery. Its callers are told to try again for
+	// askPatience after that.
+	askEvery    = time.Minute
+	askPatience = 15 * time.Second
+
+	longestDelayMs = int64(limit.TimerDelay / time.Millisecond)
+)
+
+// longTally counts the long calls of a route, of one of its callees, or of a source's pair.
+type longTally struct {
+	// open are this ledger's, and have no outcome. pending are those of them that the peer has deferred and not ended.
+	open, pending uint64
+	// deferred are the peer's that are pending here, and overdue those of them that their deadlines did not end.
+	deferred, overdue uint64
+	// first is no more than the index of any of a pair's that is pending.
+	first uint64
+	// askedMs is when a long call last had the peer greeted.
+	askedMs int64
+	// endedIn is the route's last segment with an ending.
+	endedIn uint64
+}
+
+func (s *state) longTally(owner []byte) (t longTally) {
+	if stored := s.reader.Get(s.keys.plain(tagLongTally, owner)); stored != nil {
+		r := codec.NewReader(stored)
+		t = longTally{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Uint()}
+		mustDecode("long calls", r.Done())
+	}
+	return t
+}
+
+func (b *Block) editLongTally(owner []byte, edit func(*longTally)) {
+	t := b.longTally(owner)
+	edit(&t)
+	if key := b.keys.plain(tagLongTally, owner); t == (longTally{}) {
+		b.store.Delete(key)
+	} else {
+		out := codec.AppendUints(b.value[:0], t.open, t.pending, t.deferred, t.overdue)
+		b.set(key, codec.AppendUints(out, t.first, uint64(t.askedMs), t.endedIn))
+	}
+}
+
+// calleeID and longID own the tallies of a source's callee and pair. Each extends the id of the one before.
+func (p *pair) calleeID() []byte {
+	return codec.AppendBytes(append([]byte(nil), p.routes.id...), p.name.To)
+}
+
+func (p *pair) longID() []byte {
+	return append(codec.AppendBytes(p.calleeID(), p.name.From), p.name.Lane)
+}
+
+func (b *Block) openLong(p *pair) {
+	for _, owner := range [...][]byte{p.routes.id, p.calleeID()} {
+		b.editLongTally(owner, func(t *longTally) { t.open++ })
+	}
+}
+
+func (b *Block) closeLong(p *pair) {
+	for _, owner := range [...][]byte{p.routes.id, p.calleeID()} {
+		b.editLongTally(owner, func(t *longTally) { t.open-- })
+	}
+}
+
+// refuseLong returns the refusal of a long call on a pair, if there is one. All of the run's calls count as long.
+func (h *handlerContext) refuseLong(p *pair) (refusal event.Result) {
+	b, r := h.block, p.routes
+	most, unsaved := r.peer.Send.RouteCalls, uint64(len(h.sends))
+	switch {
+	case b.settings.versions.Rules < txn.LongRules:
+		return refuse(event.Unsupported, "a long call needs rules %d", txn.LongRules)
+	case !r.told.reads.Has(route.ReadsLong):
+		return b.askForLong(r)
+	case b.longTally(p.calleeID()).open+unsaved >= most || b.longTally(r.id).open+unsaved >= routeLongWindows*most:
+		refusal = refuse(event.Full, "%s/%s is at its limit of %d open long calls, or the route at %d", r.peer.Name,
+			p.name.To, most, routeLongWindows*most)
+		refusal.RetryAfter = b.retryAfter()
+	}
+	return refusal
+}
+
+// askForLong greets again from time to time, since a peer under rules 4 forgets a greeting.
+func (b *Block) askForLong(r *peerRoutes) event.Result {
+	askedMs := b.longTally(r.id).askedMs
+	if r.told.reads == 0 && b.nowMs >= askedMs+askEvery.Milliseconds() {
+		askedMs, r.told.greeted, r.told.hasNews, r.dirty = b.nowMs, false, true, true
+		b.editLongTally(r.id, func(t *longTally) { t.askedMs = askedMs })
+	}
+	if b.nowMs < askedMs+askPatience.Milliseconds() {
+		refusal := refuse(event.Unsupported, "%s is being asked whether it takes long calls", r.peer.Name)
+		refusal.RetryAfter = b.retryAfter()
+		return refusal
+	}
+	return refuse(event.Unsupported, "%s has not said that it takes long calls: it is out of reach, or needs rules %d",
+		r.peer.Name, txn.LongRules)
+}

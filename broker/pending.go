@@ -1,0 +1,147 @@
+package broker
+
+import (
+	"slices"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// This is the source's end of a long call that was deferred. Its pair passes over it. Its ending waits in the inbox of
+// the pair's late twin, which takes turns, is held and is retried as any pair is, but holds up no ordinary call (L4).
+
+// pendingCall is its record, until it settles.
+type pendingCall struct {
+	// reason is Pending until the ending has arrived.
+	reason contract.Reason
+	waived bool
+	result []byte
+	call   callRecord
+}
+
+func (s *state) pendingCall(p *pair, index uint64) (c pendingCall, found bool) {
+	stored := s.reader.Get(s.keys.numbered(tagPending, p.id, index))
+	if stored == nil {
+		return c, false
+	}
+	r := codec.NewReader(stored)
+	c = pendingCall{contract.Reason(r.Byte()), r.Bool(), r.Bytes(), decodeCall(r.Rest())}
+	mustDecode("pending call", r.Done())
+	return c, true
+}
+
+func (b *Block) setPendingCall(p *pair, index uint64, c *pendingCall) {
+	out := codec.AppendBytes(codec.AppendBool(append(b.value[:0], byte(c.reason)), c.waived), c.result)
+	b.set(b.keys.numbered(tagPending, p.id, index), c.call.append(out))
+}
+
+// lateMark ends the id of a late twin.
+const lateMark = 1
+
+func (s *state) lateTwin(p *pair) *pair {
+	twin, id := s.decoded.pairs.find(append(slices.Clip(p.id), lateMark), &s.arena)
+	if id != nil {
+		twin.id, twin.source, twin.name, twin.early = id, true, p.name, p
+	}
+	return s.readPair(twin, p.routes)
+}
+
+// notePending takes a receipt that defers its call. The ending may come before that receipt's turn. A peer that defers
+// any other call is faulty, and could as well have said that it failed.
+func (b *Block) notePending(receipt *arrival, call *callRecord) {
+	if !call.long {
+		receipt.reason = contract.Failed
+		return
+	}
+	p := receipt.pair
+	b.setPendingCall(p, receipt.index, &pendingCall{call: *call, reason: contract.Pending})
+	b.editLongTally(p.routes.id, func(t *longTally) { t.pending++ })
+	b.editLongTally(p.longID(), func(t *longTally) {
+		if t.pending++; t.pending == 1 {
+			t.first = receipt.index
+		}
+	})
+}
+
+// takeEnding makes an ending into its late twin's next receipt, whose body is the call's index. It reports false for a
+// call that is not pending, since its first verdict stands.
+func (b *Block) takeEnding(message *arrival) bool {
+	p, index := message.pair, message.index
+	c, _ := b.pendingCall(p, index)
+	if c.reason != contract.Pending {
+		return false
+	}
+	c.reason, c.result = message.reason, message.body
+	b.setPendingCall(p, index, &c)
+	b.editLongTally(p.routes.id, func(t *longTally) { t.pending-- })
+	b.editLongTally(p.longID(), func(t *longTally) {
+		if t.pending--; t.pending == 0 {
+			t.first = 0
+		}
+	})
+	twin := b.lateTwin(p)
+	*message = arrival{pair: twin, kind: route.Receipt, index: twin.received + 1, body: codec.AppendUints(nil, index)}
+	p.routes.tookEnding = true
+	return true
+}
+
+func indexIn(lateReceipt *route.Message) uint64 {
+	r := codec.NewReader(lateReceipt.Body)
+	return r.Uint()
+}
+
+// settleLate is settle for a late twin.
+func (b *Block) settleLate(twin *pair) bool {
+	head, _ := b.head(twin)
+	p, index := twin.early, indexIn(&head)
+	c, _ := b.pendingCall(p, index)
+	if !b.apply(twin, &route.Message{Index: index, Reason: c.reason, Body: c.result}, &c.call, c.waived) {
+		return false
+	}
+	b.store.Delete(b.keys.numbered(tagPending, p.id, index))
+	b.logLate(p, index)
+	b.releaseKey(p, index, &c.call)
+	b.finish(twin, c.reason, false)
+	return true
+}
+
+// cancelPending reports whether the call is pending, and if so sends its one cancel.
+func (b *Block) cancelPending(p *pair, index uint64) bool {
+	c, _ := b.pendingCall(p, index)
+	if c.reason == contract.Pending && !c.call.cancelSent {
+		c.call.cancelSent = true
+		b.setPendingCall(p, index, &c)
+		b.emitCancel(p, index)
+	}
+	return c.reason == contract.Pending
+}
+
+// waivePending reports whether the call's ending waits for its handler, and if so waives that.
+func (b *Block) waivePending(p *pair, index uint64) bool {
+	c, found := b.pendingCall(p, index)
+	if !found || c.reason == contract.Pending {
+		return false
+	}
+	c.waived = true
+	b.setPendingCall(p, index, &c)
+	return true
+}
+
+func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.CallStatus {
+	status := v.savedStatus(p, index, &c.call)
+	if status.Pending = c.reason == contract.Pending; !status.Pending {
+		status.Stage, status.Result = ferryv1.Stage_STAGE_DECIDED, c.result
+		setVerdict(status, c.reason)
+	}
+	return status
+}
+
+// lateStatus is that of a twin's pair, with the twin's hold.
+func (v *View) lateStatus(twin *pair) *ferryv1.PairStatus {
+	status, head := v.pairStatus(twin.early), v.inbox(twin, twin.done+1)
+	status.Hold, status.HeldSinceUnixMs, status.HoldDetail = twin.hold, twin.heldSinceMs, twin.holdDetail
+	status.HeldIndex = indexIn(&head)
+	return status
+}

@@ -1,0 +1,116 @@
+package broker
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// An appointment starts with one of these. The first goes on as a timer, and the second with an index and a pair's id.
+const (
+	timerAppointment = iota
+	abandonAppointment
+)
+
+type timer struct {
+	number  uint64
+	dueMs   int64
+	payload []byte
+}
+
+func (t *timer) encode() []byte {
+	return append(codec.AppendUints(nil, timerAppointment, t.number, uint64(t.dueMs)), t.payload...)
+}
+
+func (h *handlerContext) After(delay time.Duration, payload []byte) error {
+	b := h.block
+	switch {
+	case b.settings.versions.Rules < txn.LongRules:
+		return errors.New(codeOlderRules)
+	case delay < 0 || delay > limit.TimerDelay || b.service(h.service).handlers.Timer == nil:
+		return errors.New(codeInvalidRequest)
+	case len(payload) > limit.TimerBytes:
+		return errors.New(codePayloadTooLarge)
+	}
+	set := uint64(len(h.timers))
+	h.inBrokerDo(func() {
+		for _, c := range b.schedule().calendars {
+			if c.service == h.service {
+				set += c.timers
+			}
+		}
+	})
+	if len(h.timers) >= MaxSends || set >= limit.ServiceTimers {
+		return errors.New(codeTooManyTimers)
+	}
+	h.charge(len(payload))
+	h.timers = append(h.timers, timer{dueMs: b.nowMs + delay.Milliseconds(), payload: slices.Clone(payload)})
+	return nil
+}
+
+// setTimer never has one fire in the same block, so a timer that sets another cannot fill that.
+func (b *Block) setTimer(service string, t *timer) {
+	c, all := b.calendarOf(service), b.schedule()
+	if t.number == 0 {
+		all.lastTimer++
+		t.number = all.lastTimer
+	}
+	c.timers++
+	b.appoint(c, max(t.dueMs, b.nowMs+1), t.encode())
+}
+
+// fire runs a timer's handler. One that is not ready is asked again in the next second (L6).
+func (b *Block) fire(c *calendar, t *timer) {
+	c.timers--
+	service := b.service(c.service)
+	if service == nil || service.handlers.Timer == nil {
+		return
+	}
+	h := b.openAside(Run{Service: c.service, Handler: "Timer", Pair: b.ownPair(c.service), Index: t.number}, true)
+	failed := h.run(func() error {
+		return service.handlers.Timer(h, contract.Timer{Due: time.UnixMilli(t.dueMs).UTC(), Payload: h.lend(t.payload)})
+	})
+	if failed != nil && failed.notReady {
+		b.setTimer(c.service, t)
+	}
+}
+
+// appointmentParts gives appointments one part in so many of a block.
+const appointmentParts = 4
+
+// appointmentsClaim is the steps that appointments may yet take in this block.
+func (b *Block) appointmentsClaim() uint64 {
+	if !slices.ContainsFunc(b.schedule().calendars, b.isDue) {
+		return 0
+	}
+	return uint64(b.appointmentTurns)
+}
+
+// keepAppointments has the services take turns. One that has had a turn goes behind those that have not.
+func (b *Block) keepAppointments() {
+	all, mostBytes := b.schedule(), b.produced+b.env.Bytes/appointmentParts
+	for b.appointmentTurns > 0 && !b.full() && b.produced <= mostBytes {
+		at := slices.IndexFunc(all.calendars, func(c *calendar) bool {
+			return b.isDue(c) && b.allowance(Work{Service: c.service}) != Spent
+		})
+		if at < 0 {
+			return
+		}
+		c, before := all.calendars[at], b.stats.Steps
+		all.calendars = append(slices.Delete(all.calendars, at, at+1), c)
+		if item := b.takeDue(c); item != nil {
+			if r := codec.NewReader(item); r.Uint() == timerAppointment {
+				b.fire(c, &timer{r.Uint(), r.Int(), r.Rest()})
+			} else {
+				b.abandon(r.Uint(), b.pairByID(r.Rest()))
+			}
+			b.stats.Steps++
+		}
+		b.appointmentTurns = max(0, b.appointmentTurns-max(1, b.stats.Steps-before))
+	}
+}

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// Invoke runs the Invoke handler of a contract on the client's own ledger, and returns once that has succeeded in a
+// finalized block. It succeeds at most once for a key, so after any error it is safe to repeat under the same one.
+// A refusal does not bar the key: an attempt that a gateway left unanswered may still succeed.
+func (c *Client) Invoke(ctx context.Context, name, key string, payload []byte) (*ferryv1.InvokeResponse, error) {
+	res, err := ask(ctx, c, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload}, service.Invoke)
+	c.hear(res.GetHeight())
+	return res, err
+}
+
+// Complete ends a call that a worker has deferred. Call it once Commit has seen the pending verdict. The call's
+// second verdict then comes to Commit, and tells whether this, a cancel or the deadline came first.
+func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
+	res, err := ask(ctx, c, req, service.Complete)
+	c.hear(res.GetHeight())
+	return res, err
+}
+
+// Logs is Outcomes for what a contract's handlers have logged.
+func (c *Client) Logs(ctx context.Context, req *ferryv1.LogsRequest) iter.Seq2[*ferryv1.LogsResponse, error] {
+	return func(yield func(*ferryv1.LogsResponse, error) bool) {
+		cursor, broke := req.GetCursor(), false
+		err := c.retry(ctx, func(ctx context.Context, a *attempt) error {
+			rest := &ferryv1.LogsRequest{Service: req.GetService(), Encoding: req.GetEncoding(), Cursor: cursor}
+			return follow(ctx, a, rest, service.Logs, func(res *ferryv1.LogsResponse) error {
+				if cursor = res.Cursor; len(res.Logs) > 0 {
+					a.Busy()
+					c.hear(res.Height)
+				}
+				if broke = !yield(res, nil); broke {
+					return context.Canceled
+				}
+				return nil
+			})
+		})
+		if !broke {
+			yield(nil, err)
+		}
+	}
+}
+
+// ListPending yields the calls that a service has deferred and not ended, oldest first. It ends after any error.
+func (c *Client) ListPending(ctx context.Context, name string) iter.Seq2[*ferryv1.PendingCall, error] {
+	return func(yield func(*ferryv1.PendingCall, error) bool) {
+		for from, more := uint64(0), true; more; {
+			page, err := read(ctx, c, &ferryv1.ListPendingRequest{Service: name, From: from}, service.ListPending)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, call := range page.Calls {
+				if !yield(call, nil) {
+					return
+				}
+			}
+			from, more = page.Next, page.Next > 0
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/limit"
+)
+
+const (
+	// maxWaitingRuns is over what a gateway sends ahead.
+	maxWaitingRuns = 2048
+	// usualRun is the most offers that Vote gets at a time if the worker has no MaxRun.
+	usualRun = 64
+)
+
+// A job is a run, from its arrival until its votes are on their way. The gateway has put the runs in order.
+type job struct {
+	*ferryv1.Run
+	pair        pairName
+	first, last uint64
+	came        time.Time
+	// ctx ends when the run is void or has its votes, and voted says which. The pair's next run waits for that.
+	ctx    context.Context
+	end    context.CancelFunc
+	voted  bool
+	before context.Context
+	// overtaken says that the first call was decided without this job's vote, and begun that Vote has had the run.
+	overtaken, begun bool
+}
+
+func (w *work) followOffers(ctx context.Context, a *attempt) error {
+	if w.Shared {
+		// Other copies would otherwise give up pairs that this one cannot serve yet.
+		info, err := a.Info(ctx, &ferryv1.InfoRequest{})
+		if err != nil {
+			return err
+		}
+		a.silence.Stop()
+		w.awaitApplied(ctx, info.Height)
+		a.silence.Reset(a.patience)
+	}
+	req := &ferryv1.OffersRequest{
+		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared,
+		Concurrency: uint32(cap(w.hands)), MaxRun: uint32(w.MaxRun), InParts: true, Replaces: w.round,
+	}
+	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
+	group, ctx := errgroup.WithContext(ctx)
+	waiting, box, busy := make(chan *job, maxWaitingRuns), newBallotBox(a), wake.NewSignal()
+	group.Go(func() error {
+		return follow(ctx, a, req, service.Offers, func(res *ferryv1.OffersResponse) error {
+			jobs := w.accept(ctx, res)
+			if len(jobs) > 0 || res.Coming != nil {
+				a.Busy()
+				wake.Raise(busy)
+			}
+			for _, j := range jobs {
+				select {
+				case waiting <- j:
+				case <-ctx.Done():
+				}
+			}
+			return nil
+		})
+	})
+	group.Go(func() error { w.begin(ctx, waiting, box); return nil })
+	group.Go(func() error { return box.send(ctx) })
+	group.Go(func() error { w.giveSigns(ctx, a, busy); return nil })
+	err := group.Wait()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.jobs)
+	clear(w.over)
+	w.coming = nil
+	return err
+}
+
+// lastSeen is the last block of which any decision has arrived.
+func (w *work) lastSeen() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.read.GetPosition() > 0 {
+		return w.read.Height
+	}
+	return max(w.read.GetHeight(), 1) - 1
+}
+
+// accept makes jobs of runs.
+func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []*job) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if res.Coming != nil || len(res.Runs) > 0 {
+		w.coming = res.Coming
+	}
+	w.round = cmp.Or(res.Round, w.round)
+	for _, run := range res.Runs {
+		w.round = run.Round
+		pair := nameOf(run.Pair)
+		if run.Restart {
+			delete(w.over, pair)
+			for _, void := range w.jobs[pair] {
+				void.end()
+			}
+		}
+		if offers := run.Offers; len(offers) > 0 {
+			j := &job{Run: run, pair: pair, first: offers[0].Index, last: offers[len(offers)-1].Index, came: time.Now()}
+			if earlier := w.jobs[pair]; len(earlier) > 0 {
+				j.before = earlier[len(earlier)-1].ctx
+			}
+			j.ctx, j.end = context.WithCancel(ctx)
+			jobs, w.jobs[pair] = append(jobs, j), append(w.jobs[pair], j)
+		}
+		w.dropOvertaken(pair)
+		if run.Height > w.offeredAt {
+			// Later runs are read at this height or above, so they cannot trail these decisions.
+			w.offeredAt = run.Height
+			maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= run.Height })
+		}
+	}
+	return jobs
+}
+
+// dropOvertaken ends the jobs of a round in which a call was decided before it had this worker's vote. That round is
+// over (W2, W3), and the gateway will offer the rest again.
+func (w *work) dropOvertaken(pair pairName) {
+	for _, j := range w.jobs[pair] {
+		if !j.voted && j.first <= w.decided[pair].index {
+			w.over[pair], j.overtaken = j.Round, true
+		}
+		if round, over := w.over[pair]; over && j.Round == round {
+			j.end()
+		}
+	}
+}
+
+// begin starts each job as soon as the worker has a hand free, until ctx ends.
+func (w *work) begin(ctx context.Context, waiting <-chan *job, box *ballotBox) {
+	for {
+		var j *job
+		select {
+		case j = <-waiting:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case w.hands <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		w.group.Go(func() error {
+			votes, err := w.vote(j)
+			for ; len(votes) > 0 && votes[len(votes)-1].Index < j.last; votes, err = w.vote(j) {
+				box.cast(ctx, j.Pair, j.Round, votes)
+			}
+			j.end()
+			if <-w.hands; len(votes) > 0 {
+				box.cast(ctx, j.Pair, j.Round, votes)
+			} else if err == nil {
+				box.put(ctx, w.dropped(j), callOverheadBytes)
+			}
+			w.forget(j)
+			return err
+		})
+	}
+}
+
+func (w *work) forget(j *job) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.jobs[j.pair] = slices.DeleteFunc(w.jobs[j.pair], func(other *job) bool { return other == j })
+	if len(w.jobs[j.pair]) == 0 {
+		delete(w.jobs, j.pair)
+	}
+}
+
+// dropped is the answer to a run that is void. A vote on a call that is decided cannot count, and shows the ledger that
+// this worker's votes come late (W4).
+func (w *work) dropped(j *job) *ferryv1.Ballot {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	ballot := &ferryv1.Ballot{Pair: j.Pair, Round: j.Round, Dropped: true}
+	if j.overtaken && j.begun {
+		ballot.Votes = []*ferryv1.Vote{{Index: j.first, Refuse: true}}
+	}
+	return ballot
+}
+
+// vote runs the handler on the next part of a run. It returns no votes if the run is void.
+func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
+	if j.before != nil {
+		<-j.before.Done()
+	}
+	if j.Restart {
+		w.awaitApplied(j.ctx, j.Height-min(j.Height, j.SpareBlocks))
+	}
+	w.handling.Lock()
+	defer w.handling.Unlock()
+	if w.failure != nil || j.ctx.Err() != nil {
+		return nil, w.failure
+	}
+	if j.Restart {
+		w.reserved.release(j.pair)
+	}
+	ctx := w.ctx
+	if w.Concurrency > 0 {
+		ctx = j.ctx
+	}
+	var votes []Vote
+	j.begun = true
+	part := &ferryv1.Run{
+		Pair: j.Pair, Round: j.Round, Restart: j.Restart, Height: j.Height, SpareBlocks: j.SpareBlocks,
+		Offers: slices.Clip(j.Offers[:min(len(j.Offers), cmp.Or(w.MaxRun, usualRun))]),
+	}
+	w.handle(func() { votes, err = w.Vote(ctx, part) })
+	if err == nil && (len(votes) == 0 || len(votes) > len(part.Offers)) {
+		err = fmt.Errorf("got %d votes for %d offers", len(votes), len(part.Offers))
+	}
+	if interrupted := w.Concurrency > 0 && ctx.Err() != nil; err != nil && !interrupted && w.failure == nil {
+		w.failure = fmt.Errorf("voting on calls from %s: %w", j.pair.from, err)
+	}
+	if offers := j.Offers; w.failure == nil && w.settle(j, len(votes)) {
+		return w.reserve(j.pair, offers, votes), nil
+	}
+	for _, v := range slices.Backward(votes) {
+		if v.Release != nil {
+			v.Release()
+		}
+	}
+	return nil, w.failure
+}
+
+// settle reports whether votes on so many of the job's offers may still count. If so, the job keeps only the rest.
+func (w *work) settle(j *job, count int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if j.ctx.Err() != nil {
+		return false
+	}
+	if j.voted = count == len(j.Offers); !j.voted {
+		j.Run = &ferryv1.Run{Pair: j.Pair, Round: j.Round, Height: j.Height, Offers: j.Offers[count:]}
+		j.first = j.Offers[0].Index
+	}
+	return true
+}
+
+// reserve keeps the votes' Release functions, and returns the votes as they are sent.
+func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*ferryv1.Vote {
+	cast := make([]*ferryv1.Vote, len(votes))
+	for i, v := range votes {
+		if v.Release != nil {
+			w.reserved[pair] = append(w.reserved[pair], reservation{offers[i].Index, v.Release})
+		}
+		// One byte over the limit says as much as the whole, and fits a request.
+		result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
+		cast[i] = &ferryv1.Vote{Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Result: result}
+	}
+	return cast
+}

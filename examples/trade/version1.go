@@ -1,0 +1,31 @@
+package trade
+
+import "tidewater.example/ferry/contract"
+
+// Ledgers run these until their admins move them on, so they must not change. Do not copy them: the port forgets a
+// clearance when it cannot tell the carrier, and customs then gives the shipment a second permit.
+var (
+	portV1 = contract.Contract{
+		Send: declare, Query: queryStatus,
+		Callback: func(ctx contract.Context, outcome contract.Outcome) error {
+			if shipment := closeCall(ctx, outcome); outcome.To == Customs && tellCarrier(ctx, shipment) != nil {
+				setStatus(ctx, shipment, "held")
+			}
+			return nil
+		},
+		Rollback: func(ctx contract.Context, outcome contract.Outcome) error {
+			setStatus(ctx, closeCall(ctx, outcome), "held")
+			return nil
+		},
+	}
+	customsV1 = contract.Contract{
+		Query: queryStatus,
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			declaration, err := decode[Declaration](call.Payload)
+			if err != nil {
+				return nil, err
+			}
+			return issuePermit(ctx, declaration)
+		},
+	}
+)

@@ -1,0 +1,163 @@
+// Package buckettest is a directory that is served as an S3 bucket, for tests whose nodes must let go of blocks. It
+// keeps every version, refuses to delete one, and checks no credentials.
+package buckettest
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/rand"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// versionsDir has a folder for each object, with a link to each of its versions.
+const versionsDir = ".versions"
+
+// UseCredentials puts what a node needs to use a Bucket in the environment of this process, and so of its children.
+func UseCredentials() {
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test", "AWS_SESSION_TOKEN": "", "AWS_REGION": "local",
+	} {
+		_ = os.Setenv(name, value) // Only a malformed name fails.
+	}
+}
+
+// Bucket is safe for concurrent use. The present version of each object is a file under its name.
+type Bucket struct {
+	// URL is for a ledger's `archive`.
+	URL string
+	// Down makes every request fail at once.
+	Down   atomic.Bool
+	root   *os.Root
+	server *httptest.Server
+}
+
+// URLAt returns that of a Bucket at an address.
+func URLAt(address string) string { return "http://" + address + "/bucket" }
+
+// Start serves a directory at an address, until Close.
+func Start(dir, address string) (_ *Bucket, err error) {
+	b := new(Bucket)
+	if b.root, err = os.OpenRoot(dir); err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, errors.Join(err, b.root.Close())
+	}
+	b.URL = URLAt(listener.Addr().String())
+	b.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(b.serve)}}
+	b.server.Start()
+	return b, nil
+}
+
+// Close waits for the requests that have begun.
+func (b *Bucket) Close() {
+	b.server.Close()
+	_ = b.root.Close() // Nothing was written to it.
+}
+
+func (b *Bucket) serve(w http.ResponseWriter, r *http.Request) {
+	name := strings.TrimPrefix(r.URL.Path, "/bucket/")
+	switch {
+	case b.Down.Load() || r.Method != http.MethodGet && r.Method != http.MethodPut:
+		refuse(w, http.StatusForbidden, "AccessDenied")
+	case r.Method == http.MethodPut:
+		b.put(w, r, name)
+	case name == "":
+		b.list(w, r.URL.Query().Get("prefix"), r.URL.Query().Has("versions"))
+	default:
+		b.get(w, r, name)
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, code string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+}
+
+func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
+	version := rand.Text()
+	kept := path.Join(versionsDir, name, version)
+	content, err := bodyOf(r)
+	if err == nil {
+		link := path.Join(versionsDir, version)
+		err = errors.Join(b.root.MkdirAll(path.Dir(kept), 0o700), b.root.MkdirAll(path.Dir(name), 0o700),
+			b.root.WriteFile(link, content, 0o600), b.root.Link(link, kept), b.root.Rename(link, name))
+	}
+	if err != nil {
+		refuse(w, http.StatusInternalServerError, "InternalError")
+		return
+	}
+	w.Header().Set("X-Amz-Version-Id", version)
+}
+
+// bodyOf undoes the signed chunks in which a client uploads without TLS.
+func bodyOf(r *http.Request) ([]byte, error) {
+	if !strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
+		return io.ReadAll(r.Body)
+	}
+	var content bytes.Buffer
+	for chunks := bufio.NewReader(r.Body); ; _, _ = chunks.Discard(len("\r\n")) {
+		header, _ := chunks.ReadString('\n')
+		length, _, _ := strings.Cut(header, ";")
+		size, err := strconv.ParseInt(length, 16, 64)
+		if err == nil {
+			_, err = io.CopyN(&content, chunks, size)
+		}
+		if err != nil || size == 0 {
+			return content.Bytes(), err
+		}
+	}
+}
+
+func (b *Bucket) get(w http.ResponseWriter, r *http.Request, name string) {
+	if version := r.URL.Query().Get("versionId"); version != "" {
+		name = path.Join(versionsDir, name, version)
+	}
+	content, err := b.root.ReadFile(name)
+	if err != nil {
+		refuse(w, http.StatusNotFound, "NoSuchKey")
+		return
+	}
+	http.ServeContent(w, r, "", time.Now(), bytes.NewReader(content))
+}
+
+func (b *Bucket) list(w http.ResponseWriter, prefix string, versions bool) {
+	type entry struct {
+		Key     string
+		Version string `xml:"VersionId,omitempty"`
+	}
+	var result struct {
+		XMLName           xml.Name `xml:"ListBucketResult"`
+		Contents, Version []entry
+	}
+	folder, start := path.Split(prefix)
+	files, _ := fs.ReadDir(b.root.FS(), path.Clean(folder)) // A folder with no object is absent.
+	for _, file := range files {
+		name := folder + file.Name()
+		if !strings.HasPrefix(file.Name(), start) {
+			continue
+		} else if !versions {
+			result.Contents = append(result.Contents, entry{Key: name})
+			continue
+		}
+		kept, _ := fs.ReadDir(b.root.FS(), path.Join(versionsDir, name))
+		for _, version := range kept {
+			result.Version = append(result.Version, entry{name, version.Name()})
+		}
+	}
+	_ = xml.NewEncoder(w).Encode(result) // A client that has gone needs no answer.
+}

@@ -1,0 +1,40 @@
+package released_test
+
+import (
+	"fmt"
+	"regexp"
+	"testing"
+
+	"tidewater.example/ferry/broker"
+)
+
+// leaveOlderRules takes both ways of docs/upgrades.md, from the last release's programs under the rules before its own.
+func leaveOlderRules(t *testing.T, released string) {
+	t.Parallel()
+	n := foundOn(t, released, func(file string) string {
+		return regexp.MustCompile(`rules = \d+`).ReplaceAllString(file, fmt.Sprint("rules = ", broker.OldestRules-1))
+	})
+	load := n.startLoad()
+	load.leaveCallsOpen()
+	load.exportProofs(n.old)
+
+	t.Log("bank installs this build too early on one node, which joins once the others have left those rules")
+	n.Stop("bank.node3")
+	n.Expect("ledger bank.node3", 1, "bank is under rules 3", "the other nodes go on with an earlier release")
+	load.settleSome()
+	n.old.Expect("admin upgrade bank --without bank.node3", 0)
+	n.Start("bank.node3")
+	n.awaitReady("bank.node3")
+	load.replace(n.Operator, wipe, "bank.node2")
+
+	t.Log("carrier is lifted")
+	load.replace(n.Operator, shutDown, "carrier.node0")
+	n.raiseRules("carrier")
+
+	load.finishOpenCalls()
+	load.stop()
+	load.review()
+	load.checkDestinations()
+	load.verifyProofs()
+	n.checkLogs()
+}

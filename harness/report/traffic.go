@@ -1,0 +1,104 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/harness/record"
+)
+
+// withinMS are the times for which Promptness gives a share.
+var withinMS = [...]int64{500, 1000, 2000, 5000, 10000}
+
+// Promptness is how some calls ended, and how soon.
+type Promptness struct {
+	Counts
+	LatencyMS Quantiles `json:"latency_ms"`
+	// HeardWithinMS gives, for several times, the share of all offered calls that were served within it.
+	HeardWithinMS map[int64]Number `json:"heard_within_ms"`
+}
+
+// Traffic is the figures of a class or a hot entry, or of one of a hot entry's pairs.
+type Traffic struct {
+	Name string `json:"name"`
+	Promptness
+	Pairs []Traffic `json:"pairs,omitempty"`
+}
+
+// waits is what Promptness needs of one source's calls.
+type waits struct {
+	Counts
+	within [len(withinMS)]uint64
+	// latency has the clear calls' times, in sorted microseconds.
+	latency []int64
+}
+
+// waitsOf returns where a call counts: with its class, by that class's first pair, or else with its own hot pair.
+func (s *source) waitsOf(t *tally, call *record.Call) *waits {
+	pair := int(call.Pair)
+	for i := range s.Plan.ClassFlows {
+		if flow := &s.Plan.ClassFlows[i]; pair < flow.First+flow.Count {
+			pair = flow.First
+			break
+		}
+	}
+	if t.waits[pair] == nil {
+		t.waits[pair] = new(waits)
+	}
+	return t.waits[pair]
+}
+
+func (w *waits) count(call *record.Call, counts Counts) {
+	w.add(counts)
+	latency := int64(never)
+	if served(call) {
+		latency = call.HeardUs - call.ScheduledUs
+	}
+	for i, ms := range withinMS {
+		w.within[i] += one(latency <= ms*1000)
+	}
+	if counts.Clear > 0 {
+		w.latency = append(w.latency, latency)
+	}
+}
+
+func promptness(all []*waits) Promptness {
+	p := Promptness{HeardWithinMS: map[int64]Number{}}
+	var latency [][]int64
+	for _, w := range all {
+		p.add(w.Counts)
+		latency = append(latency, w.latency)
+		for i, ms := range withinMS {
+			p.HeardWithinMS[ms] += Number(w.within[i])
+		}
+	}
+	for _, ms := range withinMS {
+		p.HeardWithinMS[ms] /= Number(p.Offered)
+	}
+	p.LatencyMS = quantiles(latency)
+	return p
+}
+
+// traffic returns the figures of all a section's calls, and those of each class and hot entry.
+func (run *Run) traffic(sources []*source, section int) (Promptness, []Traffic) {
+	var all []*waits
+	byPair := map[int][]*waits{}
+	for _, s := range sources {
+		for pair, w := range s.tallies[section].waits {
+			all, byPair[pair] = append(all, w), append(byPair[pair], w)
+		}
+	}
+	flows := []Traffic{}
+	for _, flow := range run.Plan.ClassFlows {
+		flows = append(flows, Traffic{Name: flow.Name, Promptness: promptness(byPair[flow.First])})
+	}
+	for _, flow := range run.Plan.HotFlows {
+		pairs, parts := make([]Traffic, flow.Count), make([][]*waits, flow.Count)
+		for i := range pairs {
+			parts[i] = byPair[flow.First+i]
+			pairs[i] = Traffic{Name: fmt.Sprint(flow.Name, "/", i), Promptness: promptness(parts[i])}
+		}
+		flows = append(flows, Traffic{flow.Name, promptness(slices.Concat(parts...)), pairs})
+	}
+	return promptness(all), flows
+}

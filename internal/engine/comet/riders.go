@@ -1,0 +1,81 @@
+package comet
+
+import (
+	"math"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+const (
+	// fieldRules is the first version of the rules under which a manifest has fields.
+	fieldRules = 5
+	// These bound the encoding of a manifest's riders, when it is packed and when it has fields.
+	maxPackedBytes, maxFieldBytes = 64 << 10, 192 << 10
+	// maxPassedOver peers fit beside the other fields.
+	maxPassedOver = 512
+)
+
+// riders are the parts of a manifest that most blocks leave empty.
+type riders struct {
+	// limits and orders are as in broker.Env.
+	limits []broker.Limit
+	orders []byte
+	// testimony is what the proposer says of the ledger's history. It needs fieldRules.
+	testimony []byte
+	// passedOver is as in broker.Env, and needs fieldRules too.
+	passedOver []string
+}
+
+// encodedRiders can be read only by one who knows how many services the ledger has.
+type encodedRiders struct {
+	// fielded is false for the packed form of rules 4.
+	fielded bool
+	bytes   string
+}
+
+func (r riders) encode(rules uint32) encodedRiders {
+	if rules < fieldRules {
+		return encodedRiders{bytes: string(r.pack())}
+	}
+	out := codec.AppendBytes(codec.AppendBytes(nil, r.orders), r.testimony)
+	passedOver := r.passedOver[:min(len(r.passedOver), maxPassedOver)]
+	out = codec.AppendUints(out, uint64(len(passedOver)))
+	for _, peer := range passedOver {
+		out = codec.AppendBytes(out, peer)
+	}
+	for place, limit := range r.limits {
+		if limit != (broker.Limit{}) {
+			out = codec.AppendUints(out, uint64(place), uint64(limit.Runs), uint64(limit.Pool), uint64(limit.Cost))
+		}
+	}
+	return encodedRiders{true, string(out)}
+}
+
+// decode accepts any bytes, since they come from the block's proposer. What does not decode sets no limit.
+func (e encodedRiders) decode(services int) riders {
+	in, r := codec.NewReader([]byte(e.bytes)), riders{}
+	if in.Len() == 0 {
+		return r
+	}
+	if r.limits = make([]broker.Limit, 2*services); !e.fielded {
+		r.unpack(&in)
+		return r
+	}
+	r.orders, r.testimony = in.Bytes(), in.Bytes()
+	for range in.UpTo(maxPassedOver) {
+		r.passedOver = append(r.passedOver, in.Text())
+	}
+	for in.Len() > 0 {
+		place := in.Uint()
+		limit := broker.Limit{
+			Runs: uint32(in.UpTo(math.MaxUint32)), Pool: broker.Pool(in.UpTo(uint64(broker.RestedSends))),
+			Cost: uint32(in.UpTo(math.MaxUint32)),
+		}
+		if in.Err() != nil || place >= uint64(len(r.limits)) {
+			break
+		}
+		r.limits[place] = limit
+	}
+	return r
+}

@@ -1,0 +1,58 @@
+package comet
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+)
+
+var someRiders = riders{
+	limits: []broker.Limit{
+		{}, broker.Pooled(50, broker.SlowQueued, 50), {Runs: 3}, broker.Pooled(0, broker.SlowSends, 1),
+	},
+	orders: []byte("orders"),
+}
+
+// R17: a node of the last release reads these bytes.
+func TestRidersArePackedAsBeforeUnderRules4(t *testing.T) {
+	const want = "\x00\xb2\x80\x80\x80\x80\x8f\x05\x03\x80\x80\x80\x80\x90\x80\x80\x02orders"
+	if got := someRiders.encode(fieldRules - 1); got != (encodedRiders{bytes: want}) {
+		t.Errorf("they are %+v", got)
+	}
+}
+
+func TestAManifestCarriesItsRidersInEitherForm(t *testing.T) {
+	testified := someRiders
+	testified.testimony, testified.passedOver = []byte("testimony"), []string{"bank", "port"}
+	for rules, want := range map[uint32]riders{fieldRules - 1: someRiders, fieldRules: testified} {
+		sent := newManifest(7, time.Unix(1, 0), broker.Proposal{}, want.encode(rules)).extended([]hash{{1}}, false)
+		m, err := decodeManifest(7, sent.encoded)
+		if got := m.riders.decode(2); err != nil || !reflect.DeepEqual(got, want) || !slices.Equal(m.txs, sent.txs) {
+			t.Errorf("under rules %d they come back as %+v, and %v", rules, got, err)
+		}
+	}
+}
+
+func TestR9RidersThatDoNotDecodeSetNoLimit(t *testing.T) {
+	for name, encoded := range map[string]encodedRiders{
+		"a torn number": {false, "\x80"}, "an endless number": {false, strings.Repeat("\xff", 99)},
+		"torn orders": {true, "\x09a"}, "a torn limit": {true, "\x00\x00\x00\x01\x01"},
+		"no such work": {true, "\x00\x00\x00\x04\x01\x00\x00"}, "no such pool": {true, "\x00\x00\x00\x01\x01\x04\x01"},
+	} {
+		if got := encoded.decode(2); !slices.Equal(got.limits, make([]broker.Limit, 4)) {
+			t.Errorf("%s gives %+v", name, got)
+		}
+	}
+}
+
+func TestR17NoNodeVotesForFieldsThatTheLastReleaseCannotRead(t *testing.T) {
+	c := &content{manifest: newManifest(7, time.Unix(1, 0), broker.Proposal{}, riders{}.encode(fieldRules))}
+	b := &ballot{shared: &shared{chain: &chain{rules: fieldRules - 1}}}
+	if b.objection(c, nil) == nil {
+		t.Error("it has no objection")
+	}
+}

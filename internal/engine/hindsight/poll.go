@@ -1,0 +1,160 @@
+package hindsight
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+// Each request is a handshake, which holds about 100 kB at both ends. When a whole network starts, every node makes and
+// answers one for each source, so many sources are asked in waves.
+const (
+	// Up to fewSources are all asked, and at once.
+	fewSources = 32
+	waves      = 8
+	// A request that is not answered in turnTime makes way for the next.
+	turnTime = time.Second
+)
+
+// poll is the requests of one Run.
+type poll struct {
+	ctx     context.Context
+	tip     Tip
+	replies chan reply
+	sources []Source
+	turn    int
+	// said is nil for each source that has answered, and otherwise has its last failure.
+	said map[string]error
+	// open has the sources whose replies are outstanding.
+	open map[string]bool
+	// proved has those that have shown a later block.
+	proved  map[string]bool
+	highest *Proof
+	// reserves are those of each member that have not been needed.
+	reserves map[Member][]Source
+	// turns has a value for each request that has its turn, and begun is told when a source's first gets it.
+	turns, begun chan struct{}
+}
+
+// ask takes the sources as they now are. It asks those that are new, and if so told those that have failed.
+func (p *poll) ask(sources []Source, failedToo bool) {
+	p.sources = sources
+	var due []Source
+	clear(p.reserves)
+	sparing := len(sources) > fewSources && !p.tip.IsCold()
+	for _, source := range sources {
+		switch why, asked := p.said[source.Name]; {
+		case asked && (why == nil || p.open[source.Name]):
+		case sparing && source.Reserve && source.Of != Member{} && !errors.Is(why, sighting.ErrTookMore):
+			p.reserves[source.Of] = append(p.reserves[source.Of], source)
+		case !asked || failedToo:
+			due = append(due, source)
+		}
+	}
+	if p.turns == nil {
+		p.turns = make(chan struct{}, max(fewSources, len(due)/waves))
+	}
+	p.sendAll(due)
+}
+
+// askReserves is for a member one of whose nodes has failed, or is slow.
+func (p *poll) askReserves(of Member) {
+	p.sendAll(p.reserves[of])
+	delete(p.reserves, of)
+}
+
+// askForTheSilent reports whether there were reserves to ask for the sources that have yet to reply.
+func (p *poll) askForTheSilent() bool {
+	before := len(p.open)
+	for _, source := range p.sources {
+		if p.open[source.Name] {
+			p.askReserves(source.Of)
+		}
+	}
+	return len(p.open) > before
+}
+
+func (p *poll) sendAll(sources []Source) {
+	for _, source := range sources {
+		p.said[source.Name] = cmp.Or(p.said[source.Name], errNotYet)
+		p.send(source)
+	}
+}
+
+// askOneAgain turns to the next member's node that has answered. It may know that an awaited one has moved or retired.
+func (p *poll) askOneAgain() {
+	for range p.sources {
+		p.turn = (p.turn + 1) % len(p.sources)
+		if source := p.sources[p.turn]; source.Of.Name != "" && p.said[source.Name] == nil && !p.open[source.Name] {
+			p.send(source)
+			return
+		}
+	}
+}
+
+func (p *poll) send(source Source) {
+	p.open[source.Name] = true
+	first := errors.Is(p.said[source.Name], errNotYet)
+	// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
+	go func() {
+		select {
+		case p.turns <- struct{}{}:
+		case <-p.ctx.Done():
+			return
+		}
+		if first {
+			wake.Raise(p.begun)
+		}
+		makeWay := sync.OnceFunc(func() { <-p.turns })
+		defer makeWay()
+		defer time.AfterFunc(turnTime, makeWay).Stop()
+		ctx, cancel := context.WithTimeout(p.ctx, askWithin)
+		defer cancel()
+		untrusted, err := source.Ask(ctx, p.tip)
+		select {
+		case p.replies <- reply{source.Name, source.Of, untrusted, err}:
+		case <-p.ctx.Done():
+		}
+	}()
+}
+
+func (p *poll) take(r reply, proof *Proof) {
+	delete(p.open, r.source)
+	if p.said[r.source] != nil || errors.Is(r.err, sighting.ErrTookMore) {
+		p.said[r.source] = r.err
+	}
+	if r.err != nil {
+		p.askReserves(r.of)
+	}
+	p.proved[r.source] = p.proved[r.source] || proof != nil
+	if proof != nil && (p.highest == nil || proof.Height > p.highest.Height) {
+		p.highest = proof
+	}
+}
+
+// isSpared reports whether a source is to be asked only if another fails.
+func (p *poll) isSpared(source Source) bool {
+	return slices.ContainsFunc(p.reserves[source.Of], func(s Source) bool { return s.Name == source.Name })
+}
+
+func (p *poll) finding(awaited string) Finding {
+	found := Finding{Unknown: map[string]error{}, Awaited: awaited}
+	if p.highest != nil {
+		found.Proof = new(*p.highest)
+	}
+	for _, source := range p.sources {
+		if why := p.said[source.Name]; why != nil && !p.isSpared(source) {
+			found.Unknown[source.Name] = why
+		}
+		if p.proved[source.Name] && source.Name != p.highest.Source {
+			found.Proof.others = append(found.Proof.others, source.Name)
+		}
+	}
+	return found
+}

@@ -1,0 +1,86 @@
+package front
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// certificateAge is how long a certificate is served before its files are read again.
+const certificateAge = 10 * time.Second
+
+// ordinaryCertificate is one from a certificate authority, which the gateway serves beside that of its
+// own key. Browsers need one: they cannot pin a key, and do not accept Ed25519.
+type ordinaryCertificate struct {
+	certificateFile, keyFile string
+	// host is the gateway's in the network file, by which the clients that trust its own certificate come.
+	host string
+	// preferred is Options.PreferCertificate.
+	preferred bool
+	log       *slog.Logger
+
+	mu      sync.Mutex
+	current *tls.Certificate
+	read    time.Time
+}
+
+func (c *ordinaryCertificate) load() error {
+	c.read = time.Now()
+	loaded, err := tls.LoadX509KeyPair(c.certificateFile, c.keyFile)
+	if err != nil {
+		return fmt.Errorf("certificate %s with key %s: %w", c.certificateFile, c.keyFile, err)
+	}
+	if c.current == nil || !c.current.Leaf.Equal(loaded.Leaf) {
+		if names := c.withheld(loaded.Leaf); len(names) > 0 {
+			c.log.Warn("tools that come by these names get the gateway's own certificate, and not the --certificate",
+				"names", strings.Join(names, ","),
+				"next", "add --prefer-certificate if no client trusts the gateway's own, or give tools another name")
+		}
+	}
+	c.current = &loaded
+	return nil
+}
+
+// withheld lists the certificate's names at which the gateway serves its own. A client does not say which it trusts,
+// and one that comes by an IP address says no name.
+func (c *ordinaryCertificate) withheld(leaf *x509.Certificate) (names []string) {
+	if c.preferred {
+		return nil
+	}
+	for _, ip := range leaf.IPAddresses {
+		names = append(names, ip.String())
+	}
+	if net.ParseIP(c.host) == nil && leaf.VerifyHostname(c.host) == nil {
+		names = append(names, c.host)
+	}
+	return names
+}
+
+// choose returns the certificate for a client that cannot use the gateway's own, or that asks for one
+// of this one's names that is not withheld. Other clients get nil.
+func (c *ordinaryCertificate) choose(hello *tls.ClientHelloInfo) *tls.Certificate {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.read) > certificateAge {
+		if err := c.load(); err != nil {
+			c.log.Warn("cannot read the certificate again; serving the last one", "error", err)
+		}
+	}
+	if c.servedAt(hello.ServerName) || !slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
+		return c.current
+	}
+	return nil
+}
+
+func (c *ordinaryCertificate) servedAt(name string) bool {
+	if name == "" {
+		return c.preferred && len(c.current.Leaf.IPAddresses) > 0
+	}
+	return (c.preferred || !strings.EqualFold(name, c.host)) && c.current.Leaf.VerifyHostname(name) == nil
+}

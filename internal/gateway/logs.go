@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/wire/event"
+)
+
+// logBlocks is how many blocks a stream of logs reads in one of its token's turns.
+const logBlocks = 256
+
+// A logStream reads its blocks from the ledger. The feed has no logs, so a gateway pays for them only if an app asks.
+type logStream struct {
+	*gateway
+	out      ferryv1connect.GatewayServiceLogsServerStream
+	service  string
+	encoding ferryv1.Encoding
+	start    *ferryv1.Cursor
+	// last is the last block of the present read.
+	last uint64
+}
+
+// Logs implements the API.
+func (g *gateway) Logs(
+	ctx context.Context, req *ferryv1.LogsRequest, out ferryv1connect.GatewayServiceLogsServerStream,
+) error {
+	service, failure := g.registered(ctx, req.Service)
+	if failure != nil {
+		return cause.Error(failure)
+	}
+	start, err := g.resume(ctx, req.Cursor)
+	if err != nil {
+		return err
+	}
+	s := logStream{gateway: g, out: out, service: service.Name, encoding: req.Encoding, start: start}
+	err = out.Send(&ferryv1.LogsResponse{Cursor: start})
+	for from := start.Height; err == nil; from = s.last + 1 {
+		if _, err = g.feed.Await(ctx, from); err == nil {
+			s.last = min(max(g.feed.Height(), from), from+logBlocks-1)
+			sections := []ledgerv1.Section{ledgerv1.Section_SECTION_LOGS}
+			err = g.history(ctx, &ledgerv1.FollowRequest{From: from, To: s.last, Sections: sections}, s.send)
+		}
+	}
+	return err
+}
+
+// send reports a block that has nothing for the stream only if it ends a read.
+func (s *logStream) send(block *ledgerv1.Block) error {
+	var logs []*ferryv1.Log
+	size, position := 0, uint32(0)
+	flush := func(next *ferryv1.Cursor) error {
+		next.Mark = s.mark(block.Height, block.TimeUnixMs)
+		res := &ferryv1.LogsResponse{Height: block.Height, TimeUnixMs: block.TimeUnixMs, Logs: logs, Cursor: next}
+		logs, size = nil, 0
+		return s.out.Send(res)
+	}
+	for e, err := range event.Logs(block.Logs) {
+		if err != nil {
+			return fmt.Errorf("logs of block %d: %w", block.Height, err)
+		}
+		if position++; e.Service != s.service || block.Height == s.start.Height && position <= s.start.Position {
+			continue
+		}
+		log := &ferryv1.Log{Position: position - 1}
+		log.Data, log.Text, log.Json = content.Render(e.Data, s.encoding)
+		if logs, size = append(logs, log), size+len(e.Data)+content.ItemBytes; size >= eventsBytes {
+			if err := flush(&ferryv1.Cursor{Height: block.Height, Position: position}); err != nil {
+				return err
+			}
+		}
+	}
+	if len(logs) == 0 && block.Height < s.last {
+		return nil
+	}
+	return flush(&ferryv1.Cursor{Height: block.Height + 1})
+}

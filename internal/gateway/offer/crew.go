@@ -1,0 +1,133 @@
+package offer
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// crew is what a stream knows of the copies that share its service (W5). A copy's own gateway takes it out when it is
+// silent. Other gateways do so only when blocks show nothing of it, as when that gateway has failed.
+type crew struct {
+	name uint32
+	// lots has each lot's shift. It is empty until the first read.
+	lots []uint64
+	// heard has the last block that showed each copy at work, since the lots last changed in block dealt.
+	heard map[uint32]uint64
+	dealt uint64
+	bench bench
+}
+
+func (c *crew) hasOthers() bool {
+	return c != nil && slices.ContainsFunc(c.lots, func(shift uint64) bool { return txn.NameOf(shift) != c.name })
+}
+
+// holder names the copy that serves a pair. Until a read tells, that may be this one.
+func (c *crew) holder(o *offered) uint32 {
+	if len(c.lots) == 0 {
+		return c.name
+	}
+	return txn.NameOf(c.lots[o.lot])
+}
+
+func (s *stream) serves(o *offered) bool {
+	return s.crew == nil || s.crew.holder(o) == s.crew.name
+}
+
+// shiftOf is the shift whose votes the stream would ask for on a pair.
+func (s *stream) shiftOf(o *offered) txn.Shift {
+	if s.crew == nil || len(s.crew.lots) == 0 {
+		return s.shift.Shift
+	}
+	return txn.Shift(s.crew.lots[o.lot])
+}
+
+// roundOf is the pair's latest round that the stream knows of.
+func (s *stream) roundOf(o *offered) uint64 {
+	return s.shiftOf(o).Round(max(o.round, o.announced))
+}
+
+func (s *stream) crewOp(kind txn.Kind, name uint32) txn.Op {
+	return txn.Op{Kind: kind, Service: s.service, Round: uint64(name) << 32}
+}
+
+// join returns once the copy has its lots. It never bids, and never stands by.
+func (s *stream) join(ctx context.Context) error {
+	s.shift = shift{Shift: txn.Baton{}.Begin(rand.Uint32()), begun: true, held: true}
+	s.crew = &crew{name: s.shift.Name(), heard: map[uint32]uint64{}}
+	var before []submit.Entry
+	if s.replaces != 0 {
+		before = append(before, submit.Entry{Op: s.crewOp(txn.Leave, s.replaces)})
+	}
+	reply := s.await(ctx, append(before, submit.Entry{Op: s.crewOp(txn.Join, s.crew.name)})...)[len(before)]
+	if reply.Failure != nil {
+		return cause.Error(reply.Failure)
+	}
+	s.height = max(s.height, reply.Height)
+	return s.wire.Send(&ferryv1.OffersResponse{Round: s.shift.Round(0)})
+}
+
+func (c *crew) isIn(lots []uint64) bool {
+	return slices.ContainsFunc(lots, func(shift uint64) bool { return txn.NameOf(shift) == c.name })
+}
+
+// checkPlace ends the stream of a copy that has no lot, unless it sits out beside others. Its worker then joins anew.
+func (s *stream) checkPlace(lots []uint64) error {
+	if len(lots) != txn.Lots || !s.crew.isIn(lots) && !s.crew.bench.lasts(s.stallLimit) {
+		return cause.Error(cause.Unavailable("other copies have taken this one's pairs"))
+	}
+	return nil
+}
+
+// followCrew takes the lots as a read found them. It returns false if some have changed hands.
+func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
+	c, before := s.crew, s.crew.lots
+	if err := s.checkPlace(res.Crew); err != nil {
+		return false, err
+	}
+	if slices.Equal(before, res.Crew) {
+		return true, nil
+	}
+	// The list tells which of the pairs that it gains have calls whose stall limit runs.
+	c.lots, c.dealt, s.relist = res.Crew, res.Height, true
+	if clear(c.heard); c.isIn(c.lots) {
+		c.bench = bench{} // It may have stayed only as the last.
+	}
+	if len(before) == 0 {
+		s.known = max(s.known, res.Height)
+	}
+	s.restart(func(o *offered) bool {
+		moved := len(before) > 0 && before[o.lot] != c.lots[o.lot]
+		if moved && o.decided < o.received {
+			o.inherited = o.decided + 1
+		}
+		return moved || len(before) == 0
+	})
+	return false, nil
+}
+
+// callRoll returns the operations that follow a block. While pairs wait, their copy must be heard of.
+func (s *stream) callRoll(height uint64) (ops []txn.Op) {
+	c := s.crew
+	for _, o := range s.pairs {
+		name := c.holder(o)
+		quiet := s.feed.Intervals(max(c.heard[name], c.dealt, o.firstSince), height)
+		switch {
+		case name == c.name && quiet > 0:
+			ops = append(ops, o.from.op(txn.Sign, s.service, s.roundOf(o)))
+		case name != c.name && quiet >= patience(s.limits) && !s.offering.watches(s.service, name):
+			s.logLoss("blocks show nothing of it")
+			ops = append(ops, s.crewOp(txn.Leave, name))
+		default:
+			continue
+		}
+		c.heard[name] = height
+	}
+	return ops
+}

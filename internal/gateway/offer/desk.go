@@ -1,0 +1,188 @@
+package offer
+
+import (
+	"slices"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+)
+
+const (
+	maxConcurrency = 4096
+	// Runs are sent ahead of those in progress, so that a worker does not wait for its link. There is one more of them
+	// for each that is answered within promptAnswer of being sent, and one fewer for each that is not.
+	promptAnswer = 500 * time.Millisecond
+	maxAhead     = 1024
+	// maxDeskBytes bounds the payloads of the unanswered runs.
+	maxDeskBytes = 64 << 20
+	// Unless the worker names a length, a pair's runs grow to take usualRunTime, or to have usualRunOffers.
+	usualRunTime   = time.Second
+	usualRunOffers = 64
+	// One that is answered in parts may grow further while it takes under quickRunTime. If its calls then turn slow,
+	// none stalls, but other pairs may wait for it.
+	quickRunTime   = 50 * time.Millisecond
+	quickRunOffers = 512
+	// A run that stalled comes again in at least leastProbes parts, and in as many as take about probingTime.
+	leastProbes = 16
+	probingTime = 5 * time.Second
+	// A message of so many bytes that takes so long was held up by its link.
+	largeMessage = 32 << 10
+	slowMessage  = 100 * time.Millisecond
+)
+
+// A desk is the unanswered runs of a worker that has stated its concurrency. The worker begins runs in order, so the
+// first so many are in its hands, and the rest wait. See journal/paced-workers.md.
+type desk struct {
+	concurrency int
+	maxRun      uint64
+	inParts     bool
+
+	runs         []*handed
+	ahead, bytes int
+	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.
+	carrying  time.Duration
+	carriedTo time.Time
+	// owedSince is when the worker last voted, or was given a run while it had none. heardAt is the same with its signs
+	// of life counted.
+	owedSince, heardAt time.Time
+}
+
+// handed is a run that has been sent.
+type handed struct {
+	pair  *offered
+	round uint64
+	// open has the indices that are not answered.
+	open          []uint64
+	offers, bytes int
+	// begun is zero while the run waits. carrying is the desk's at that time.
+	sent, begun time.Time
+	carrying    time.Duration
+	// told is the last round and index that the ledger was told are in hand.
+	told [2]uint64
+}
+
+// runs is what a desk knows of one pair.
+type runs struct {
+	// current is the run that the pair's next must wait for.
+	current *handed
+	// length is that of its next run, if the worker names none.
+	length uint64
+	// The calls up to suspects were in a run that stalled. One of them may hang again, and would take its run's first
+	// call with it. So they come in runs of probe offers, which is one if time allows and never over longestProbe.
+	suspects, probe, longestProbe uint64
+}
+
+// free is how many more runs may be sent.
+func (d *desk) free() int {
+	if d.bytes >= maxDeskBytes {
+		return 0
+	}
+	return max(0, d.concurrency+1+d.ahead-len(d.runs))
+}
+
+// length is the most offers in the pair's next run.
+func (d *desk) length(o *offered) uint64 {
+	switch {
+	case o.received-o.unread() < o.suspects:
+		return max(o.probe, 1)
+	case d.maxRun > 0:
+		return d.maxRun
+	}
+	return max(o.length, 1)
+}
+
+func (d *desk) inHand() []*handed { return d.runs[:min(len(d.runs), d.concurrency)] }
+
+// held is how long the worker has had a run in hand. The link's time is not the worker's.
+func (d *desk) held(h *handed, now time.Time) time.Duration {
+	return max(0, now.Sub(h.begun)-(d.carrying-h.carrying))
+}
+
+// carried notes a message to or from the worker.
+func (d *desk) carried(bytes int, began, now time.Time) {
+	if bytes >= largeMessage && now.Sub(began) >= slowMessage && now.After(d.carriedTo) {
+		d.carrying, d.carriedTo = d.carrying+min(now.Sub(began), now.Sub(d.carriedTo)), now
+	}
+}
+
+func (d *desk) hand(h *handed, now time.Time) {
+	h.sent, h.offers, h.pair.current = now, len(h.open), h
+	d.runs, d.bytes = append(d.runs, h), d.bytes+h.bytes
+	if len(d.runs) == 1 {
+		d.owedSince, d.heardAt = now, now
+	}
+	d.beginLast(now)
+}
+
+func (d *desk) beginLast(now time.Time) {
+	if runs := d.inHand(); len(runs) > 0 && runs[len(runs)-1].begun.IsZero() {
+		runs[len(runs)-1].begun, runs[len(runs)-1].carrying = now, d.carrying
+	}
+}
+
+func (d *desk) remove(h *handed, now time.Time) {
+	if h.pair.current == h {
+		h.pair.current = nil
+	}
+	at := slices.Index(d.runs, h)
+	d.runs, d.bytes = slices.Delete(d.runs, at, at+1), d.bytes-h.bytes
+	d.beginLast(now)
+}
+
+// find returns the run that a ballot is on, or nil, and the index up to which that is answered.
+func (d *desk) find(ballot *ferryv1.Ballot) (found *handed, index uint64) {
+	from, last := callerOf(ballot.Pair), lastIndex(ballot)
+	for _, h := range d.runs {
+		switch end := h.open[len(h.open)-1]; {
+		case h.round != ballot.Round || h.pair.from != from:
+		case ballot.Dropped:
+			found, index = h, end // An earlier run of the round may hang.
+		case h.open[0] <= last && last <= end:
+			return h, last
+		}
+	}
+	return found, index
+}
+
+// answer takes the votes on a run up to an index.
+func (d *desk) answer(h *handed, index uint64, now time.Time) {
+	d.owedSince, d.heardAt = now, now
+	answered, _ := slices.BinarySearch(h.open, index+1)
+	if h.open = h.open[answered:]; len(h.open) > 0 {
+		h.begun, h.carrying = now, d.carrying
+		return
+	}
+	took := max(now.Sub(h.sent), 1)
+	if took > promptAnswer {
+		d.ahead = max(d.ahead-1, 0)
+	} else if 2*len(d.runs) > d.concurrency+d.ahead {
+		d.ahead = min(d.ahead+1, maxAhead)
+	}
+	fitting := min(uint64(time.Duration(h.offers)*usualRunTime/took), usualRunOffers)
+	if d.inParts {
+		fitting = max(fitting, min(uint64(time.Duration(h.offers)*quickRunTime/took), quickRunOffers))
+	}
+	h.pair.length = min(fitting, max(2*uint64(h.offers), h.pair.length))
+	h.pair.probe = min(uint64(time.Duration(excess(h.pair.suspects, index))*took/probingTime), h.pair.longestProbe)
+	d.remove(h, now)
+}
+
+// decided takes a verdict on a pair.
+func (d *desk) decided(o *offered, index uint64, reason contract.Reason, now time.Time) {
+	switch h := o.current; {
+	case h == nil || index < h.open[0]:
+	case reason <= contract.Refused:
+		d.answer(h, index, now) // The vote took another way.
+	case h.begun.IsZero():
+	case reason == contract.Stalled:
+		// A worker that has answered part of the run has shown where it hung.
+		if len(h.open) == h.offers {
+			o.suspects, o.probe, o.longestProbe = h.open[len(h.open)-1], 1, uint64(len(h.open)/leastProbes)
+		}
+		d.remove(h, now)
+	default:
+		// The worker may hang on it, so the pair goes on. The run keeps its place until it is answered.
+		o.current = nil
+	}
+}

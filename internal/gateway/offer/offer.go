@@ -1,0 +1,62 @@
+// Package offer serves workers. It offers them their services' undecided calls, and submits their votes.
+// docs/workers.md describes it from the outside.
+//
+// Each request for offers is a stream. Its rota has the pairs' turns, its desk the runs in the worker's hands, and its
+// shift or crew says whose votes count.
+package offer
+
+import (
+	"context"
+	"log/slog"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/feed"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Gateway is what a Server needs of the rest of its gateway. Each context must come from a worker's request.
+type Gateway interface {
+	// Registered returns a service that the request's token covers.
+	Registered(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure)
+	// Revoked returns an error once that token has changed.
+	Revoked(ctx context.Context) error
+	// Service, which may return nil, and Rules are as of the latest block.
+	Service(name string) *registry.Service
+	Rules() uint32
+
+	// Blocks passes on the offers and verdicts of each block from a height on, until something fails.
+	Blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error) error
+	// Inbox and Held read the ledger at a height or later.
+	Inbox(context.Context, uint64, *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, *ferryv1.Failure)
+	Held(context.Context, uint64, *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, *ferryv1.Failure)
+
+	// Submit counts the entries that the gateway itself refuses. replies waits for all.
+	Submit(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply)
+	MaxOpBytes() int
+}
+
+// Server is the part of a gateway's API that is for workers.
+type Server struct {
+	gateway Gateway
+	// name is the ledger's.
+	name     string
+	limits   submit.Limits
+	feed     *feed.Feed
+	log      *slog.Logger
+	offering offering
+}
+
+// New returns the server for the workers of one ledger.
+func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed, log *slog.Logger) *Server {
+	return &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
+}
+
+func (srv *Server) hasWorkRules() bool { return srv.gateway.Rules() >= txn.WorkRules }
+
+func (srv *Server) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {
+	_, replies := srv.gateway.Submit(ctx, entries)
+	return replies()
+}

@@ -1,0 +1,238 @@
+package offer
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/content"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+const workerContract = "worker"
+
+// ballotBytes is where a Ballot takes no further vote, so that it does not hold up the operations of others.
+const ballotBytes = 64 << 10
+
+// Worker returns a service that a worker serves, and that the request's token covers.
+func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure) {
+	service, failure := srv.gateway.Registered(ctx, name)
+	if failure == nil && service.Contract != workerContract {
+		failure = cause.Invalid("service %s runs contract %q, not %q", service.Name, service.Contract, workerContract)
+	}
+	return service, failure
+}
+
+// castOf leaves out a result that no transaction could hold, so that it fails its own call and not the request. A
+// reason for refusing keeps its start.
+func castOf(vote *ferryv1.Vote, maxBytes int) (txn.Cast, *ferryv1.Failure) {
+	if vote.Defer {
+		return txn.Cast{Index: vote.Index, Answer: txn.Defers}, nil
+	}
+	result, failure := content.Body(vote.Result, vote.Text, vote.Json)
+	if failure != nil {
+		return txn.Cast{}, cause.Invalid("vote for index %d: %s", vote.Index, failure.Message)
+	}
+	cast := txn.Cast{Index: vote.Index, Answer: txn.Accepts, Result: result}
+	if vote.Refuse {
+		cast.Answer = txn.Refuses
+	}
+	switch {
+	case len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
+	case vote.Refuse:
+		cast.Result = bytes.ToValidUTF8(result[:min(len(result), limit.LeastPayloadBytes)], nil)
+	default:
+		cast.Answer, cast.Result = txn.AcceptsOversized, nil
+	}
+	return cast, nil
+}
+
+// appendBallots packs votes into copies of a blank Ballot.
+func (srv *Server) appendBallots(ops []txn.Op, blank txn.Op, votes []txn.Cast) []txn.Op {
+	for len(votes) > 0 {
+		count, room := 1, min(ballotBytes, srv.gateway.MaxOpBytes())-blank.MaxSize()-votes[0].MaxSize()
+		for ; count < min(len(votes), txn.BallotVotes) && votes[count].MaxSize() <= room; count++ {
+			room -= votes[count].MaxSize()
+		}
+		blank.Votes, votes = votes[:count], votes[count:]
+		ops = append(ops, blank)
+	}
+	return ops
+}
+
+// A poll is the ballots of one request, on their way to the ledger.
+type poll struct {
+	ops []txn.Op
+	// own has the ballots that answer a stream of this gateway.
+	own []ownBallot
+	// void counts the votes that are left out, since they could have no effect.
+	void uint32
+	// waits says that some ballot has no desk to answer for it.
+	waits bool
+}
+
+type ownBallot struct {
+	*ferryv1.Ballot
+	stream *stream
+}
+
+func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (failure *ferryv1.Failure) {
+	blank := submit.Entry{Op: callerOf(ballot.Pair).op(txn.Vote, service, ballot.Round)}
+	if blank.Check(ballot.Pair.GetLane()); blank.Failure != nil {
+		return blank.Failure
+	}
+	op, votes := blank.Op, make([]txn.Cast, len(ballot.Votes))
+	maxBytes := srv.gateway.MaxOpBytes() - op.MaxSize()
+	for i, vote := range ballot.Votes {
+		if votes[i], failure = castOf(vote, maxBytes); failure != nil {
+			return failure
+		}
+	}
+	var hasDesk, hasCrew, void bool
+	for _, s := range srv.offering.of(service) {
+		if own, late := s.receive(ballot); own {
+			p.own, hasDesk, hasCrew, void = append(p.own, ownBallot{ballot, s}), s.desk != nil, s.crew != nil, late
+		}
+	}
+	if p.waits = p.waits || !hasDesk; void {
+		// One is enough to show the ledger that the worker's votes come late (W4).
+		shortest := slices.MinFunc(votes, func(a, b txn.Cast) int { return len(a.Result) - len(b.Result) })
+		p.void, votes = p.void+uint32(len(votes)-1), []txn.Cast{shortest}
+	}
+	switch {
+	case len(votes) == 0 && (hasCrew || ballot.Dropped):
+		// A crew's stream tells the other copies what they need to know.
+	case len(votes) == 0 && srv.hasWorkRules():
+		op.Kind = txn.Sign
+		p.ops = append(p.ops, op)
+	case len(votes) == 0:
+		op.MakeSign()
+		p.ops = append(p.ops, op)
+	case hasDesk && srv.hasWorkRules():
+		op.Kind = txn.Ballot
+		p.ops = srv.appendBallots(p.ops, op, votes)
+	default:
+		for _, vote := range votes {
+			op.Index, op.Body, op.Long = vote.Index, vote.Result, vote.Answer == txn.Defers
+			op.Accept, op.Oversized = vote.Answer != txn.Refuses, vote.Answer == txn.AcceptsOversized
+			p.ops = append(p.ops, op)
+		}
+	}
+	return nil
+}
+
+func (srv *Server) pollOf(ctx context.Context, req *ferryv1.VoteRequest) (*poll, *ferryv1.Failure) {
+	p, votes := &poll{}, 0
+	for _, ballot := range req.Ballots {
+		if votes += max(len(ballot.Votes), 1); votes > content.MaxItems {
+			return nil, cause.Invalid("the request has over %d votes", content.MaxItems)
+		}
+		service, failure := srv.Worker(ctx, ballot.Pair.GetTo())
+		if failure == nil {
+			failure = srv.addBallot(p, service.Name, ballot)
+		}
+		if failure != nil {
+			return nil, failure
+		}
+	}
+	return p, nil
+}
+
+// Vote implements the API, for a request that began to arrive at the given time.
+func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began time.Time) (*ferryv1.VoteResponse, error) {
+	p, failure := srv.pollOf(ctx, req)
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	if len(p.own) > 0 {
+		p.own[0].stream.carried(proto.Size(req), began)
+	}
+	holding, cancel := context.WithTimeout(ctx, longestHold)
+	defer cancel()
+	for _, own := range p.own {
+		if !own.Dropped {
+			own.stream.holdBack(holding, own.Ballot)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	admitted := func() {
+		for _, own := range p.own {
+			own.stream.answered(own.Ballot)
+		}
+	}
+	res := &ferryv1.VoteResponse{}
+	if p.waits {
+		res, failure = srv.cast(ctx, p.ops, admitted)
+	} else {
+		failure = srv.castForDesks(ctx, p, admitted)
+	}
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	res.Void += p.void
+	return res, nil
+}
+
+// castForDesks returns once the operations are admitted. From then on their streams answer for them.
+func (srv *Server) castForDesks(ctx context.Context, p *poll, admitted func()) *ferryv1.Failure {
+	answer := make(chan *ferryv1.Failure, 1)
+	go func() {
+		taken := false
+		_, failure := srv.cast(context.WithoutCancel(ctx), p.ops, func() {
+			admitted()
+			taken = true
+			answer <- nil
+		})
+		if !taken {
+			answer <- failure
+			return
+		}
+		for _, own := range p.own {
+			own.stream.lost(failure)
+		}
+	}()
+	return <-answer
+}
+
+// cast submits a worker's operations and waits for their blocks. It calls admitted once the gateway holds them all.
+//
+// Those that found no room follow those that did. A worker can only send the whole request again, and one that is
+// larger than its share would then never end.
+func (srv *Server) cast(ctx context.Context, ops []txn.Op, admitted func()) (*ferryv1.VoteResponse, *ferryv1.Failure) {
+	res, entries := &ferryv1.VoteResponse{}, make([]submit.Entry, len(ops))
+	for i := range ops {
+		entries[i].Op = ops[i]
+	}
+	for {
+		var left []submit.Entry
+		refused, replies := srv.gateway.Submit(ctx, entries)
+		if refused == 0 {
+			admitted()
+		}
+		for i, r := range replies() {
+			switch {
+			case r.Code == event.TooLate || r.Code == event.NotFound:
+				res.Void += uint32(max(len(entries[i].Op.Votes), 1))
+			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
+				left = append(left, entries[i])
+			case r.Failure != nil:
+				return nil, r.Failure
+			}
+			res.Height = max(res.Height, r.Height)
+		}
+		if entries = left; len(entries) == 0 {
+			return res, nil
+		}
+	}
+}

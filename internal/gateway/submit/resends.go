@@ -1,0 +1,89 @@
+package submit
+
+import (
+	"hash/maphash"
+
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// maxResends of one call share its answer. Any more are calls like others.
+const maxResends = 8
+
+// resends has the calls that the gateway holds, each with the resends that wait for its answer.
+//
+// Apps resend when answers are slow, which is when the ledger can least afford to run a call again. Refusing the
+// resend would cost as much, since its app must then withdraw the key to learn what became of the first attempt.
+type resends map[uint64]*heldCall
+
+// A heldCall is found by a hash of its service and key. An attempt that has all the same is its resend.
+type heldCall struct {
+	token, service *Usage
+	key            string
+	place, content uint64
+	resends        []resend
+}
+
+type resend struct {
+	box      *Mailbox
+	position uint64
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// mayBeResend leaves out a call that must follow another, since its resend may succeed where it fails.
+func mayBeResend(op *txn.Op) bool { return op.Kind == txn.Send && op.After == "" && op.Key != "" }
+
+func placeOf(op *txn.Op) uint64 { return maphash.Comparable(hashSeed, [2]string{op.Service, op.Key}) }
+
+func contentOf(op *txn.Op) uint64 {
+	var h maphash.Hash
+	h.SetSeed(hashSeed)
+	maphash.WriteComparable(&h, op.Peer)
+	maphash.WriteComparable(&h, op.Series)
+	maphash.WriteComparable(&h, op.Long)
+	_ = h.WriteByte(op.Lane)
+	_, _ = h.Write(op.Body)
+	return h.Sum64()
+}
+
+// join reports whether the operation is a call that is held already, which will then answer for it.
+func (r resends) join(op *txn.Op, t *ticket) bool {
+	if !mayBeResend(op) {
+		return false
+	}
+	held := r[placeOf(op)]
+	if held == nil || len(held.resends) == maxResends || held.token != t.box.token || held.service != t.service ||
+		held.key != op.Key || held.content != contentOf(op) {
+		return false
+	}
+	held.resends = append(held.resends, resend{t.box, t.position})
+	return true
+}
+
+// hold returns nil unless later attempts can join the operation.
+func (r resends) hold(op *txn.Op, t *ticket) *heldCall {
+	place := placeOf(op)
+	if !mayBeResend(op) || r[place] != nil {
+		return nil
+	}
+	held := &heldCall{token: t.box.token, service: t.service, key: op.Key, place: place, content: contentOf(op)}
+	r[place] = held
+	return held
+}
+
+// answer gives a call's reply to its resends, which saved nothing themselves.
+func (r resends) answer(held *heldCall, reply Reply) {
+	if held == nil {
+		return
+	}
+	if reply.Code == event.Saved {
+		reply.Code = event.Known
+	}
+	for _, waiting := range held.resends {
+		reply.Position = waiting.position
+		waiting.box.put(reply)
+		waiting.box.Signal()
+	}
+	delete(r, held.place)
+}

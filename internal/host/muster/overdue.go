@@ -1,0 +1,200 @@
+package muster
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/broker"
+)
+
+const (
+	// A peer's receipts are overdue after two blocks and answerSlack. That doubles for a peer that has proved slower,
+	// up to longestPatience.
+	answerSlack, longestPatience = 2 * time.Second, 8 * time.Second
+	// Each wave of summonses goes to twice as many relays as the last. Once all have had one, they take turns, and all
+	// come round in repeatWaves.
+	waveEvery, repeatEvery = time.Second, 2 * time.Second
+	repeatWaves            = 4
+	// A summons may cost a handshake, and when machines are short of CPU every peer is overdue. So a node has a ration
+	// of two for each relay, and leastRation at least. It comes back in refillTime.
+	leastRation = 32
+	refillTime  = 32 * time.Second
+	// visitorSample is how many overdue peers a relay is told of when it joins.
+	visitorSample = 2
+	// A segment with no call may go unacked for ever (R13). It may also hold a rotation that nobody has carried, so one
+	// relay is asked to look now and then.
+	firstAckRest, longestAckRest = time.Minute, time.Hour
+	// grain lets many peers be looked at in one wake-up.
+	grain = time.Second
+)
+
+// Ledger is what a roll reads of its node's last published block. It does so under its own lock.
+type Ledger struct {
+	// Interval is the time between blocks, or zero.
+	Interval time.Duration
+	// Peers lists those for which a segment has ever been cut.
+	Peers func() []string
+	// Owed gives what the ledger awaits from each of some peers, or nil if the state cannot be read.
+	Owed func(peers []string) []broker.Owed
+}
+
+// debts is what the peers owe. Only their attested receipts and acks settle it, so no relay's word can.
+type debts struct {
+	Ledger
+	byPeer map[string]*debt
+	// The timer rings at ringsAt, or not at all if that is zero.
+	timer   *time.Timer
+	ringsAt time.Time
+	// wholeAt is when the ration will be whole again.
+	wholeAt time.Time
+}
+
+type debt struct {
+	// owed is as of the last look, and dueAt is the next look, or zero.
+	owed     broker.Owed
+	dueAt    time.Time
+	patience time.Duration
+	// since is when the debt fell overdue, or zero, and summoned counts the summonses from then on.
+	since    time.Time
+	summoned int
+}
+
+func (d *debts) stop() {
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+}
+
+// sample is of the peers whose receipts are overdue.
+func (d *debts) sample() map[string]bool {
+	peers := map[string]bool{}
+	for peer, debt := range d.byPeer {
+		if debt.owed.Calls > 0 && !debt.since.IsZero() && len(peers) < visitorSample {
+			peers[peer] = true
+		}
+	}
+	return peers
+}
+
+// Sealed reports the peers for which the last published block has segments.
+func (r *Roll) Sealed(peers []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.gathered {
+		r.expect(peers)
+	}
+}
+
+func (r *Roll) expect(peers []string) {
+	d, now := &r.debts, time.Now()
+	var fresh []string
+	for _, peer := range peers {
+		if d.byPeer[peer] == nil {
+			d.byPeer[peer] = new(debt)
+		}
+		if d.byPeer[peer].owed.Calls == 0 {
+			fresh = append(fresh, peer)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	for i, owed := range d.Owed(fresh) {
+		debt := d.byPeer[fresh[i]]
+		debt.renew(now, owed, d.Interval)
+		r.lookAt(debt.dueAt)
+	}
+}
+
+// renew starts the wait afresh.
+func (d *debt) renew(now time.Time, owed broker.Owed, interval time.Duration) {
+	patience := d.patience - d.patience/16
+	if d.owed.Calls > 0 && !d.since.IsZero() {
+		patience = 2 * d.patience
+	}
+	*d = debt{owed: owed, patience: min(max(patience, answerSlack+2*interval), longestPatience)}
+	if owed.Calls > 0 {
+		d.dueAt = now.Add(d.patience)
+	} else if owed.Ack {
+		d.dueAt = now.Add(firstAckRest)
+	}
+}
+
+func (r *Roll) lookAt(at time.Time) {
+	d := &r.debts
+	if at.IsZero() || !d.ringsAt.IsZero() && !at.Before(d.ringsAt) {
+		return
+	}
+	d.stop()
+	d.ringsAt, d.timer = at, time.AfterFunc(max(time.Until(at), grain), r.look)
+}
+
+func (r *Roll) look() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d, now := &r.debts, time.Now()
+	var due []string
+	for peer, debt := range d.byPeer {
+		if !debt.dueAt.IsZero() && !debt.dueAt.After(now) {
+			due = append(due, peer)
+		}
+	}
+	live := r.live()
+	for _, peer := range d.standing(now, due) {
+		for _, a := range d.wave(now, d.byPeer[peer], live) {
+			a.overdue[peer] = true
+			a.ask()
+		}
+	}
+	d.ringsAt = time.Time{}
+	for _, debt := range d.byPeer {
+		r.lookAt(debt.dueAt)
+	}
+}
+
+// standing returns the peers that have not paid, the longest overdue first, and renews the debts of the rest.
+func (d *debts) standing(now time.Time, peers []string) (overdue []string) {
+	if len(peers) == 0 {
+		return nil
+	}
+	for i, owed := range d.Owed(peers) {
+		if debt := d.byPeer[peers[i]]; debt.stands(owed) {
+			debt.since, overdue = cmp.Or(debt.since, now), append(overdue, peers[i])
+		} else {
+			debt.renew(now, owed, d.Interval)
+		}
+	}
+	slices.SortFunc(overdue, func(a, b string) int {
+		return cmp.Or(d.byPeer[a].since.Compare(d.byPeer[b].since), cmp.Compare(a, b))
+	})
+	return overdue
+}
+
+// stands reports that nothing of what was owed at the last look has come.
+func (d *debt) stands(owed broker.Owed) bool {
+	if d.owed.Calls > 0 {
+		return owed.Calls > 0 && owed.Receipts == d.owed.Receipts
+	}
+	return owed.Calls == 0 && owed.Ack
+}
+
+// wave returns the relays to summon now, and sets the next look. Half of the ration is kept for the first waves about
+// calls, so that a peer which stays away uses none of that.
+func (d *debts) wave(now time.Time, debt *debt, live []*Attendant) (wave []*Attendant) {
+	first, count, rest, kept := debt.summoned, (len(live)+repeatWaves-1)/repeatWaves, repeatEvery, refillTime/2
+	switch {
+	case debt.owed.Calls == 0:
+		first, count = rand.IntN(len(live)+1), min(len(live), 1)
+		rest = min(now.Sub(debt.since)+2*firstAckRest, longestAckRest)
+	case first < len(live):
+		count, rest, kept = min(first+len(Duties), len(live)-first), waveEvery, 0
+	}
+	price, spent := refillTime/time.Duration(max(leastRation, 2*len(live))), max(d.wholeAt.Sub(now), 0)
+	for ; len(wave) < count && spent+price+kept <= refillTime; spent += price {
+		wave = append(wave, live[(first+len(wave))%len(live)])
+	}
+	debt.summoned, debt.dueAt, d.wholeAt = debt.summoned+len(wave), now.Add(rest), now.Add(spent)
+	return wave
+}

@@ -1,0 +1,88 @@
+package sighting
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect/v2"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/limit"
+)
+
+// answerBytes holds the attestations of an answer, or the records of some thousands of members.
+const answerBytes = 4 * mostAttestations * limit.AttestationBytes
+
+// ErrTookMore is a node's unproved word that the caller's data is old.
+var ErrTookMore = errors.New("it says that this data is old")
+
+// Question says how far a ledger's data goes: to a block, and on its route to the ledger that is asked, to a segment.
+type Question struct {
+	Ledger       string
+	Height, Head uint64
+	// Members, if set, gets the records that the other ledger has, less those whose IDs are Held.
+	Members func(untrusted [][]byte) error
+	Held    []uint64
+}
+
+// Ask returns what a node says that it has seen of a ledger, one of whose nodes has this key. With that it fails, if
+// the node may have seen more than it shows.
+func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Question) (untrusted [][]byte, err error) {
+	link, err := dial(node, key)
+	if err != nil {
+		return nil, err
+	}
+	defer link.Close()
+	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
+		&sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger})
+	untrusted = bounded(seen.GetAttestations())
+	stranger := connect.CodeOf(err) == connect.CodePermissionDenied
+	switch {
+	case seen.GetFounding() && q.Height == 0:
+		return untrusted, nil // Two founders have no state to go by.
+	case seen.GetTaken() > q.Head:
+		return untrusted, fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
+			ErrTookMore, seen.GetTaken(), q.Head)
+	case seen.GetUnsure():
+		return untrusted, errors.New("it lacks blocks of its own ledger")
+	case !stranger && (err != nil || q.Members == nil):
+		return untrusted, err
+	}
+	members, errMembers := memberv1connect.NewMemberServiceClient(link.Client).Exchange(ctx,
+		&memberv1.ExchangeRequest{Held: q.Held, Sender: q.Ledger, Stored: true})
+	// A ledger that has never approved this one has seen nothing of it. One that has may know it by later nodes.
+	if approved := len(members.GetAccepts()) > 0; errMembers != nil || stranger && approved {
+		return untrusted, cmp.Or(err, errMembers)
+	}
+	if q.Members == nil {
+		return untrusted, nil
+	}
+	return untrusted, q.Members(members.GetRecords())
+}
+
+// Proceed has a node wait no longer for some members. The key is its own, or its admin's.
+func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, without []string) error {
+	link, err := dial(node, key)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	_, err = sightingv1connect.NewSightingServiceClient(link.Client).Proceed(ctx,
+		&sightingv1.ProceedRequest{Without: without})
+	return err
+}
+
+func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
+	return rpc.NewMuxClient(
+		rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key, MaxMessageBytes: answerBytes})
+}

@@ -1,0 +1,78 @@
+package sighting
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+// authorOf takes the name of a list's file: the key of the node that left it, and after a dot that of any lender.
+func authorOf(name string) string {
+	key, _, _ := strings.Cut(name, ".")
+	return key
+}
+
+func (s service) Lend(ctx context.Context, request *sightingv1.LendRequest) (*sightingv1.LendResponse, error) {
+	if !slices.Contains(s.ledgersOfCaller(ctx), s.config.Ledger) {
+		return nil, connect.NewError(connect.CodePermissionDenied, "only this ledger's nodes may copy its lists")
+	}
+	after := []string{request.GetAfterLedger(), request.GetAfterNode()}
+	next := new(sightingv1.LendResponse)
+	for _, path := range s.allLists() {
+		peer, node := filepath.Base(filepath.Dir(path)), authorOf(filepath.Base(path))
+		if peer == s.config.Ledger || slices.Compare([]string{peer, node}, after) <= 0 {
+			continue
+		}
+		if next.GetList() != nil && (peer != next.GetLedger() || node != next.GetNode()) {
+			break
+		}
+		list := ReadList(path)
+		if next.GetList() == nil && list != nil || lastOf(list).GetTimeUnixMs() > lastOf(next.List).GetTimeUnixMs() {
+			next = &sightingv1.LendResponse{Ledger: peer, Node: node, List: list}
+		}
+	}
+	return next, nil
+}
+
+// copyLists takes those of a sibling, once, so that they outlast disks that are replaced one at a time. Each goes in a
+// file of its own, where a lying sibling spoils no other.
+func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
+	for wait := writeGap; ; wait = min(2*wait, longestRetry) {
+		err := b.copyListsOnce(ctx, sibling)
+		if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented || !wake.Sleep(ctx, wait) {
+			return
+		}
+	}
+}
+
+func (b *Book) copyListsOnce(ctx context.Context, sibling ledger.Node) error {
+	link, err := dial(sibling, b.config.Key)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	client := sightingv1connect.NewSightingServiceClient(link.Client)
+	for last := new(sightingv1.LendResponse); err == nil; {
+		last, err = client.Lend(ctx, &sightingv1.LendRequest{AfterLedger: last.GetLedger(), AfterNode: last.GetNode()})
+		if last.GetList() == nil {
+			break
+		}
+		// Only a listed node's ledger is a name that is safe in a path.
+		author, _ := identity.ParsePublicKey(last.GetNode())
+		if slices.Contains(b.config.LedgersOf(author), last.GetLedger()) {
+			err = b.keepAs(last.GetLedger(), author.String()+"."+sibling.Key.String(), last.GetList())
+		}
+	}
+	return err
+}

@@ -1,0 +1,118 @@
+package light
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// TrustingPeriod is how long retired keys count towards a ledger's faults.
+const TrustingPeriod = 14 * 24 * time.Hour
+
+// ErrExpired means that only the operator can say who the validators are.
+var ErrExpired = errors.New("this machine's trust in the validators has expired")
+
+// Origin is what a machine knows of a ledger's validators before it asks any node.
+type Origin struct {
+	// Network may be empty, and a rotation must then name only the Ledger.
+	Network, Ledger string
+	// Roots are the network file's, oldest first. With none, the nodes are a named set.
+	Roots []route.TrustRoot
+	// File, if set, keeps the anchor between runs. The processes of a machine share it.
+	File string
+}
+
+// OriginOf returns that of a ledger in a network file. It keeps no anchor.
+func OriginOf(network string, l *netfile.Ledger) Origin {
+	origin := Origin{Network: network, Ledger: l.Name}
+	if l.Traits().Consensus {
+		origin.Roots = l.Roots()
+	}
+	return origin
+}
+
+// KeptIn returns the origin with its anchor among a machine's files.
+func (o Origin) KeptIn(layout netfile.Layout) Origin {
+	o.File = layout.AnchorFile(o.Ledger)
+	return o
+}
+
+// An Anchor is the latest set of validators that a reader knows.
+type Anchor struct {
+	Root route.TrustRoot `json:"root"`
+	// Since is the block after which they took office, or zero if that is not known.
+	Since uint64 `json:"since"`
+	// Seen is when they, or earlier ones, were last shown to be in office. It is zero until the network file's word
+	// has first been used.
+	Seen time.Time `json:"seen"`
+}
+
+// Expired reports whether the anchor proves nothing any more.
+func (a Anchor) Expired() bool { return !a.Seen.IsZero() && time.Since(a.Seen) > TrustingPeriod }
+
+// Fingerprint names a set of validators briefly enough to read out.
+func Fingerprint(root route.TrustRoot) string {
+	digest := sha256.Sum256(append([]byte("ferry/validators-fingerprint/v1"), root.Encode()...))
+	return hex.EncodeToString(digest[:20])
+}
+
+type storedAnchor struct {
+	Anchor
+	// First is the fingerprint of the network file's first root, and Listed how many it had.
+	First  string `json:"first"`
+	Listed int    `json:"listed"`
+}
+
+// Anchor returns the stored one, or the network file's latest set if that is later.
+func (o Origin) Anchor() (Anchor, error) {
+	listed := Anchor{Root: o.Roots[len(o.Roots)-1]}
+	if o.File == "" {
+		return listed, nil
+	}
+	content, err := os.ReadFile(o.File)
+	var stored storedAnchor
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return listed, nil
+	case err != nil:
+		return listed, fmt.Errorf("read %s: %w; %s", o.File, err, o.advice())
+	case stored.First != Fingerprint(o.Roots[0]):
+		return listed, nil // The operator has put another network file here.
+	case stored.Listed < len(o.Roots) && slices.ContainsFunc(o.Roots[:len(o.Roots)-1], stored.Root.Equal):
+		listed.Seen = stored.Seen
+		return listed, nil
+	}
+	return stored.Anchor, nil
+}
+
+// Trust stores the operator's word that a set is in office.
+func (o Origin) Trust(root route.TrustRoot) error {
+	return o.store(Anchor{Root: root, Seen: time.Now()})
+}
+
+func (o Origin) store(anchor Anchor) error {
+	content, err := json.Marshal(storedAnchor{anchor, Fingerprint(o.Roots[0]), len(o.Roots)})
+	if err != nil || o.File == "" {
+		return err
+	}
+	return netfile.WriteAnchor(o.File, content)
+}
+
+func (o Origin) expiry(anchor Anchor) error {
+	return fmt.Errorf("%w: it last saw those of %s in office on %s, and their keys may be in anyone's hands by now; %s",
+		ErrExpired, o.Ledger, anchor.Seen.UTC().Format(time.DateOnly), o.advice())
+}
+
+func (o Origin) advice() string { return fmt.Sprintf("run `ferry trust %s` here", o.Ledger) }

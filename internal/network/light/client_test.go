@@ -1,0 +1,272 @@
+package light
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A succession is a ledger's sets of validators. Each hands over after ten blocks.
+type succession []validators
+
+func successionOf(sizes ...int) (s succession) {
+	for _, size := range sizes {
+		s = append(s, newValidators(size))
+	}
+	return s
+}
+
+func (s succession) block(height uint64) (*ledgerv1.Block, error) {
+	from, to := s[height/10-1], s[height/10]
+	claim := route.Claim{
+		Topic: route.RotationTopic, Network: "net", Ledger: "bank", Height: height, Value: to.root().Encode(),
+	}
+	statements := [][]byte{claim.Statement()}
+	signed, err := quorum.Attest(from.root(), from,
+		quorum.Header{Height: height, Commitment: route.Commit(statements).Root()})
+	return &ledgerv1.Block{Statements: statements, Attestation: append([]byte{0}, signed...)}, err
+}
+
+// nodes tell of the succession, and each holds the key at its place in the last set.
+func (s succession) nodes(places ...int) (sources []Source) {
+	last := s[len(s)-1]
+	settings := &registry.Registry{Root: last.root(), Versions: registry.Versions{Rules: officeRules}}
+	for i := range s[1:] {
+		settings.Rotations = append(settings.Rotations, uint64(10*i+10))
+	}
+	for _, place := range places {
+		prover, proofs := new(Prover), proofsOf(place, last[min(place, len(last)):min(place+1, len(last))]...)
+		sources = append(sources, Source{nodeAt(place),
+			func(_ context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+				answer := prover.Answer(request, uint64(10*len(s)-5), settings, s.block)
+				answer.Proofs = proofs
+				return answer, nil
+			}})
+	}
+	return sources
+}
+
+func edited(sources []Source, edit func(node int, answer *lightv1.OfficeResponse)) (changed []Source) {
+	for _, source := range sources {
+		changed = append(changed, Source{source.Node,
+			func(ctx context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+				answer, err := source.Ask(ctx, request)
+				edit(int(source.Key[0]), answer)
+				return answer, err
+			}})
+	}
+	return changed
+}
+
+func (s succession) origin(t *testing.T) Origin {
+	return Origin{"net", "bank", []route.TrustRoot{s[0].root()}, filepath.Join(t.TempDir(), "bank.anchor")}
+}
+
+func readerOf(origin Origin) *Client {
+	return New(Config{Origin: origin, Verifiers: attest.NewVerifiers()})
+}
+
+// expect has a client ask some nodes. With no validators wanted, it must fail.
+func expect(t *testing.T, c *Client, want validators, nodes ...[]Source) error {
+	t.Helper()
+	set, err := c.Confirm(t.Context(), slices.Concat(nodes...))
+	if (err == nil) != (want != nil) || err == nil && !set.Root.Equal(want.root()) {
+		t.Fatalf("got a set of %d, want %d: %v", set.size, len(want), err)
+	}
+	return err
+}
+
+func TestAReaderFollowsEveryRotationAndNeedsOnlyAQuorumOfTheLastSet(t *testing.T) {
+	s := successionOf(append(slices.Repeat([]int{7}, 200), 4)...)
+	_ = expect(t, readerOf(s.origin(t)), s[200], s.nodes(0, 1, 3))
+	_ = expect(t, readerOf(s.origin(t)), nil, s.nodes(0, 1, 4, 5, 6))
+}
+
+func TestARotationThatTheSetDidNotAttestLeadsNowhere(t *testing.T) {
+	s, invented := successionOf(4), successionOf(4, 1)
+	_ = expect(t, readerOf(s.origin(t)), nil, invented.nodes(0))
+	_ = expect(t, readerOf(s.origin(t)), s[0], invented.nodes(0), s.nodes(1, 2, 3))
+}
+
+func TestRetiredKeysMisleadNoReaderThatHasHeardOfTheirSuccessors(t *testing.T) {
+	s := successionOf(4, 4)
+	origin, forged := s.origin(t), succession{s[0], newValidators(1)}
+	if err := expect(t, readerOf(origin), nil, forged.nodes(0), s.nodes(3)); !errors.Is(err, ErrForked) {
+		t.Errorf("beside one sound node, got %v", err)
+	}
+	_ = expect(t, readerOf(origin), nil, s[:1].nodes(0, 1, 2), s.nodes(3))
+
+	_ = expect(t, readerOf(origin), s[1], s.nodes(1, 2, 3))
+	_ = expect(t, readerOf(origin), nil, forged.nodes(0))
+	_ = expect(t, readerOf(origin), nil, s[:1].nodes(0, 1, 2, 3))
+}
+
+func TestASetIsUsedOnlyWithinItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := successionOf(4)
+		c := readerOf(s.origin(t))
+		_ = expect(t, c, s[0], s.nodes(0, 1, 2))
+		_ = expect(t, c, s[0])
+		time.Sleep(Lease)
+		c.Attested(s[0].root(), time.Now().Add(-Lease))
+		c.Attested(s[0].root(), time.Now().Add(time.Hour))
+		c.Attested(newValidators(4).root(), time.Now())
+		_ = expect(t, c, nil, s.nodes(0, 1))
+		c.Attested(s[0].root(), time.Now())
+		_ = expect(t, c, s[0])
+	})
+}
+
+func TestAReviewEndsALeaseThatRetiredKeysKeepRenewing(t *testing.T) {
+	s := successionOf(4, 4)
+	for _, liar := range []succession{s[:1], {s[0], newValidators(1)}} {
+		c := readerOf(s.origin(t))
+		c.Attested(s[0].root(), time.Now())
+		c.Review(t.Context(), slices.Concat(liar.nodes(0), s.nodes(3)))
+		c.Attested(s[0].root(), time.Now())
+		_ = expect(t, c, nil, liar.nodes(0))
+	}
+}
+
+func TestTrustExpiresUnlessItIsUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := successionOf(4, 4)
+		origin := s.origin(t)
+		running := readerOf(origin)
+		for range 3 {
+			time.Sleep(TrustingPeriod)
+			_ = expect(t, running, s[0], s[:1].nodes(0, 1, 2))
+		}
+		time.Sleep(TrustingPeriod + time.Second)
+		running.Attested(s[0].root(), time.Now())
+		for _, c := range []*Client{running, readerOf(origin)} {
+			for _, err := range []error{expect(t, c, nil, s.nodes(0, 1, 2, 3)), c.Level(s[0].root())} {
+				if !errors.Is(err, ErrExpired) {
+					t.Errorf("got %v", err)
+				}
+			}
+		}
+		if err := origin.Trust(s[1].root()); err != nil {
+			t.Fatal(err)
+		}
+		_ = expect(t, running, s[1], s.nodes(0, 1, 2))
+	})
+}
+
+func TestTheLaterOfTheFileAndTheAnchorStands(t *testing.T) {
+	s := successionOf(4, 4, 4)
+	origin := s.origin(t)
+	_ = expect(t, readerOf(origin), s[0], s[:1].nodes(0, 1, 2))
+	origin.Roots = append(origin.Roots, s[1].root())
+	_ = expect(t, readerOf(origin), nil, s[:1].nodes(0, 1, 2))
+	_ = expect(t, readerOf(origin), s[2], s.nodes(0, 1, 2))
+	_ = expect(t, readerOf(origin), nil, s[:2].nodes(0, 1, 2))
+
+	if err := os.WriteFile(origin.File, []byte("{"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_ = expect(t, readerOf(origin), nil, s[:2].nodes(0, 1, 2))
+}
+
+func TestOnlyAQuorumOfItsKeysNamesASetsSuccessorWithoutTheBlock(t *testing.T) {
+	s := successionOf(4, 4)
+	for holders, want := range map[int]validators{2: nil, 3: s[1]} {
+		lost := edited(s.nodes(0, 1, 2, 3), func(node int, answer *lightv1.OfficeResponse) {
+			if answer.Rotations = nil; node < holders {
+				answer.Proofs = proofsOf(node, s[0][node], s[1][node])
+			}
+		})
+		_ = expect(t, readerOf(s.origin(t)), want, lost)
+	}
+}
+
+func TestANodeOfTheLastReleaseStandsForASeatOnlyUnderItsRules(t *testing.T) {
+	s := successionOf(4)
+	var earlier []Source
+	for place := 1; place < 3; place++ {
+		earlier = append(earlier, Source{nodeAt(place),
+			func(context.Context, *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+				return nil, connect.NewError(connect.CodeUnimplemented, "no such method")
+			}})
+	}
+	before := edited(s.nodes(0), func(_ int, answer *lightv1.OfficeResponse) { answer.Rules = officeRules - 1 })
+	_ = expect(t, readerOf(s.origin(t)), s[0], before, earlier)
+	_ = expect(t, readerOf(s.origin(t)), nil, s.nodes(0), earlier)
+}
+
+func TestAValidatorAndASpareThatPoseAsTheLastReleaseAreTooFew(t *testing.T) {
+	s := successionOf(4)
+	posing := func(place int) *Word { return &Word{node: nodeAt(place), unproved: true} }
+	proving := func(place int) *Word {
+		return &Word{node: nodeAt(place), root: s[0].root(), proofs: proofsOf(place, s[0][place])}
+	}
+	for _, words := range [][]*Word{
+		{posing(0), posing(1), posing(4)},
+		{proving(0), proving(1), posing(4)},
+		{proving(0), proving(1), proving(2), proving(3), posing(4)},
+	} {
+		c := New(Config{Origin: s.origin(t), Names: []string{"node0", "node1", "node2", "node3", "node4"}})
+		if set, err := c.Judge(time.Now(), words); err != nil || set.Vouch("node0", "node4") {
+			t.Errorf("among %d nodes, the seats are %v: %v", len(words), set.seats, err)
+		}
+	}
+}
+
+func TestADateFromAClockThatWasAheadIsPutRightAtTheNextContact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := successionOf(4)
+		origin := s.origin(t)
+		if err := origin.store(Anchor{Root: s[0].root(), Seen: time.Now().AddDate(1, 0, 0)}); err != nil {
+			t.Fatal(err)
+		}
+		running := readerOf(origin)
+		_ = expect(t, running, s[0], s.nodes(0, 1, 2))
+		time.Sleep(TrustingPeriod + time.Second)
+		_ = expect(t, running, nil, s.nodes(0, 1, 2))
+		_ = expect(t, readerOf(origin), nil, s.nodes(0, 1, 2))
+	})
+}
+
+func TestAHungNodeHoldsUpFewCanvasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := successionOf(4)
+		hung := Source{nodeAt(3), func(ctx context.Context, _ *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}
+		c := readerOf(s.origin(t))
+		for _, want := range []time.Duration{objectionWait, 0} {
+			began := time.Now()
+			if _ = expect(t, c, s[0], s.nodes(0, 1, 2), []Source{hung}); time.Since(began) != want {
+				t.Errorf("it took %v, want %v", time.Since(began), want)
+			}
+			time.Sleep(Lease)
+		}
+	})
+}
+
+func TestANameThatGetsAnotherKeyLosesItsSeat(t *testing.T) {
+	s := successionOf(4)
+	c, former := New(Config{Origin: s.origin(t), Verifiers: attest.NewVerifiers()}), s.nodes(0)[0]
+	for _, expected := range []Node{former.Node, {former.Name, nodeAt(9).Key}} {
+		c.Expect(expected)
+		c.Meet(t.Context(), former.Node, former.Ask)
+		if holds := c.Set().Holds(former.Name); holds != (expected == former.Node) {
+			t.Errorf("under key %v it has a seat: %t", expected.Key, holds)
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package light
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// officeRules is the first version of the rules under which every node's program proves its keys to anyone.
+	officeRules = 5
+	// mostRotationBytes bounds what one node can make a reader check. It holds 2,000 rotations of four validators.
+	mostRotationBytes = 1 << 20
+)
+
+// An Ask is one node's Office, over a link that is pinned to its key. It fails with Unimplemented if the node's program
+// proves nothing to this reader.
+type Ask func(context.Context, *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error)
+
+// A Word is what one node has said of the validators.
+type Word struct {
+	node   Node
+	height uint64
+	root   route.TrustRoot
+	proofs [][]byte
+	rules  uint32
+	// path has its attested handovers, from the anchor that the reader had.
+	path []handover
+	// unproved says that the node has only claimed to run an earlier program.
+	unproved bool
+}
+
+// Hear asks one node, for Judge.
+func (c *Client) Hear(ctx context.Context, node Node, ask Ask) (*Word, error) {
+	word, anchor := &Word{node: node}, c.view.Load().anchor
+	if c.isNamed() {
+		return word, nil
+	}
+	var handovers []handover
+	for size, after := 0, anchor.Since; size < mostRotationBytes; {
+		answer, err := ask(ctx, &lightv1.OfficeRequest{Root: anchor.Root.Encode(), After: after})
+		if word.unproved = connect.CodeOf(err) == connect.CodeUnimplemented; word.unproved {
+			return word, nil
+		} else if err != nil {
+			return nil, err
+		}
+		more := false
+		for _, encoded := range answer.GetRotations() {
+			h, err := readHandover(encoded)
+			if size += len(encoded); err != nil || h.Height <= after || size > mostRotationBytes+2*pageBytes {
+				return nil, errors.New("its rotations are malformed, out of order or too many")
+			}
+			handovers, after, more = append(handovers, h), h.Height, !bytes.Equal(h.Value, answer.GetRoot())
+		}
+		word.height, word.proofs, word.rules = answer.GetHeight(), answer.GetProofs(), answer.GetRules()
+		if word.root, err = route.DecodeTrustRoot(answer.GetRoot()); err != nil {
+			return nil, err
+		}
+		if !more {
+			break
+		}
+	}
+	word.path = c.attested(anchor, handovers)
+	return word, nil
+}
+
+// OwnWord is that of a reader which holds validator keys itself, and knows no more than its anchor.
+func (c *Client) OwnWord(keys []ed25519.PrivateKey) *Word {
+	word := &Word{node: Node{Name: Self}, root: c.view.Load().anchor.Root}
+	for _, key := range keys {
+		word.proofs = append(word.proofs, identity.ProvePossession(key, word.node.Key))
+	}
+	return word
+}
+
+// seat adds the holders that some words show.
+//
+// The last release proves its keys only to its ledger's own processes. So for other readers each such node stands for
+// a seat, until every seat is proved, or a validator says that the rules no longer allow that program.
+func (v view) seat(words ...*Word) view {
+	if !v.proved.Root.Equal(v.anchor.Root) {
+		v.proved = SetOf(v.anchor.Root)
+	}
+	for _, word := range words {
+		name := word.node.Name
+		if key, known := v.keys[name]; known && key != word.node.Key {
+			continue
+		}
+		if !v.proved.Holds(name) {
+			v.proved = v.proved.With(word.node, word.proofs)
+		}
+		v.allProve = v.allProve || v.proved.Holds(name) && word.rules >= officeRules
+		v.unproved = slices.DeleteFunc(slices.Clone(v.unproved), func(other string) bool { return other == name })
+		if word.unproved {
+			v.unproved = append(v.unproved, name)
+		}
+	}
+	v.set = v.proved
+	open := v.proved.Count(slices.Collect(maps.Keys(v.proved.seats))...) < v.proved.size
+	for i, name := range v.unproved {
+		if open && !v.allProve && !v.proved.Holds(name) {
+			v.set = v.set.seating(name, v.set.size+i)
+			v.set.doubtful = v.listed > v.set.size
+		}
+	}
+	return v
+}
+
+func namesOf(words []*Word, says func(*Word) bool) (names []string) {
+	for _, word := range words {
+		if says(word) {
+			names = append(names, word.node.Name)
+		}
+	}
+	return names
+}
+
+// upholders names the nodes that know of no later set than the anchor's.
+func (c *Client) upholders(anchor Anchor, words []*Word) []string {
+	return namesOf(words, func(w *Word) bool {
+		behind := w.height < anchor.Since || slices.ContainsFunc(c.config.Origin.Roots, w.root.Equal)
+		return w.root.Equal(anchor.Root) || behind || w.unproved
+	})
+}
+
+// successor returns another root that a quorum of a set's holders name, while none names the set. No rotation leads
+// there if its block is lost, or the ledger was restored to before one. Those keys could as well have attested it.
+func (c *Client) successor(set Set, words []*Word) (_ route.TrustRoot, named bool) {
+	naming := func(root route.TrustRoot) int {
+		return set.Count(namesOf(words, func(w *Word) bool { return w.height > 0 && w.root.Equal(root) })...)
+	}
+	if naming(set.Root) == 0 {
+		for _, word := range words {
+			if root := word.root; naming(root) >= set.Quorum() {
+				return root, root.Kind == set.Root.Kind && c.config.Verifiers.CheckRoot(root) == nil
+			}
+		}
+	}
+	return route.TrustRoot{}, false
+}
+
+// weigh returns the view to which some words lead, and how many of its seats uphold it.
+func (c *Client) weigh(v view, words []*Word) (_ view, upheld int, err error) {
+	next := v
+	if next.anchor, err = c.advance(v.anchor, words); err != nil {
+		return v, 0, err
+	}
+	next = next.seat(words...)
+	if root, named := c.successor(next.proved, words); named {
+		next.anchor.Root, next.anchor.Since = root, 0
+		next = next.seat(words...)
+	}
+	return next, next.set.Count(c.upholders(next.anchor, words)...), nil
+}

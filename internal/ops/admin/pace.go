@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// PaceIn is the pace that a registry of the ledger has in force.
+func (a *Admin) PaceIn(r *registry.Registry) registry.Pace {
+	l := a.Ledger
+	return r.Pace.Or(registry.Pace{BlockMS: l.BlockMS, BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes()})
+}
+
+// SetPace makes a plan in the place of any earlier one. The height is zero if that would change nothing.
+func (a *Admin) SetPace(ctx context.Context, plan registry.PacePlan) (uint64, error) {
+	if !a.Ledger.Traits().Consensus {
+		return 0, hint.Next(errors.New("only a CometBFT ledger takes its pace from its admin"),
+			"edit a simulated ledger's settings in the network file, or a chain's own parameters")
+	}
+	current, err := a.Latest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if current.InForce().Rules < registry.PaceRules {
+		return 0, hint.Next(fmt.Errorf("a ledger's pace is fixed until it has rules %d", registry.PaceRules),
+			"run `ferry admin upgrade %s`", a.Ledger.Name)
+	}
+	now := a.PaceIn(current)
+	plan.Pace = plan.Or(now)
+	if planned := current.PacePlan; planned == nil && plan.Pace == now || planned != nil && *planned == plan {
+		return 0, nil
+	}
+	return a.Admin(ctx, registry.Change{SetPace: &plan})
+}

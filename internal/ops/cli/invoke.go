@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/ops/hint"
+)
+
+func (a *app) invokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "invoke SERVICE [PAYLOAD]", Short: "Run a contract's Invoke handler on its own ledger",
+		Example: "  ferry invoke customs/inspection --payload-file approval.json --key approve-s1",
+		Args:    Arguments(1, 2),
+	}
+	key := cmd.Flags().String("key", "", "the key, under which it succeeds at most once (default a random one)")
+	payloadFile := cmd.Flags().String("payload-file", "",
+		"read the payload from this `file`, or from standard input if it is -")
+	var payload []byte
+	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
+		payload, err = readPayload(cmd, args[1:], *payloadFile)
+		return cmp.Or(err, checkKey(cmp.Or(*key, "random")))
+	}
+	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if *key == "" {
+			if *key, err = c.NewKey(ctx); err != nil {
+				return a.unread(err)
+			}
+		}
+		res, err := c.Invoke(ctx, args[0], *key, payload)
+		if err != nil {
+			return hint.Next(err, "it is safe to run this again with --key %s", hint.Quote(*key))
+		}
+		result := map[string]any{"key": *key, "height": res.Height, "duplicate": res.Duplicate}
+		return Print(cmd, result, func(w io.Writer) {
+			fmt.Fprintf(w, "key\t%q\nblock\t%d\n", *key, res.Height)
+			if res.Duplicate {
+				fmt.Fprintln(w, "note\tit had already succeeded under this key, and did not run again")
+			}
+		})
+	})
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// proceeded is the result of `proceed`.
+type proceeded struct {
+	Without []string `json:"without"`
+	Told    []string `json:"told"`
+	// Untold says why each other node was not.
+	Untold map[string]string `json:"untold"`
+}
+
+func (a *app) proceedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "proceed LEDGER --without MEMBER,...",
+		Short: "Let a ledger that waits at its start go on without absent members",
+		Long: `After most of its machines have booted, a ledger waits for every member to say that it has seen no later
+block. This tells its running nodes which members are absent, for this start alone. They still wait for the others.
+If the data is from a backup, and only those members saw what followed, the calls since then are lost.`,
+		GroupID: GroupAdmin,
+		Args:    Arguments(1, 1),
+	}
+	without := cmd.Flags().StringSlice("without", nil, "do not wait for these `members`")
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+		if len(*without) == 0 {
+			return usageError{errors.New("name the absent members with --without: `ferry doctor` lists them")}
+		}
+		l, err := findLedger(network, args[0])
+		if err != nil {
+			return err
+		}
+		nodes := ledger.NodesOf(l)
+		failures := make([]error, len(nodes))
+		var telling sync.WaitGroup
+		for i, node := range nodes {
+			telling.Go(func() { failures[i] = process.Proceed(cmd.Context(), a.layout(), l, node, *without) })
+		}
+		telling.Wait()
+		done := proceeded{Without: *without, Untold: map[string]string{}}
+		for i, node := range nodes {
+			if failures[i] == nil {
+				done.Told = append(done.Told, node.Name)
+			} else {
+				done.Untold[node.Name], failures[i] = failures[i].Error(), fmt.Errorf("%s: %w", node.Name, failures[i])
+			}
+		}
+		if len(done.Told) == 0 {
+			return hint.Next(errors.Join(failures...), "`ferry doctor` shows which nodes run, and whom they wait for")
+		}
+		return Print(cmd, done, func(w io.Writer) {
+			fmt.Fprintf(w, "Told %s not to wait for %s.\n", strings.Join(done.Told, ", "), strings.Join(*without, ", "))
+			for _, name := range slices.Sorted(maps.Keys(done.Untold)) {
+				fmt.Fprintf(w, "%s was not told: %s\n", name, done.Untold[name])
+			}
+			if len(done.Untold) > 0 {
+				fmt.Fprintln(w, "Such a node follows once over a third of the validators have gone on.")
+			}
+		})
+	})
+	return cmd
+}

@@ -1,0 +1,47 @@
+package directory
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+// vigilLife bounds how long nodes that hang or lie can keep news from a process.
+const vigilLife = time.Minute
+
+// keepVigil leaves a request with a node that has no news, which it answers once it has some. The vigil ends then, or
+// if the node fails or stops serving. A node that cannot hold a request answers at once, and so is polled.
+func (f *follower) keepVigil(ctx context.Context, node netfile.Node) {
+	to := endpoint{node.Address, node.Key}
+	link, digest := f.links[to], f.digests[to]
+	if f.vigils[to] != nil || len(digest) == 0 {
+		return
+	}
+	vigil, end := context.WithTimeout(ctx, vigilLife)
+	f.vigils[to] = vigil
+	f.waiting.Go(func() {
+		defer end()
+		_, _ = link.Exchange(vigil, &memberv1.ExchangeRequest{DigestOnly: true, AfterDigest: digest}) // A poll follows.
+	})
+}
+
+// unwatched lists the nodes of which to poll one. There are none while a sound node is sure to keep a vigil: the
+// process itself, or one of over a third.
+func (f *follower) unwatched(nodes []netfile.Node) []netfile.Node {
+	maps.DeleteFunc(f.vigils, func(_ endpoint, vigil context.Context) bool { return vigil.Err() != nil })
+	isSelf := func(n netfile.Node) bool { return n.Name == f.Name }
+	rest := slices.DeleteFunc(slices.Clone(nodes), func(n netfile.Node) bool {
+		return f.vigils[endpoint{n.Address, n.Key}] != nil
+	})
+	switch self := slices.IndexFunc(rest, isSelf); {
+	case self < 0 && slices.ContainsFunc(nodes, isSelf), 3*(len(nodes)-len(rest)) > len(nodes):
+		return nil
+	case self >= 0 && time.Since(f.failedItself) > vigilLife:
+		return rest[self : self+1]
+	}
+	return rest
+}

@@ -1,0 +1,75 @@
+package directory_test
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+)
+
+// holding stands for all of a ledger's nodes. It has no news, and ends one vigil for each value on release.
+type holding struct {
+	memberv1connect.UnimplementedMemberServiceHandler
+	polls, vigils atomic.Int32
+	release       chan struct{}
+}
+
+func (h *holding) Exchange(ctx context.Context, r *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
+	answer := &memberv1.ExchangeResponse{Ledger: "port", Digest: []byte{1}}
+	if !bytes.Equal(r.GetAfterDigest(), answer.Digest) {
+		h.polls.Add(1)
+		return answer, nil
+	}
+	h.vigils.Add(1)
+	select {
+	case <-h.release:
+	case <-ctx.Done():
+	}
+	return answer, nil
+}
+
+func TestAProcessPollsOnlyUntilOverAThirdOfItsNodesHoldARequest(t *testing.T) {
+	t.Parallel()
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	nodes, services, quiet := &holding{release: make(chan struct{})}, connect.NewServer(), slog.New(slog.DiscardHandler)
+	memberv1connect.RegisterMemberServiceHandler(services, nodes)
+	port := netfile.Ledger{Name: "port"}
+	for range 4 {
+		listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		config, address := rpcserver.ServerConfig{Key: identity.NewKey(), Logger: quiet}, listener.Addr().String()
+		running.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
+		port.Nodes = append(port.Nodes, netfile.Node{Name: address, Address: address, Key: identity.Public(config.Key)})
+	}
+	file, beats := netfile.In(t.TempDir()).File, make(chan struct{}, 100)
+	running.Go(func() {
+		directory.Follow(t.Context(), directory.Config{
+			File: file, Network: &netfile.Network{Ledgers: []netfile.Ledger{port}}, Stamp: netfile.Stamp(file),
+			Name: "port.gateway0", Key: identity.NewKey(), Logger: quiet, Read: func(error) { beats <- struct{}{} },
+		})
+	})
+	for nodes.vigils.Load() < 2 {
+		<-beats
+	}
+	_, _ = <-beats, <-beats
+	if polls := nodes.polls.Load(); polls != 2 {
+		t.Errorf("it polled %d times", polls)
+	}
+	for nodes.release <- struct{}{}; nodes.vigils.Load() < 3; {
+		<-beats
+	}
+}

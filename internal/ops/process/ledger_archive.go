@@ -1,0 +1,80 @@
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/storage/files"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+// askArchiveEvery is short, since the other nodes refuse only until they have heard that this one is listed.
+const askArchiveEvery = 250 * time.Millisecond
+
+func (p *process) archiveFile() string {
+	return filepath.Join(p.Layout.NodeState(p.Name), "archive.json")
+}
+
+// learnArchive asks the other nodes where the archive is, if the network file withholds that. It keeps their answer,
+// so that the node can later start without them.
+func (p *process) learnArchive(ctx context.Context) error {
+	if p.Ledger.Archive != netfile.WithheldArchive || netfile.Has(p.archiveFile()) || len(p.Ledger.Nodes) == 1 {
+		return nil
+	}
+	own := directory.Of(p.Network, p.Ledger).KeptIn(p.Layout)
+	paths, _ := filepath.Glob(filepath.Join(p.Layout.SigningKeys(p.Ledger, p.Index), "*.key"))
+	for _, path := range paths {
+		if key, err := identity.LoadKey(path); err == nil { // The engine logs what cannot be read.
+			own.Held = append(own.Held, key)
+		}
+	}
+	for warned := time.Now(); ctx.Err() == nil; wake.Sleep(ctx, askArchiveEvery) {
+		place := p.place()
+		own.Nodes = slices.Delete(slices.Clone(place.Ledger.Nodes), place.Index, place.Index+1)
+		archive, err := directory.AskArchive(ctx, own, p.PrivateKey)
+		if archive.Place == netfile.WithheldArchive {
+			err = errors.New("they do not list this node yet")
+		}
+		if err == nil {
+			encoded, _ := json.Marshal(archive) // a string and a flag
+			return files.Replace(vfs.Default, p.archiveFile(), encoded)
+		}
+		if time.Since(warned) > 10*time.Second {
+			warned = time.Now()
+			p.Logger.Warn("waiting for the other nodes to say where the archive is; or set `archive` in the network "+
+				"file, and restart this one", "error", err)
+		}
+	}
+	return ctx.Err()
+}
+
+// withArchive returns the node with the archive that it has learnt, if its network file withholds that.
+func (p *process) withArchive() (*process, error) {
+	if p.Ledger.Archive != netfile.WithheldArchive {
+		return p, nil
+	}
+	var archive directory.Archive
+	kept, err := os.ReadFile(p.archiveFile())
+	if err == nil {
+		err = json.Unmarshal(kept, &archive)
+	}
+	if err != nil {
+		return nil, hint.Next(fmt.Errorf("no other node has said where the archive of %s is: %w", p.Ledger.Name, err),
+			"copy `archive` and `archive_versioned` into %s from the admin's network file", p.Layout.File)
+	}
+	next, l := *p, *p.Ledger
+	next.Ledger, l.Archive, l.ArchiveVersioned = &l, archive.Place, archive.Versioned
+	return &next, nil
+}

@@ -1,0 +1,91 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// sightingsOf says where a node keeps what it has seen of other ledgers, and how it knows their nodes.
+func sightingsOf(p *process) sighting.Config {
+	listers := derive(p.Latest, ledgersByNodeKey)
+	config := sighting.Config{
+		File: filepath.Join(p.Layout.NodeData(p.Name), "sightings.json"), Ledger: p.Ledger.Name, Key: p.PrivateKey,
+		Siblings: siblingsOf(p),
+		Hear: func(untrusted [][]byte) {
+			p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted)
+		},
+		LedgersOf: func(key identity.PublicKey) []string { return listers()[key] },
+	}
+	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
+		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed
+		config.Admin = func() identity.PublicKey { return p.Ledger.Admin }
+	}
+	return config
+}
+
+// derive returns a function of the latest network, which is worked out once for each.
+func derive[T any](l *latest, from func(*netfile.Network) T) func() T {
+	var mu sync.Mutex
+	var last *netfile.Network
+	var value T
+	return func() T {
+		mu.Lock()
+		defer mu.Unlock()
+		if network := l.after(context.Background(), nil); network != last {
+			last, value = network, from(network)
+		}
+		return value
+	}
+}
+
+func ledgersByNodeKey(network *netfile.Network) map[identity.PublicKey][]string {
+	names := map[identity.PublicKey][]string{}
+	for _, l := range network.Ledgers {
+		for _, node := range l.Nodes {
+			names[node.Key] = slices.Compact(append(names[node.Key], l.Name))
+		}
+	}
+	return names
+}
+
+// keepersIn goes round the members by name, from the one after this node's own, so that each keeps for as few.
+func (p *process) keepersIn(network *netfile.Network) (keepers [][]ledger.Node) {
+	own, peers := cmp.Or(network.Ledger(p.Ledger.Name), p.Ledger), peersOf(network, p.Ledger)
+	byName := func(a, b *netfile.Ledger) int { return cmp.Compare(a.Name, b.Name) }
+	slices.SortFunc(peers, byName)
+	next, _ := slices.BinarySearchFunc(peers, p.Ledger, byName)
+	for _, peer := range slices.Concat(peers[next:], peers[:next]) {
+		var share []ledger.Node
+		for at, node := range ledger.NodesOf(peer) {
+			if p.shares(own, peer, at) {
+				share = append(share, node)
+			}
+		}
+		keepers = append(keepers, share)
+	}
+	return keepers
+}
+
+// shares reports whether a node of a peer falls to this one. A ledger's nodes share out each member's nodes.
+func (p *process) shares(own, peer *netfile.Ledger, node int) bool {
+	index := slices.IndexFunc(own.Nodes, func(n netfile.Node) bool { return n.Name == p.Name })
+	return node%len(own.Nodes) == index || node == index%len(peer.Nodes)
+}
+
+// peersOf lists the other ledgers that are still members.
+func peersOf(network *netfile.Network, own *netfile.Ledger) (peers []*netfile.Ledger) {
+	for i := range network.Ledgers {
+		if peer := &network.Ledgers[i]; peer.Name != own.Name && !peer.Retired {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}

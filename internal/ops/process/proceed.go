@@ -1,0 +1,49 @@
+package process
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// Proceed names absent members to a running node. It uses the node's own key if that is on this machine, since old data
+// may have an earlier admin's.
+func Proceed(ctx context.Context, layout netfile.Layout, l *netfile.Ledger, node ledger.Node, without []string) error {
+	path := layout.ProcessKey(node.Name)
+	if !netfile.Has(path) {
+		path = layout.AdminKey(l.Name)
+	}
+	key, err := identity.LoadKey(path)
+	if err != nil {
+		return fmt.Errorf("this takes the node's key or the admin's: %w", err)
+	}
+	return sighting.Proceed(ctx, node, key, without)
+}
+
+// proceed takes an operator's list of absent members, whole or not at all.
+func (p *process) proceed(without []string) error {
+	known := map[string]bool{}
+	for _, l := range p.Latest.withHeard().Ledgers {
+		known[l.Name] = l.Name != p.Ledger.Name
+	}
+	for _, newcomer := range p.Latest.heard.Newcomers.List(func(string) bool { return false }) {
+		known[newcomer.Ledger.Name] = true
+	}
+	if at := slices.IndexFunc(without, func(name string) bool { return !known[name] }); at >= 0 {
+		return fmt.Errorf("it knows no other member named %.64q", without[at])
+	}
+	for _, name := range without {
+		p.Latest.heard.Absent.Store(name, true)
+	}
+	return nil
+}
+
+func (p *process) isAbsent(member string) bool {
+	_, absent := p.Latest.heard.Absent.Load(member)
+	return absent
+}

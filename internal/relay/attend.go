@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	musterv1 "tidewater.example/ferry/api/ferry/muster/v1"
+	"tidewater.example/ferry/api/ferry/muster/v1/musterv1connect"
+	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+const (
+	// summonsBytes has room for the names of a thousand peers, or for a survey of them.
+	summonsBytes = 128 << 10
+	// A node's summonses are read at one in summonsEvery after a burst, and more slowly if they name many peers. So a
+	// faulty node cannot keep the relay busy.
+	summonsEvery, overdueEvery = 5 * time.Millisecond, time.Millisecond
+	summonsBurst               = 2 * time.Second
+)
+
+// attend keeps the relay at hand for one node, until it leaves the post. The stream has a connection of its own, so
+// that no delivery delays an answer.
+func (p *post) attend(index int) {
+	r, node := p.relay, p.nodes[index]
+	tell := func(said word) { r.do(func() { p.hear(index, said) }) }
+	client, err := rpc.NewMuxClient(rpc.ClientConfig{
+		Address: node.Address, Server: node.Key, Key: r.config.Key, Ping: ping, MaxMessageBytes: summonsBytes,
+	})
+	if err != nil {
+		tell(word{}) // The post's link fails alike, and logs it.
+		return
+	}
+	defer client.Close()
+	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
+		began := time.Now()
+		err := p.answerSummonses(musterv1connect.NewMusterServiceClient(client.Client), tell)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			p.surveyInstead(ledgerv1connect.NewLedgerServiceClient(client.Client), tell)
+		}
+		if tell(word{}); time.Since(began) > lastRedial {
+			wait = firstRedial
+		}
+		if !wake.Sleep(p.ctx, wait/2+rand.N(wait/2)) {
+			return
+		}
+	}
+}
+
+// answerSummonses runs one stream to its end.
+func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell func(word)) error {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	stream, err := node.Attend(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	var (
+		ranked *view
+		answer musterv1.AttendRequest
+		paidAt time.Duration
+	)
+	for {
+		if v := p.relay.view.Load(); v != ranked {
+			ranked, answer.Rank = v, uint32(v.rank(p.name, p.relay.config.Name))
+		}
+		_ = stream.Send(&answer) // Receive has the reason.
+		summons, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		now := p.relay.now()
+		paidAt = max(paidAt, now) + summonsEvery + overdueEvery*time.Duration(len(summons.GetOverdue()))
+		wake.Sleep(ctx, paidAt-now-summonsBurst)
+		tell(word{AttendResponse: summons, node: node})
+	}
+}

@@ -1,0 +1,67 @@
+package mux
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/silence"
+)
+
+const (
+	// receiptWait lets the slowest link earn a receipt.
+	receiptWait = 5 * time.Second
+	// A link may be slowdown times as slow as it has been at its best.
+	slowdown = 4
+)
+
+// awaited is the answers that a server owes. A ping waits behind the requests, so they get time to cross the link.
+type awaited struct {
+	*silence.Watch
+	// bytes counts the requests'. fastest is the most a second at which one was answered, since the last silence.
+	bytes, fastest atomic.Int64
+}
+
+func (t *Transport) newAwaited() *awaited {
+	a := new(awaited)
+	a.Watch = silence.New(silence.Config{Probe: t.ping, Excused: a.mayBeCrossing, Judged: func() {
+		if a.Silent() && t.config.Silent != nil {
+			a.fastest.Store(0)
+			t.config.Silent()
+		}
+	}})
+	return a
+}
+
+func (a *awaited) mayBeCrossing(silence time.Duration) bool {
+	rate := max(slowestBytes, a.fastest.Load()/slowdown)
+	return silence < receiptWait && silence.Seconds()*float64(rate) < float64(a.bytes.Load())
+}
+
+// Await says that the server owes an answer to so many bytes, until done is called. Meanwhile its silence is judged,
+// even if the connection is yet to be made.
+func (t *Transport) Await(bytes int) (done func(answered bool)) {
+	a, began := t.awaited, time.Now()
+	a.bytes.Add(int64(bytes))
+	over := a.Await(began)
+	return func(answered bool) {
+		over()
+		a.bytes.Add(-int64(bytes))
+		if answered {
+			took := max(time.Since(began), time.Microsecond)
+			a.fastest.Store(max(a.fastest.Load(), int64(float64(bytes)/took.Seconds())))
+		}
+	}
+}
+
+// Silent reports whether the server has been found silent on the present connection, and not been heard since.
+func (t *Transport) Silent() bool { return t.awaited.Silent() }
+
+// Succeed is silence.Watch.Succeed.
+func (t *Transport) Succeed(silent *Transport) { t.awaited.Succeed(silent.awaited.Watch) }
+
+// ping does nothing during a dial, whose end is then the echo.
+func (t *Transport) ping() {
+	if c := t.open.Load(); c != nil {
+		c.send(0, kindPing, nil)
+	}
+}

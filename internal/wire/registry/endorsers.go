@@ -1,0 +1,127 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/internal/wire/member"
+)
+
+const (
+	// EndorserRules is the first version of the rules that admits a newcomer on other members' word.
+	EndorserRules = 5
+
+	mostEndorsers = 32
+)
+
+// Endorsers are the members on whose word a ledger admits a newcomer (R20). That saves its admin a command for each.
+// There are none until the admin names some, since whoever has enough of their record keys can then give the ledger a
+// peer. Name them where a few members vet newcomers for all. See journal/endorsements.md.
+type Endorsers struct {
+	Members []string `json:"members,omitempty"`
+	// Need is how many of them must agree.
+	Need int `json:"need,omitempty"`
+	// Accept is what the ledger accepts from such a newcomer.
+	Accept Terms `json:"accept,omitzero"`
+}
+
+func (r *Registry) setEndorsers(e Endorsers) error {
+	if len(e.Members) == 0 && e.Need == 0 {
+		r.Endorsers = Endorsers{}
+		return nil
+	}
+	if len(e.Members) > mostEndorsers {
+		return fmt.Errorf("a ledger may name %d endorsers", mostEndorsers)
+	}
+	if e.Need < 1 || e.Need > len(e.Members) {
+		return fmt.Errorf("between 1 and %d of these endorsers must be needed, not %d", len(e.Members), e.Need)
+	}
+	for i, name := range e.Members {
+		if r.Member(name) == nil || r.Peer(name) == nil {
+			return fmt.Errorf("%.80q is not a peer whose record is approved", name)
+		}
+		if slices.Contains(e.Members[:i], name) {
+			return fmt.Errorf("endorser %s is named twice", name)
+		}
+	}
+	r.Endorsers = e
+	return e.Accept.Validate()
+}
+
+// Unheeded says why an endorser's word does not count at present, or "" if it does.
+func (r *Registry) Unheeded(endorser string, frozen func(peer string) bool) string {
+	switch record := r.Member(endorser); {
+	case record == nil:
+		return "dropped"
+	case record.Standing != member.Active:
+		return record.Standing.String()
+	case r.Suspended(endorser):
+		return "suspended"
+	case frozen(endorser):
+		return "frozen"
+	}
+	return ""
+}
+
+// Endorsed lists the newcomers on whom enough endorsers agree, each with the latest of its records that they have.
+func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed []member.Endorsement) {
+	var names []string
+	given := map[string][]member.Endorsement{}
+	for _, endorser := range r.Endorsers.Members {
+		if r.Unheeded(endorser, frozen) != "" {
+			continue
+		}
+		for _, e := range r.Member(endorser).Appendix().Endorsements {
+			if name := e.Record.Name; e.Stands(nowMs) && r.Peer(name) == nil {
+				names, given[name] = append(names, name), append(given[name], e)
+			}
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if e, found := agreement(given[name], r.Endorsers.Need); found && e.Record.Standing == member.Active {
+			agreed = append(agreed, e)
+		}
+	}
+	return agreed
+}
+
+// agreement finds none if two different parties each have enough endorsements under one name.
+func agreement(given []member.Endorsement, need int) (best member.Endorsement, found bool) {
+	for _, e := range given {
+		backers := 0
+		for _, other := range given {
+			// Only endorsers vouch for a first record, which has no signature.
+			if sameParty(e, other) && (e.Record.Number > 0 || slices.Equal(e.Record.Encode(), other.Record.Encode())) {
+				backers++
+			}
+		}
+		switch {
+		case backers < need:
+		case found && !sameParty(e, best):
+			return member.Endorsement{}, false
+		case (!found || e.Record.Number > best.Record.Number) && (e.Record.Number == 0 || e.Record.Verify() == nil):
+			best, found = e, true
+		}
+	}
+	return best, found
+}
+
+func sameParty(a, b member.Endorsement) bool {
+	return a.Record.Key == b.Record.Key && a.Root.Equal(b.Root) && a.Accepts == b.Accepts
+}
+
+// CheckUnknown returns an error if the ledger has or had a party of this name, or one whose processes it could name.
+// Only the admin can bring such a one in.
+func (r *Registry) CheckUnknown(ledger, name string) error {
+	clashes := func(other string) bool { return other == name || member.Owns(name, other) || member.Owns(other, name) }
+	if clashes(ledger) ||
+		slices.ContainsFunc(r.Peers, func(p Peer) bool { return clashes(p.Name) }) ||
+		slices.ContainsFunc(r.Members, func(m *member.Record) bool { return clashes(m.Name) }) ||
+		slices.ContainsFunc(slices.Concat(r.Relays, r.Gateways, r.Dropped),
+			func(n Node) bool { return clashes(n.Name) }) {
+		return errors.New("the ledger knows that name already")
+	}
+	return nil
+}

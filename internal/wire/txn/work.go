@@ -1,0 +1,139 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
+)
+
+const (
+	// WorkRules is the first version of the rules that has Ballot and the later kinds.
+	WorkRules = 5
+	// BallotVotes is the most votes in a Ballot. Keeping a vote costs far less than deciding its call.
+	BallotVotes = 16
+	// SwampedEvery is how often a gateway says that a worker is Swamped.
+	SwampedEvery = time.Second
+	// SwampedFor is how long the ledger believes that, with a block more.
+	SwampedFor = 3 * time.Second
+)
+
+// Rules is the first version of the rules that has the operation.
+func (op *Op) Rules() uint32 {
+	if op.Long || op.Kind >= Complete {
+		return LongRules
+	}
+	if op.Kind >= Ballot {
+		return WorkRules
+	}
+	if op.InSeries() {
+		return SeriesRules
+	}
+	return 0
+}
+
+// Answer is what a vote says of its call.
+type Answer uint8
+
+// The answers.
+const (
+	Refuses Answer = iota
+	Accepts
+	// AcceptsOversized stands for a result that no transaction could hold.
+	AcceptsOversized
+	// Passes is a gateway's, for a call that it did not offer because no vote could have come in time (W4).
+	Passes
+	// Defers leaves a long call pending.
+	Defers
+)
+
+// Cast is one vote.
+type Cast struct {
+	Index  uint64
+	Answer Answer
+	// Result is the call's, or the reason for refusing it.
+	Result []byte
+}
+
+// MaxSize bounds the vote's share of a Ballot's encoding.
+func (c *Cast) MaxSize() int { return 16 + len(c.Result) }
+
+// Cast is the one vote of a Vote.
+func (op *Op) Cast() Cast {
+	switch {
+	case op.Long:
+		return Cast{op.Index, Defers, nil}
+	case !op.Accept:
+		return Cast{op.Index, Refuses, op.Body}
+	case op.Oversized:
+		return Cast{op.Index, AcceptsOversized, op.Body}
+	}
+	return Cast{op.Index, Accepts, op.Body}
+}
+
+func (op *Op) checkWork() error {
+	if op.Timeout < 0 || op.Timeout > limit.Timeout {
+		return errors.New("a call was handed over between 0 and 7 days ago")
+	}
+	if op.Kind == Ballot && (len(op.Votes) == 0 || len(op.Votes) > BallotVotes) {
+		return fmt.Errorf("a ballot has 1 to %d votes", BallotVotes)
+	}
+	for _, vote := range op.Votes {
+		if len(vote.Result) > limit.PayloadBytes {
+			return fmt.Errorf("%d bytes is over the limit of %d for a result", len(vote.Result), limit.PayloadBytes)
+		}
+	}
+	return nil
+}
+
+func (op *Op) appendWork(out []byte) []byte {
+	out = codec.AppendBytes(out, op.Service)
+	if op.Kind == Swamped {
+		return out
+	}
+	if op.Kind == Applied {
+		return codec.AppendBool(codec.AppendUints(out, op.Index), op.Accept)
+	}
+	out = codec.AppendUints(out, op.Round)
+	if op.Kind == Leave {
+		return codec.AppendBool(out, op.Accept)
+	}
+	if op.Kind == Sign {
+		out = codec.AppendBool(appendPeer(out, op.Peer, op.Lane), op.Accept)
+		return codec.AppendUints(out, op.Index, uint64(op.Timeout.Milliseconds()))
+	}
+	if op.Kind == Ballot {
+		out = codec.AppendUints(appendPeer(out, op.Peer, op.Lane), uint64(len(op.Votes)))
+		for _, vote := range op.Votes {
+			out = codec.AppendBytes(codec.AppendUints(out, vote.Index, uint64(vote.Answer)), vote.Result)
+		}
+	}
+	return out
+}
+
+func (op *Op) readWork(r *codec.Reader) {
+	op.Service = r.Text()
+	if op.Kind == Swamped {
+		return
+	}
+	if op.Kind == Applied {
+		op.Index, op.Accept = r.Uint(), r.Bool()
+		return
+	}
+	if op.Round = r.Uint(); op.Kind == Join || op.Kind == Leave {
+		op.Accept = op.Kind == Leave && r.Bool()
+		return
+	}
+	op.Peer, op.Lane = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte()
+	if op.Kind == Sign {
+		op.Accept, op.Index, op.Timeout = r.Bool(), r.Uint(), readTimeout(r)
+		return
+	}
+	op.Votes = make([]Cast, r.UpTo(BallotVotes))
+	for i := range op.Votes {
+		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Defers))), r.Bytes()}
+	}
+}
