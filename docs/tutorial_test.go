@@ -2,6 +2,7 @@
 package docs_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -21,7 +22,9 @@ const patience = 5 * time.Minute
 var (
 	fence = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
 	// These only read, and a person is slow enough to find the call where the page says that it is.
-	watches = regexp.MustCompile(`^\./ferry (trace|doctor)`)
+	watches = regexp.MustCompile(`^(\./ferry (trace|doctor)|cat )`)
+	// These each keep a terminal until the end.
+	stays = regexp.MustCompile(`^\./(ferry up|desk)$`)
 )
 
 // TestTutorial saves each of the page's files and types each of its commands, in an empty directory.
@@ -75,8 +78,8 @@ func (term *terminal) enter(command, want string) {
 	term.Log("$", command)
 	ctx, cancel := context.WithTimeout(term.Context(), patience)
 	defer cancel()
-	if command == "./ferry up" {
-		term.up(ctx, want)
+	if stays.MatchString(command) {
+		term.leaveRunning(ctx, command, want)
 		return
 	}
 	wantCode := 0
@@ -99,28 +102,28 @@ func (term *terminal) enter(command, want string) {
 	}
 }
 
-// up is the first terminal: it runs until the test ends, and must then stop cleanly on Ctrl-C.
-func (term *terminal) up(ctx context.Context, want string) {
+// leaveRunning runs a command until the test ends, when it must stop cleanly on Ctrl-C.
+func (term *terminal) leaveRunning(ctx context.Context, command, want string) {
 	screen, err := os.Create(filepath.Join(term.TempDir(), "screen"))
 	must(term.T, err)
 	defer screen.Close()
-	cmd := term.shell(context.Background(), "exec ./ferry up")
+	cmd := term.shell(context.Background(), "exec "+command)
 	cmd.Stdout, cmd.Stderr = screen, screen
 	must(term.T, cmd.Start())
 	term.Cleanup(func() {
 		_ = cmd.Process.Signal(os.Interrupt) // Wait reports one that has ended
 		if err := cmd.Wait(); err != nil {
-			term.Errorf("ferry up: %v\n%s", err, read(term.T, screen.Name()))
+			term.Errorf("%s: %v\n%s", command, err, read(term.T, screen.Name()))
 		}
 	})
 	for {
 		output := read(term.T, screen.Name())
 		if shows(output, want) {
-			term.console = regexp.MustCompile(`http://\S+`).FindString(output)
+			term.console = cmp.Or(term.console, regexp.MustCompile(`http://\S+`).FindString(output))
 			return
 		}
 		if ctx.Err() != nil || strings.Contains(output, "error:") || strings.HasSuffix(output, "everything.\n") {
-			term.Fatalf("ferry up printed:\n%s\nThe page has:\n%s", output, want)
+			term.Fatalf("%s printed:\n%s\nThe page has:\n%s", command, output, want)
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
