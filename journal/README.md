@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision or [one bug](#bugs): the problem, what was tried with its numbers, and what failed. An entry
+Each entry records one design decision or [one bug](bugs/README.md): the problem, what was tried with its numbers, and what failed. An entry
 describes the code and the figures of its day. The [manual](../README.md#manual) describes the present, and the designs that lost are in
 [`experiments/`](../experiments).
 
@@ -26,6 +26,21 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [retries](retries.md): how retries share a limited service's runs.
 - [two-times](two-times.md): a ledger that is ahead keeps two times.
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
+- [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
+- [route-features](route-features.md): how a ledger learns which messages a peer reads.
+- [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.
+- [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.
+- [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
+- [crews](crews.md): copies of a worker share a service's pairs.
+- [passes](passes.md): how a worker's backlog drains while its calls expire.
+- [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
+- [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
+- [sealing-ahead](sealing-ahead.md): why receipts waited behind a backlog, and how a source paces itself by its peer's acks.
+- [handlers-quota](handlers-quota.md): a fixed quota for handlers' calls, against waiting and against a plain quota.
+- [inbox-room](inbox-room.md): one allowance for all inboxes, and terms that travel on the route.
+- [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
+- [unused-routes](unused-routes.md): why a rotation still goes to every peer.
+- [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 
 ## Ledgers
 
@@ -49,6 +64,16 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cosmos](cosmos.md): a Cosmos SDK chain as a ledger.
 - [builds-that-differ](builds-that-differ.md): two builds that disagreed on one block.
 - [evm](evm.md): what stands in an EVM ledger's way.
+- [generations](generations.md): a recovery names its block, and leaves every other history's votes, blocks and nodes behind.
+- [cold-starts](cold-starts.md): whom a starting node asks and waits for.
+- [light-client](light-client.md): readers count the keys of a set that is shown to be in office, and their trust expires.
+- [cosmos-light-client](cosmos-light-client.md): a Cosmos adapter believes only what its chain proves.
+- [live-nodes](live-nodes.md): changing the list of nodes while they run.
+- [blocks-on-demand](blocks-on-demand.md): a block's interval becomes a budget, and an idle ledger makes none.
+- [idle-cost](idle-cost.md): what a process does while nothing waits.
+- [quiet-memory](quiet-memory.md): what a quiet node holds.
+- [silent-machines](silent-machines.md): judging silence by round trips.
+- [short-of-cpu](short-of-cpu.md): what fed on itself when CPU was short.
 
 ## Storage
 
@@ -63,6 +88,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [archive-trust](archive-trust.md): whom a node believes about the archive.
 - [opening-a-store](opening-a-store.md): check first, and only then change.
 - [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
+- [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
+- [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
 
 ## Relays and links
 
@@ -80,6 +107,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [large-sets](large-sets.md): what grows with the square of the validators.
 - [slow-links](slow-links.md): silence in place of deadlines, and turns for repeated reads.
 - [callers-accounts](callers-accounts.md): what each caller may hold of a node's memory.
+- [relays-on-demand](relays-on-demand.md): teams, roll calls and summonses in place of the sweep.
 
 ## Gateways
 
@@ -92,6 +120,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [sender-order](sender-order.md): a Sender's order, when a key has a call already.
 - [offer-window](offer-window.md): pacing a worker that has many pairs.
 - [standby](standby.md): when a second copy of a worker takes over.
+- [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
+- [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
 
 ## Operating
 
@@ -102,6 +132,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [admin-changes](admin-changes.md): an admin's changes, beside a liar.
 - [caveats](caveats.md): warnings in the manual that became fixes, and those that stay.
 - [read-only-keys](read-only-keys.md): where a node writes when its keys are read-only.
+- [withheld-archive](withheld-archive.md): a new node learns where the archive is from its siblings, and strangers do not.
+- [manual](manual.md): the manual's words, and what it leaves out.
+- [endorsements](endorsements.md): admitting newcomers on other members' word, and fingerprints that last.
 
 ## Testing and measuring
 
@@ -115,331 +148,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [baseline](baseline.md): the first full run, and where its time went.
 - [separate-machines](separate-machines.md): where relays stand, and what more hosts buy.
 - [first-release-figures](first-release-figures.md): the first release's figures.
+- [rules-5-figures](rules-5-figures.md): patch day against the last release, with quicker restarts and a costlier calm.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
 - [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.
-
-## Bugs
-
-Each entry says who found one bug, how it showed, its cause, the fix with its cost, and the test. The testers were models.
-
-- [abandoned-retire-is-invisible-to-doctor](bug-abandoned-retire-is-invisible-to-doctor.md): `doctor` missed a member that had begun to retire.
-- [absent-spares-keep-ledger-halted](bug-absent-spares-keep-ledger-halted.md): Three validators of four stayed halted for want of their spares.
-- [adapter-keeps-its-key-in-force](bug-adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
-- [admin-change-on-a-full-disk](bug-admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
-- [admin-command-under-sudo](bug-admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
-- [app-mempool-and-full-block-halt-the-chain](bug-app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
-- [app-mempool-fills-full-nodes](bug-app-mempool-fills-full-nodes.md): With the SDK's app-side mempool, full nodes filled up.
-- [app-mempool-strands-calls-of-several-adapters](bug-app-mempool-strands-calls-of-several-adapters.md): With the SDK's app-side mempool and three adapters, calls stalled for minutes.
-- [app-without-the-vote-can-be-stopped](bug-app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
-- [approve-revives-a-relay-that-was-shut-out](bug-approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
-- [archive-refuses-true-data](bug-archive-refuses-true-data.md): A false history kept the true data from starting.
-- [attach-step-fails-with-three-adapters](bug-attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
-- [attached-ledger-believes-one-adapter](bug-attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
-- [attached-ledger-cannot-gain-an-adapter](bug-attached-ledger-cannot-gain-an-adapter.md): An attached ledger could not gain an adapter.
-- [audit-counts-payloads-after-their-receipts](bug-audit-counts-payloads-after-their-receipts.md): The audit counted a payload against its window after its receipt had come.
-- [audit-misses-a-full-half](bug-audit-misses-a-full-half.md): The audit filled a caller's half of a route only by chance.
-- [backed-up-watermark-refused](bug-backed-up-watermark-refused.md): A watermark from a backup stopped a simulated ledger that has an archive.
-- [backlog-never-drains-over-slow-link](bug-backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
-- [backup-after-vouch-forks-ledger](bug-backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
-- [backup-from-before-a-vouch-gets-through](bug-backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
-- [backups-lack-the-records](bug-backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
-- [bad-vote-races-with-checked-signatures](bug-bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
-- [booted-ledger-waits-for-peer-that-moved](bug-booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
-- [borrowed-key-hides-a-relay](bug-borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
-- [brief-survey-lags-its-block](bug-brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
-- [busy-chain-strands-calls-in-a-full-nodes-mempool](bug-busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
-- [busy-queries-are-all-answered-too-late](bug-busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
-- [busy-worker-hides-a-stalled-pair](bug-busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
-- [call-backs-deadlock-while-terms-are-raised](bug-call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
-- [calls-that-call-back-deadlock-after-outage](bug-calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
-- [calls-that-turn-slow-stall-a-worker](bug-calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
-- [calls-to-two-ledgers-deadlock](bug-calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
-- [calls-until-omits-end-of-day](bug-calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
-- [cancel-of-an-upgrade-in-force-is-already-so](bug-cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
-- [cancelled-calls-are-read-in-every-block](bug-cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
-- [change-of-nodes-restarts-them-all](bug-change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
-- [checker-misses-a-margin](bug-checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
-- [client-prove-denies-saved-call](bug-client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
-- [clock-excursion-expires-calls-for-hours](bug-clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
-- [clock-jump-before-a-thaw-freezes-again](bug-clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
-- [clock-put-right-in-steps-leaves-its-ledger-ahead](bug-clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
-- [cold-start-with-empty-nodes-deadlocks](bug-cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
-- [command-builds-on-an-earlier-record](bug-command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
-- [corrected-clock-puts-ledger-ahead](bug-corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
-- [cosmos-burst-shuts-out-a-worker](bug-cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
-- [cosmos-worker-gets-no-offers-after-restart](bug-cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
-- [cut-off-gateway-calls-a-valid-token-bad](bug-cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
-- [damaged-block-fails-other-look-ups](bug-damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
-- [damaged-block-hangs-listings](bug-damaged-block-hangs-listings.md): One damaged block hung every listing.
-- [damaged-block-keeps-new-nodes-out](bug-damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
-- [damaged-block-waits-for-spares](bug-damaged-block-waits-for-spares.md): A damaged block kept a new node waiting for spares that were off.
-- [damaged-old-block-stops-ledger](bug-damaged-old-block-stops-ledger.md): One wrong bit in an old block kept a ledger from starting.
-- [damaged-rotation](bug-damaged-rotation.md): One damaged rotation stopped calls, hid later blocks and kept new nodes out.
-- [damaged-runs-deletes-history](bug-damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
-- [damaged-salt-erases-the-log](bug-damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
-- [damaged-secret-is-deleted](bug-damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
-- [dead-peer-blocks-every-pair-of-a-token](bug-dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
-- [deleted-index-forgets-archive](bug-deleted-index-forgets-archive.md): Deleting the index made a node forget where its archive was.
-- [deleted-indexes-believe-earlier-ledger](bug-deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
-- [deleted-indexes-stall-calls](bug-deleted-indexes-stall-calls.md): Three nodes with no index waited for the dead fourth.
-- [deleted-table-goes-unnoticed](bug-deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
-- [disk-error-says-delete-last-signed](bug-disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
-- [distant-gateway-never-ends-a-listing](bug-distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
-- [diverged-validators-all-say-delete](bug-diverged-validators-all-say-delete.md): Every validator advised deleting its data.
-- [doctor-misses-a-new-chain-id](bug-doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
-- [duplicate-is-proposed-in-every-block](bug-duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
-- [eight-slow-callees-get-a-sound-one-refused](bug-eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
-- [empty-node-refuses-the-current-contract](bug-empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
-- [empty-nodes-wait-for-each-other](bug-empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
-- [ended-streams-swamp-their-gateway](bug-ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
-- [example-full-node-stays-behind](bug-example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
-- [export-restart-expires-the-trust-root](bug-export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
-- [export-restart-hides-calls-from-listings](bug-export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
-- [failed-commit-oversells-stock](bug-failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
-- [failed-sync-in-consensus-files](bug-failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
-- [failed-sync-then-restart-loses-ledger](bug-failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
-- [false-blocks-outlive-a-copy-of-the-state](bug-false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
-- [false-decision-passes-for-a-parent](bug-false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
-- [false-history-ends-the-sound-nodes](bug-false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
-- [false-historys-key-outlives-the-thaw](bug-false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
-- [false-node-keeps-three-from-starting](bug-false-node-keeps-three-from-starting.md): One node with a false history kept three sound validators from starting.
-- [false-node-stays-ready](bug-false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
-- [false-precommits-halt-the-true-history](bug-false-precommits-halt-the-true-history.md): A node that returned with a false history's precommits halted the true one.
-- [faltering-ledger-is-refused-as-overload](bug-faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
-- [fetched-file-has-no-archive](bug-fetched-file-has-no-archive.md): A fetched network file had no archive.
-- [few-slow-sends-hold-up-ledger](bug-few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
-- [first-read-passes-over-a-slow-node](bug-first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
-- [first-release-block-on-one-word](bug-first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
-- [forgotten-sessions-lock-out-a-ledger-that-is-ahead](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
-- [former-pin-is-published-last](bug-former-pin-is-published-last.md): A span's former manifest could be published after its new one.
-- [free-handler-gets-long-runs](bug-free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
-- [free-runs-keep-a-workers-runs-short](bug-free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
-- [full-disk-is-taken-for-damage](bug-full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
-- [full-share-refuses-cancels](bug-full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
-- [gateway-does-not-learn-that-the-set-shrank](bug-gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
-- [grown-set-supplies-false-state](bug-grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
-- [handlers-and-queries-that-never-return](bug-handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
-- [handlers-overfill-a-block](bug-handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
-- [handlers-that-send-one-call-deadlock](bug-handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
-- [held-pairs-starve-healthy-pair](bug-held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
-- [held-pairs-take-all-handler-gas](bug-held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
-- [history-is-served-with-a-former-root](bug-history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
-- [hole-fails-later-listings](bug-hole-fails-later-listings.md): A hole failed listings that began long after it.
-- [hole-replaces-a-sound-block](bug-hole-replaces-a-sound-block.md): A hole took the place of a sound block.
-- [hung-archive-blocks-start](bug-hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
-- [hung-archive-stops-live-calls](bug-hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
-- [hung-archive-takes-a-tokens-reads](bug-hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
-- [hung-large-write-goes-unnoticed](bug-hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
-- [hung-peer-is-waited-for-at-every-step](bug-hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
-- [hung-write-holds-the-archiver](bug-hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
-- [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](bug-idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
-- [idle-connections-keep-validators-apart](bug-idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
-- [info-time-falls-back-after-outage](bug-info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
-- [interrupted-gateway-add-cannot-be-repeated](bug-interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
-- [json-offers-outgrow-grpc-limit](bug-json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
-- [kept-pins-leave-a-gap](bug-kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
-- [keyless-client-holds-node-memory](bug-keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
-- [keyless-client-locks-out-relays](bug-keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
-- [killed-peer-forgets-later-blocks](bug-killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
-- [lagging-gateway-keeps-its-streams](bug-lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
-- [lagging-gateway-obeys-a-revoked-token](bug-lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
-- [lagging-spare-keeps-ledger-halted](bug-lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
-- [lanes-starve-a-worker](bug-lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
-- [large-block-never-crosses-slow-link](bug-large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
-- [large-certificates-exhaust-node-memory](bug-large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
-- [large-record-ends-state-sync](bug-large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
-- [large-result-never-crosses-an-apps-slow-link](bug-large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
-- [large-sets-do-not-start](bug-large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
-- [liar-hides-last-block](bug-liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
-- [liar-keeps-a-skip-order](bug-liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
-- [liar-spoils-attestations-after-a-lost-rotation](bug-liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
-- [listing-misses-settled-call](bug-listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
-- [listing-omits-call-that-lookup-showed-settled](bug-listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
-- [lone-node-serves-false-history](bug-lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
-- [long-blocks-make-the-client-resend](bug-long-blocks-make-the-client-resend.md): Long blocks made the Go client resend.
-- [long-keys-save-two-calls-a-block](bug-long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
-- [long-query-key-takes-down-adapters](bug-long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
-- [long-round-trip-keeps-runs-of-one](bug-long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
-- [long-state-key-halts-the-chain](bug-long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
-- [look-up-fails-while-nodes-differ-in-what-they-hold](bug-look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
-- [lost-pins-and-a-hole](bug-lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
-- [lost-span-fails-todays-listing](bug-lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
-- [lying-spare-and-validator-halt-ledger](bug-lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
-- [made-key-reorders-a-sender-before-rules-4](bug-made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
-- [many-relays-exhaust-a-node-together](bug-many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
-- [many-slow-send-floods](bug-many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
-- [many-slow-sends-begin-together](bug-many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
-- [many-slow-services-hold-up-ledger](bug-many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
-- [member-publishes-in-every-block](bug-member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
-- [members-answers-exhaust-admins-memory](bug-members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
-- [members-handovers-exhaust-node-memory](bug-members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
-- [move-drops-recoverable-objects](bug-move-drops-recoverable-objects.md): A move was declared over though an object was missing.
-- [move-from-an-archive-that-is-gone](bug-move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
-- [move-passes-over-bad-objects](bug-move-passes-over-bad-objects.md): A move took a truncated object for a copy.
-- [moved-node-strands-its-gateway](bug-moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
-- [new-chain-id-voids-proofs-of-outcomes](bug-new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
-- [new-node-key-and-no-index-lose-history](bug-new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
-- [new-proofs-need-old-objects](bug-new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
-- [newcomer-by-files-has-other-fingerprints](bug-newcomer-by-files-has-other-fingerprints.md): A newcomer that joined by files showed another fingerprint.
-- [newcomer-has-other-fingerprints](bug-newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
-- [newcomer-shifts-a-founders-phase](bug-newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
-- [node-moves-halt-the-ledger-for-good](bug-node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
-- [node-without-a-seat-cannot-be-removed](bug-node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
-- [old-outage-holds-a-prompt-pair](bug-old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
-- [old-reads-fail-during-a-move](bug-old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
-- [old-watermark-waits-for-every-peer](bug-old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
-- [one-apps-reads-stop-every-app](bug-one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
-- [one-asking-node-stops-ledger](bug-one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
-- [one-full-node-supplies-the-root](bug-one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
-- [one-ledgers-announcement-stops-all-routes](bug-one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
-- [one-ledgers-echo-stops-adoption](bug-one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
-- [one-node-destroys-archived-history](bug-one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
-- [one-of-three-adapters-is-believed-about-records](bug-one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
-- [one-validators-vote-time-spoils-proofs](bug-one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
-- [outage-sheds-quiet-calls](bug-outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
-- [oversized-delivery-takes-the-true-ones-place](bug-oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
-- [oversized-second-vote-overrides-first](bug-oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
-- [patience-never-comes-back](bug-patience-never-comes-back.md): The Go client's patience never came back.
-- [paused-full-node-makes-query-blame-the-contract](bug-paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
-- [paused-gateway-obeys-a-revoked-token](bug-paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
-- [paused-ledgers-silence-prompts](bug-paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
-- [paused-node-makes-query-blame-the-contract](bug-paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
-- [peer-calls-gives-up-on-a-full-pair](bug-peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
-- [power-loss-after-first-start-renames-the-network](bug-power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
-- [program-that-works-before-main-loses-its-queries](bug-program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
-- [put-back-ledger-does-not-ask-a-retired-peer](bug-put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
-- [put-back-ledger-ignores-archive](bug-put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
-- [put-back-ledger-ignores-its-own-trace](bug-put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
-- [put-back-ledger-outruns-paused-peer](bug-put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
-- [put-back-validator-ignores-running-spare](bug-put-back-validator-ignores-running-spare.md): Validators that were put back signed a second history beside a running spare.
-- [python-caller-dies-on-an-outcome](bug-python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
-- [python-worker-cannot-keep-up](bug-python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
-- [queries-of-one-service-stop-every-app](bug-queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
-- [queries-wait-in-no-order](bug-queries-wait-in-no-order.md): Queries waited in no order, and some were never served.
-- [quick-calls-make-a-worker-stall-slow-ones](bug-quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
-- [quiet-route-keeps-old-key](bug-quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
-- [raised-accept-lets-stuck-callee-take-reserve](bug-raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
-- [rare-call-is-refused-beside-many-floods](bug-rare-call-is-refused-beside-many-floods.md): A service's only call was refused beside many floods.
-- [read-gives-up-while-nodes-restart](bug-read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
-- [record-hides-later-blocks-of-another-ledger](bug-record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
-- [record-inflates-relay-memory](bug-record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
-- [record-renames-anothers-relay](bug-record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
-- [record-takes-anothers-key-onto-its-account](bug-record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
-- [refusals-that-hide-a-saved-call](bug-refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
-- [refused-skip-waives-callback-later](bug-refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
-- [relay-reads-exhaust-source-memory](bug-relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
-- [relay-talks-peer-back-to-retired-key](bug-relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
-- [relays-shun-sound-adapters](bug-relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
-- [relays-swamp-ledgers-uplink-for-good](bug-relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
-- [removed-node-counts-as-a-witness](bug-removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
-- [removed-node-gets-new-key-from-spare](bug-removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
-- [repeated-member-add-revives-a-replaced-relay-key](bug-repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
-- [repeated-removals-fail](bug-repeated-removals-fail.md): Repeating a removal failed.
-- [repeated-token-create-destroys-the-secret](bug-repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
-- [replace-seats-a-retired-key](bug-replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
-- [replaced-nodes-forget-a-rewritten-span](bug-replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
-- [replaced-nodes-go-back-to-former-archive](bug-replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
-- [replaced-nodes-lose-what-the-archive-lost](bug-replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
-- [replacement-node-never-learns-of-the-archive](bug-replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
-- [replayed-precommits-hold-a-validator](bug-replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
-- [resend-after-a-failover-reorders-a-sender](bug-resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
-- [restart-forgets-proof-of-later-block](bug-restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
-- [restart-spends-the-vouch-of-a-restored-node](bug-restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
-- [restart-with-one-down-silences-ledger](bug-restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.
-- [restarted-gateway-denies-call-behind-a-lagging-adapter](bug-restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
-- [restarted-gateway-denies-saved-call](bug-restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
-- [restarted-gateway-is-swamped-by-its-streams](bug-restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
-- [restarts-keep-checkpoints-from-ever-running](bug-restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
-- [restore-fills-a-gap-from-one-copy](bug-restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
-- [restore-halts-on-a-precommitted-block](bug-restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
-- [restore-ignores-the-trace](bug-restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
-- [restore-lacks-an-attestation-after-a-catch-up](bug-restore-lacks-an-attestation-after-a-catch-up.md): A restore cannot fill a gap from the log of a node that had just caught up.
-- [restore-mends-nothing-in-the-last-file](bug-restore-mends-nothing-in-the-last-file.md): `restore` mended nothing in the history's last file.
-- [restore-misses-blocks-after-rotation](bug-restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
-- [restore-passes-over-unreadable-archive](bug-restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
-- [restore-refuses-read-only-backup](bug-restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
-- [restore-spreads-a-damaged-block](bug-restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
-- [restore-takes-data-without-its-history](bug-restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
-- [restore-takes-data-without-its-votes](bug-restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
-- [restored-callers-call-is-never-offered](bug-restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
-- [restored-validator-votes-twice-under-rules-2](bug-restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
-- [resume-strands-calls-to-a-retired-peer](bug-resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
-- [retried-approve-trusts-retired-validators](bug-retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
-- [returning-node-waits-for-each-span](bug-returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
-- [revoked-token-reads-with-a-late-body](bug-revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
-- [rotations-outgrow-small-terms](bug-rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
-- [search-and-archiver-wait-for-each-other](bug-search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
-- [second-adapter-locks-its-ledger](bug-second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
-- [second-copy-stalls-calls-near-the-limit](bug-second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
-- [second-copy-starves-a-slow-call-among-quick-ones](bug-second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
-- [second-copy-starves-slow-calls](bug-second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
-- [second-release-node-panics-after-upgrade](bug-second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
-- [sender-overruns-intake-rate](bug-sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
-- [sender-resend-reorders-calls](bug-sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
-- [seven-of-ten-validators-stay-halted](bug-seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
-- [shared-full-node-supplies-a-root](bug-shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
-- [shared-reads-slow-a-lone-stream](bug-shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
-- [short-false-history-halts-the-true-one](bug-short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
-- [shrunk-set-leaves-a-spare-uncounted](bug-shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
-- [simulated-rotate-takes-a-key-that-nobody-holds](bug-simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
-- [simulation-reads-the-real-thread](bug-simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
-- [skip-is-accepted-after-handler-ran](bug-skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
-- [skip-reports-another-handler](bug-skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.
-- [skip-with-a-high-height-is-denied](bug-skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
-- [slow-archive-fails-every-look-up](bug-slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
-- [slow-callbacks-make-an-outage-an-overload](bug-slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload (open).
-- [slow-callee-is-throttled-without-load](bug-slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
-- [slow-directory-fills-with-parts](bug-slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
-- [slow-finality-leaves-a-worker-idle](bug-slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
-- [slow-finality-never-answers](bug-slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
-- [slow-full-node-makes-query-blame-the-contract](bug-slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
-- [slow-node-gives-a-worker-no-offers](bug-slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
-- [slow-proxy-breaks-a-moving-link](bug-slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
-- [slow-send-flood-starves-a-quiet-service](bug-slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
-- [slow-worker-gets-healthy-pair-refused](bug-slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
-- [spare-cannot-be-removed-while-a-validator-is-down](bug-spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
-- [spares-that-are-off-keep-a-validator-from-its-pins](bug-spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
-- [standby-never-takes-over-from-expiring-calls](bug-standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
-- [standing-queue-is-never-limited](bug-standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
-- [starved-machine-misjudges-handlers](bug-starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
-- [starved-network-does-not-catch-up](bug-starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
-- [state-copy-starts-over](bug-state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
-- [stranger-keeps-member-fetch-out](bug-stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
-- [stream-with-a-new-token-is-cut](bug-stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
-- [strict-after-never-follows-a-first-call](bug-strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
-- [stuck-callbacks-fill-the-reserve](bug-stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
-- [stuck-callee-fills-the-waitlist](bug-stuck-callee-fills-the-waitlist.md): A stuck callee took the whole waitlist, and healthy pairs deadlocked.
-- [stuck-driver-goes-unnoticed](bug-stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
-- [stuck-send-with-nul-key-cannot-be-skipped](bug-stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
-- [surveying-relay-holds-off-prompts](bug-surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
-- [tests-that-failed-now-and-then](bug-tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
-- [thaw-needs-the-archive](bug-thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
-- [three-of-ten-vouch-for-a-false-span](bug-three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
-- [trace-takes-a-mistyped-service-for-an-unsaved-call](bug-trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
-- [true-copy-with-no-summary-is-called-wrong](bug-true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
-- [true-data-makes-no-block](bug-true-data-makes-no-block.md): A ledger whose true data was put back made no block.
-- [two-messages-are-unavailable](bug-two-messages-are-unavailable.md): A unary request with two messages was told to retry.
-- [two-senders-of-one-key](bug-two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
-- [two-short-outages-are-refused-as-overload](bug-two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
-- [two-slow-ledgers-delay-takeover-elsewhere](bug-two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
-- [unanswered-call-puts-off-a-takeover](bug-unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
-- [unchecked-seam-stops-live-calls](bug-unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
-- [uneven-calls-get-long-runs](bug-uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
-- [unproved-copy-is-called-lost](bug-unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
-- [unread-refusals-exhaust-memory](bug-unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
-- [unreadable-key-file-keeps-gateways-out](bug-unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
-- [up-restarts-a-removed-gateway](bug-up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
-- [up-stops-the-ledger-after-a-relay-is-replaced](bug-up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
-- [upgrade-says-already-so](bug-upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
-- [validator-names-a-silent-node-as-holder](bug-validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
-- [validator-that-missed-a-handover-stays-out](bug-validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
-- [varying-round-trips-keep-runs-short](bug-varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
-- [verify-confirms-forged-time](bug-verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
-- [verify-prints-another-ledgers-name](bug-verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
-- [verify-trusts-retired-after-rotating-back](bug-verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
-- [verify-trusts-retired-keys-at-a-peer](bug-verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
-- [vouch-fails-on-a-ledger-that-is-ahead](bug-vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
-- [waiting-gateway-exits-when-added](bug-waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
-- [woken-gateway-offers-calls-to-a-revoked-token](bug-woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
-- [worker-never-recovers-from-backlog](bug-worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
-- [wrong-clock-stalls-a-workers-pair](bug-wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.

@@ -27,7 +27,7 @@ only once a third node is out of the admin's reach.
 
 The first thought was that proofs of possession would settle it. They do not: a node can prove that it has a key, but never that it
 has no other, and the evicted node wants to deny its own. So a seat belongs to the replaced node when no *other* node proves it.
-A validator that is down looks exactly like a dead spare beside a lying validator, so the admin [notes the proofs that it has seen](bug-spare-cannot-be-removed-while-a-validator-is-down.md).
+A validator that is down looks exactly like a dead spare beside a lying validator, so the admin [notes the proofs that it has seen](bugs/spare-cannot-be-removed-while-a-validator-is-down.md).
 
 A proof signs the holder's TLS key and no challenge, so a node makes it once, and no other node can repeat it. Validators get the
 proofs in each other's reports, and check them only while a rotation waits.

@@ -1,5 +1,7 @@
 # Whom a node believes about the archive
 
+[The catalog](catalog.md) has since replaced this design.
+
 ## The problem
 
 Every node could write the archive and open all of it. Reproductions against the second release showed what followed:

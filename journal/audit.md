@@ -399,16 +399,16 @@ One run each unless said, at 05a96a7. Until 596c80e queries ran in child process
 | Schedule | Calls | Result |
 |---|---|---|
 | `--liars`, `--snapshots`, `--bad-disks`, `--bucket` | 269,573; 273,171; 249,057; 281,751 | Passed. |
-| `--overload` | 276,521 | No promise broken, but failed: no gateway came to call its ledger overloaded. [Earlier runs](bug-standing-queue-is-never-limited.md) passed three of six. |
+| `--overload` | 276,521 | No promise broken, but failed: no gateway came to call its ledger overloaded. [Earlier runs](bugs/standing-queue-is-never-limited.md) passed three of six. |
 | `--upgrade` | 262,534 | A first run could not start, for a service that the released plan lacked. The second failed: both CometBFT ledgers were silent for over 30 s after a power loss in mixed builds. That fits the wait under rules 2 that closed the double vote. |
-| none, twice; `--aimed` | 617,759; 532,032; 517,440 | Failed: the books could not be read back in time, so most checks had nothing to go by. That was seen in the first two, and the third fails the same checks. [The child processes were undone](bug-handlers-and-queries-that-never-return.md). |
+| none, twice; `--aimed` | 617,759; 532,032; 517,440 | Failed: the books could not be read back in time, so most checks had nothing to go by. That was seen in the first two, and the third fails the same checks. [The child processes were undone](bugs/handlers-and-queries-that-never-return.md). |
 | none, on an idle machine, at 8b3b6b9 | 658,496 | The books were read. Failed on P4, R3, R4 and R5, with calls that expired or stalled without cause in block time. |
 | `--aimed`, at 596c80e, with queries in the node again, beside CI | 941,652 | Passed. |
 | none, likewise | 658,423 | The books were read. Failed on the same four promises. |
 
 In both of those failures P1 to P3 held, and every example that was kept has `sim-1` at one end. Its clock is a minute behind for 24 s. The jump back to the right time then left its block time
 43 s ahead. Under R24 each end shows a deadline in its own block time, so the two differ, while the judge wants them equal and compares the source's with the destination's block time.
-That fits the examples of P4, R3 and R4. [The product and the judge have both changed since](bug-corrected-clock-puts-ledger-ahead.md).
+That fits the examples of P4, R3 and R4. [The product and the judge have both changed since](bugs/corrected-clock-puts-ledger-ahead.md).
 
 An independent reader, a model, also found the judge's check of long stalls unsound: it takes a pair's head to be tried in every block. That may explain one earlier failure of `--overload` on R5, and clears no broker.
 
@@ -426,9 +426,9 @@ Three runs at a time, on 32 cores that others kept busy. Load is the five-minute
 | `--collect` | `409a5d4` | 85 | 657,067 | Failed on R8 alone. |
 | `--overload` | `cc70a3a` | 276 | 149,473 | Failed: a silence of 20 s. |
 | `--overload` | `b85bc2b` | 223 | 222,601 | Passed. |
-| `--overload`, [with its third peak](bug-standing-queue-is-never-limited.md) | `2a55492`; `409a5d4` | 227; 166 | 302,434; 342,804 | Passed twice. |
+| `--overload`, [with its third peak](bugs/standing-queue-is-never-limited.md) | `2a55492`; `409a5d4` | 227; 166 | 302,434; 342,804 | Passed twice. |
 | `--upgrade`, from `f61d537` | `b85bc2b` | 277 | 237,307 | Passed. |
-| `--upgrade-second` | `e24091d` | 254 | 259,041 | Failed only on [the known wait](bug-restored-validator-votes-twice-under-rules-2.md), of 33 and 34 s. Nobody voted twice. |
+| `--upgrade-second` | `e24091d` | 254 | 259,041 | Failed only on [the known wait](bugs/restored-validator-votes-twice-under-rules-2.md), of 33 and 34 s. Nobody voted twice. |
 | `--uneven` | `946d95a` | 179 | 201,370 | Passed. |
 | `--disks` | `cc70a3a`; `1e7a54c` | 219; 267 | 324,317; 275,935 | Failed twice, on silences of up to 20 and 29 s. |
 | `--disks` | `409a5d4` | 137 | 347,977 | Passed. |
@@ -471,14 +471,14 @@ Each run had four cores to itself, unless it says eight. Every run is listed, in
 | `--snapshots` | `26b3173`; `2618186` | 272,628; 271,276 | Passed twice. | 20 and 26 of 120 s |
 | `--aimed` | `9de62a8` | 943,309 | Passed. | 71 of 120 s |
 | `--bad-disks` | `9de62a8` | 248,970 | Passed. | 21 of 120 s |
-| `--bucket` | `9de62a8` | 281,664 | **Failed: [both CometBFT ledgers lost old blocks](bug-replaced-nodes-lose-what-the-archive-lost.md).** | Never ended |
+| `--bucket` | `9de62a8` | 281,664 | **Failed: [both CometBFT ledgers lost old blocks](bugs/replaced-nodes-lose-what-the-archive-lost.md).** | Never ended |
 | `--bucket` | `e7641bc` with the fix; `2618186` | 281,517; 281,526 | Passed twice. | 20 and 23 of 120 s |
 | `--upgrade` | `9de62a8`; `2618186` | 263,388; 263,446 | Passed twice. | 23 of 120 s in both |
 | `--uneven` | `9de62a8` | 201,429 | Passed. | 19 of 120 s |
 | `--skip-syncs` | `9de62a8` | | Failed, as it must: `sim-0` refused its damaged log. | |
 | `--skip-block-syncs` | `abe0962` | | Failed, as it must: both CometBFT ledgers halted. | |
 
-- **R8.** [The judge was wrong](bug-audit-counts-payloads-after-their-receipts.md), and now dates receipts. The old check also passes the histories of the three later default runs and of `--collect`. So these runs did not meet
+- **R8.** [The judge was wrong](bugs/audit-counts-payloads-after-their-receipts.md), and now dates receipts. The old check also passes the histories of the three later default runs and of `--collect`. So these runs did not meet
   the case that it misjudged, which only its test and the earlier traces show.
 - **The last reading** held, with 1,308,499 listed calls in 41 s. Neither it nor its limit was changed, and it was not timed against `f61d537`.
 - **The load.** Four cores were about 80% busy between peaks. `--large-blocks` saved under half of what it has on an idle machine, and four of the five runs of the default faults 11 to 17% less.

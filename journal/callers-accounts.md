@@ -14,5 +14,5 @@ added later, and both formats.
 
 Pongs and refusals belong to no call. A connection's reader stops once 16 KiB of them are unread.
 
-A stranger's call is cut short only by a flood that turns the whole account over while it lasts. [Going by bytes](bug-stranger-keeps-member-fetch-out.md) was worse.
-Over HTTP [the refund waits for the stream to close](bug-unread-refusals-exhaust-memory.md), and a gateway charges requests without a token too.
+A stranger's call is cut short only by a flood that turns the whole account over while it lasts. [Going by bytes](bugs/stranger-keeps-member-fetch-out.md) was worse.
+Over HTTP [the refund waits for the stream to close](bugs/unread-refusals-exhaust-memory.md), and a gateway charges requests without a token too.

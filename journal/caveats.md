@@ -6,7 +6,7 @@ without it. The options were compared by what they let happen, and none was time
 **A Query that overflows its stack.** A run was named in a file only after 100 ms, and only the last name was kept. Now each run's goroutine
 has a label, which the runtime prints in its crash report, so nothing is written and no run beside it is blamed. Naming every run for a minute,
 as [block handlers](skipping.md) do, costs one more death and cannot tell concurrent runs apart. Refusing inputs alone is no bound, since a caller
-can vary them, so the second shuts the service's Query. All of that has since given way to [a second process](bug-handlers-and-queries-that-never-return.md).
+can vary them, so the second shuts the service's Query. All of that has since given way to [a second process](bugs/handlers-and-queries-that-never-return.md).
 
 **`peer raise --send`.** The command now asks the peer's nodes. They answer anyone, since the first terms are public too, and a network
 without records has no key by which a peer would know the asker. Letting terms fall would not unsend what was sealed. The check with both admin keys is gone.

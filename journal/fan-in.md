@@ -1,5 +1,7 @@
 # A peer that falls behind
 
+This now applies only to a peer that [states no backlog](stated-backlogs.md).
+
 ## The problem
 
 In `fan-in.toml` twelve sources send 30,000 calls/s to a hub that decides 20,000. Their windows are sized for an outage, so nothing

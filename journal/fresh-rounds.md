@@ -52,7 +52,7 @@ other, and both had forgotten. Everyone reported, nobody held a vote, and both v
 
 Whether peers skip was first a field of their reports, so a liar could have brought the shortcut back by denying it. It now follows from the ledger's rules.
 Nodes of the second release skip no round, so under rules 2 a node syncs as before. It kept the shortcut there too, until a tester
-[showed the double vote](bug-restored-validator-votes-twice-under-rules-2.md). A ledger that needs such a node and a restarted one waits for the rest of the upgrade.
+[showed the double vote](bugs/restored-validator-votes-twice-under-rules-2.md). A ledger that needs such a node and a restarted one waits for the rest of the upgrade.
 
 ## Figures
 

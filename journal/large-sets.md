@@ -111,4 +111,4 @@ In 500 seeds it had 3,085 collectors, of which 81 died and 86 lied.
 An empty block costs each of four validators about 5 ms on this machine: 30% in the scheduler and the runtime's monitor, 14% in CometBFT's goroutine, and 13% on
 the links. Nothing in it stands out but the second thread, which [was tried](wake-ups.md). Reports and pings still go from all to all, and are most of a collected set's writes.
 
-Two ledgers of 64 did not start within three minutes on the six cores. [They do now.](bug-large-sets-do-not-start.md)
+Two ledgers of 64 did not start within three minutes on the six cores. [They do now.](bugs/large-sets-do-not-start.md)

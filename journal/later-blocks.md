@@ -1,5 +1,7 @@
 # Finding out that the ledger has gone on
 
+Whom a node asks and waits for, and where handovers are left, have since [changed](cold-starts.md). The test of a proof has not.
+
 ## The problem
 
 The watermark guards against old data only while it is itself new. With two of four machines put back to snapshots, three nodes answered from block 8

@@ -50,4 +50,4 @@ All 35,499 calls that were saved were executed once, on 3,660 routes. The slowes
 
 - Nothing limits how often an approved member publishes. Each record rewrites its peers' registries, once a block at most.
   Suspending that member stops it.
-- Nodes start afresh within one poll of each other, [not in turn](bug-change-of-nodes-restarts-them-all.md).
+- Nodes start afresh within one poll of each other, [not in turn](bugs/change-of-nodes-restarts-them-all.md). They have since come to [follow the list as they run](live-nodes.md).

@@ -1,5 +1,7 @@
 # What a node keeps of archived blocks, and when it lets go of them
 
+[The catalog](catalog.md) has since replaced this design.
+
 The index was called disposable, and held the spans' digests and keys, the proofs that open calls need, and the archive's place. They are now
 in a second table, `pins/`, which the same code opens. Each start copies into it what an earlier release left in the index and it lacks. Nothing is
 written back: the earlier release takes later spans from its siblings or the archive, as it did after a crash.

@@ -1,5 +1,7 @@
 # Refusing early, wherever the shortage is
 
+The gateway now goes by [stated backlogs](stated-backlogs.md).
+
 ## The problem
 
 In `growth.toml` saved calls waited up to 99 s while 11% were refused, and in `wide-comet.toml` up to 70 s. Two mechanisms should

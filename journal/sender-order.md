@@ -18,10 +18,10 @@ became of the calls before it. The client cannot tell such a key by itself, sinc
 From rules 4 a key's record keeps 8 bytes of the hash of the `after` that its call was saved with. A *strict* `after` is that hash and the key. If it is met, the call before was saved with a strict
 `after` that was met, and so on back to a call whose predecessors the client knows to be saved. The induction holds whichever process saved each call.
 
-It travels in the field that exists, under a prefix that no key can have, and [a long key goes by its hash](bug-long-keys-save-two-calls-a-block.md). So old gateways carry it, and older rules refuse it as unmet, which is safe. A refused follower is sent again when the calls before it
+It travels in the field that exists, under a prefix that no key can have, and [a long key goes by its hash](bugs/long-keys-save-two-calls-a-block.md). So old gateways carry it, and older rules refuse it as unmet, which is safe. A refused follower is sent again when the calls before it
 have their answers, and names none of them then. That one path serves a used key and older rules. Such a refusal shrinks the chain's window as backpressure does.
 
 Under older rules that is two calls for each wait for finality, which no client can better: a call names one key, and only the first unanswered one is sure to be saved in its turn. Keys that
-the client makes were at first exempt, and [that broke the order](bug-made-key-reorders-a-sender-before-rules-4.md).
+the client makes were at first exempt, and [that broke the order](bugs/made-key-reorders-a-sender-before-rules-4.md).
 
 The cost is 8 bytes in the record of each key that names an `after`, and one more wait for finality where a new key follows a used one.

@@ -46,7 +46,7 @@ ready pairs instead, in one rotation, which [starves those](retries.md).
 **A starved machine.** At a load of 130 the audit saw a backlog of quick calls rejected in round after round: the machine's pauses added up to
 the tolerated time, and each rejection threw the work away. Slow runs must now also be half of the time that the trial has lasted, so handlers that
 pass can at most double a block. That was not enough. At a load of 265, with one validator paused, a single node's refusal
-ended two more rounds of a block that already had limits, and the ledger was silent for 20 s where the audit allows 15. So the tolerance was made to grow with the square of the round, and [later of the overruns](bug-starved-machine-misjudges-handlers.md).
+ended two more rounds of a block that already had limits, and the ledger was silent for 20 s where the audit allows 15. So the tolerance was made to grow with the square of the round, and [later of the overruns](bugs/starved-machine-misjudges-handlers.md).
 The price is that a faulty proposer of round 1, given a slow service, wastes 3 s where it wasted 0.75, and so does a service that turns slow just as round 0's proposer is absent. Refusing in round 0 alone would have let it waste any time.
 
 **False limits on `Send`.** With 250 ms blocks on busy hosts, two runs of three refused 1,082 and 80 calls of a quick service. The logs showed overruns, and an overrun

@@ -81,4 +81,4 @@ Most of the copies were adopters': each node lets three rivals in and has a rati
 | An adopter whose copy was wasted stays out for a minute | Not built. The last relay alive would wait that long after one failed read. |
 | The nodes divide the ration and the free rivals | Not built. One faulty relay would again hold an honest one to the ration. |
 
-Behind a proxy, links also [broke while they were moving](bug-slow-proxy-breaks-a-moving-link.md).
+Behind a proxy, links also [broke while they were moving](bugs/slow-proxy-breaks-a-moving-link.md).

@@ -11,7 +11,7 @@ one that is paused, or one that has left a call for a person. Two patches guesse
 | A ballot with no votes, which `Work` sends while its handler is busy | The holder is at work on that pair | is offered only that pair's first call, a few blocks late |
 | Its own, which came too late for a call that is still open | The new holder has that work to do | waits as long again as the call has, and a third of the stall limit or 15 s at most |
 
-A call must also have waited a few blocks, unless one has [ended with no vote](bug-standby-never-takes-over-from-expiring-calls.md) since the holder was last heard.
+A call must also have waited a few blocks, unless one has [ended with no vote](bugs/standby-never-takes-over-from-expiring-calls.md) since the holder was last heard.
 
 The race for the call in hand is what tells a slow call from a handler that hangs, so signs need no bound. The last row is for workers that give no signs. A bid that was offered before
 the gateway knew better is held back there, and is void if the holder goes on.

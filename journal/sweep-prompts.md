@@ -34,5 +34,5 @@ it lagging, which probably explains the rest; it was not traced.
 
 ## What is left
 
-Relays that survey and carry nothing keep the ledgers quiet only if [they are many](bug-surveying-relay-holds-off-prompts.md). A
+Relays that survey and carry nothing keep the ledgers quiet only if [they are many](bugs/surveying-relay-holds-off-prompts.md). A
 ledger cannot tell such a relay from an honest one without reading its peers' cursors, which is the sweep's own job.

@@ -13,12 +13,12 @@ in the future. Every call to it expired, and nothing that waits for time to pass
 
 Only two things compare one ledger's time with another's: a deadline, and a trust root's expiry. They go by the clock, which validators have agreed on anyway as the
 block's stamp. Stall limits, key windows, rates and sessions measure spans on one ledger, so they need only a time that moves. Contracts and statuses show deadlines in block time, and offers by the clock.
-Two more things hold a date from a clock, and were missed at first: [sessions](bug-forgotten-sessions-lock-out-a-ledger-that-is-ahead.md) and [a worker's cutoff](bug-wrong-clock-stalls-a-workers-pair.md).
+Two more things hold a date from a clock, and were missed at first: [sessions](bugs/forgotten-sessions-lock-out-a-ledger-that-is-ahead.md) and [a worker's cutoff](bugs/wrong-clock-stalls-a-workers-pair.md).
 
 **The pace.** At the full pace the ledger would misdate its listings for ever. At half, stall limits would double. Apps date their keys by a reading of block time that they
 carry forward, and a key may be a minute ahead. So at 15/16 a reading lasts a quarter of an hour, and eight hours take five days to lose.
 
-**Two traps.** A clock that was *behind* falls and then jumps ahead, and block time must not follow that jump, so a block that is over 5 s late [counts as one interval](bug-corrected-clock-puts-ledger-ahead.md). And a faulty proposer
+**Two traps.** A clock that was *behind* falls and then jumps ahead, and block time must not follow that jump, so a block that is over 5 s late [counts as one interval](bugs/corrected-clock-puts-ledger-ahead.md). And a faulty proposer
 can move the stamp back by a few seconds, after which the next block would gain them, again and again. So a fall of under 30 s is only waited out, as before.
 
 **Cost.** A ledger that is ahead writes one more record in each block, and its spans last a fifteenth longer.

@@ -1,21 +1,0 @@
-# A clock that is put right in steps leaves its ledger ahead
-
-An independent tester, a model, set a node's clock back a minute, and then corrected it by 4 s at a time. Block time ended 50 s ahead. Calls settled alike at both ends, and the ledger loses that lead at [the usual pace](two-times.md).
-
-Block time ignores a rise of the clock only if that is over 5 s beyond the interval. A smaller one looks just like a late block, and a block has no third time to tell them apart.
-
-**Still open.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
-under one interval only brings the next block sooner, with the very stamp that a sound clock would have given it. No rule on stamps can tell those two apart. In the broker's fixture, with blocks of 1 s paced by the clock:
-
-| | Today | One interval at most |
-|---|---|---|
-| Lead after a minute is put right in steps of 4 s | 55 s | 12 s |
-| In steps of 0.5 s | 52 s | 52 s |
-| Slewed by a twelfth | 14 s | 14 s |
-| What 40 s count as on a ledger that is ahead, with blocks 4 s apart | 37.5 s | 9.4 s |
-
-So it would leave the bug, and make stall limits four times as long on such a ledger. A monotonic time in each block would show steps, but needs a new field on which validators agree, and a slew moves that clock too. That was not built.
-
-**Cost:** nothing, since nothing has changed.
-
-`TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows it, as an expected failure.

@@ -1,0 +1,41 @@
+# Contract code that hangs or overflows its stack could not be stopped
+
+The project's journal listed it: a handler that hangs stops its ledger until the admin skips it, a `Query` that overflowed its stack ended its node, and two endless ones stopped their service's others.
+Contracts are native Go, and Go can neither end a goroutine nor recover from an overflow.
+
+## Queries: a fix was built, and undone
+
+Commit 344e45d ran them in child processes of the node's own program, which asked the node for each record. That ended both bugs: a child that overflowed ended alone, and an
+endless one was killed. It made new ones, for programs that had done nothing wrong.
+
+| New bug | What was tried |
+|---|---|
+| A `Get` took 20 µs on an idle machine, where it had taken about one. A sound query of 100,000 reads was refused for good. | Reading replies on the handler's own thread had already brought it down from 120 µs. Contracts read one key at a time, so nothing can be sent ahead. |
+| On a busy machine each `Get` waited for two processes to get a core. Three runs of the audit could not read their books back in time. | Looks with few reads counted for less, which spared the query and did not make it quicker. |
+| A child [ran the user's `main` again](program-that-works-before-main-loses-its-queries.md). | A fallback to the node's own process, where an overflow then ended it without limit. |
+
+The old bugs need a faulty contract, and are bounded. The new ones needed none, so the change was undone. Isolating only a service whose query has already ended a node or
+run over might keep both gains, and was not tried.
+
+Within one process, one endless input already costs only itself and a core, and one that overflows costs a restart and is then refused. These were weighed for the rest, and none was built:
+
+| Idea | Against |
+|---|---|
+| Count only the overdue runs that use CPU | A contract does no I/O, so its endless runs are loops. |
+| Give an overdue run's thread the lowest priority, and its place to another | Every collection waits for that thread to stop, so blocks would wait on a busy machine. And any number of places can be filled. |
+| Measure the stack at each read | A run already ends at its first read after a second, and one that overflows sooner hardly reads. |
+| Restart the node once a service's places are full | A caller could then stop blocks, where now it stops one service's queries. |
+
+The two tests in `harness/runaway/query_test.go` that are expected to fail show the bugs.
+
+## Handlers in blocks: open
+
+A second process would let a node get rid of the run, which its restart already does. It would not say what the block's result is. Whether a run ends cannot be decided, and validators' clocks disagree on whether it has ended in time.
+
+- **A time limit that fails the call** must go through consensus, which is what [an order](../skipping.md) does. A proposer could give that order by itself, but could then fail any call that it disliked. Each validator
+  could check it by running the call for the limit first. But on starved machines a sound call would then fail, and a sound callback be waived, which loses its payment. That trades a wait for a wrong result.
+- **Putting the pair off** needs no authority and changes no outcome. But the call must run again some time, to learn whether it was only slow, and each try stops the ledger for the limit and restarts its nodes. A block's limits
+  also name services and not pairs, and none of them means no runs. It needs a new field in blocks, and in each engine a way to abandon a trial. It was not built.
+- **Counting steps** is deterministic, and is what gas does. Native code can be counted only where it calls `Get` or `Set`, which misses a loop that computes or sleeps, as in the test.
+
+`TestAHandlerThatHangsHoldsUpOnlyItsPair` shows it.

@@ -1,0 +1,33 @@
+# A network that is short of CPU
+
+## The problem
+
+Offered several times what its CPU carried, a network fell to a small part of its rate, and [stayed there for minutes](bugs/starved-network-does-not-catch-up.md).
+
+Eight CometBFT ledgers show it on two cores, which carried about 3,700 calls a second. Offered 25,000, they settled 185 a second for 15 s, and then 1,787. The scenarios `cpu-flood` and
+`cpu-halved` are that network. Traces of each gateway's queue, and of each height's rounds, showed what fed on itself.
+
+## What fed on itself
+
+These are single runs on a machine whose load average was 100 to 400. Trust the counts, and not the rates.
+
+| Loop | Evidence | Bound | What that alone gave |
+|---|---|---|---|
+| Quick handlers were taken for slow ones. Their block was cut again, and then ran a few calls. | A hub spent 15 s and more at each of two heights. 24 blocks were refused in one run, and calls were undecided 45 s after the flood, with half of the CPU idle. | Time off the core does not count if the kernel took the core, unless the run before waited too, nor while goroutines wait to run. | 0 or 1 refused blocks in a run, and everything drained. |
+| Apps resent what the gateway still held. The ledger ran both, or the gateway refused one and the app had to withdraw the key. | 344,000 resends for 127,000 saved calls, and 3.52 steps a call where 3 do. | A resend waits for its call's answer. | 3.1 to 3.2 steps a call. |
+| A slow proposer was given up, and its block was cut, sent and run for nothing. After two such rounds it was passed over at every turn. | 4 of 18 heights lost a round. | A node that has just held its own prevote waits that much longer, and ignores silence. | None of 22, after the first slow block. |
+| Blocks stayed large. The budget's least was 2,048 steps, and one quick block ended it. | Blocks of 3 to 4 s, and one of 49,738 steps. | The least is 512, and a block raises it threefold at most. | With the next, blocks of about 2 s. |
+| The gateway needed three slow blocks to see an overload. | 9 to 12 s, and up to 34,000 calls held by one gateway. | A block that states a low speed limits at once a queue that no outage could have left. | 3 to 5 s, and under 8,000. |
+
+## What failed, and what I guessed wrong
+
+- I took the collapse for a matter of admission. Its lasting part was the stopwatch. Go preempts a goroutine whose thread has lost its core, and the thread then looks asleep, like that of a handler which waits.
+- Excusing every run that the kernel had interrupted let sleeping handlers through. A sleep wakes another thread, which often takes the sleeper's core.
+- Scaling the signed window by how long its batches waited halved the rate of a ledger whose blocks take 3 s whatever they hold. The host's budget already does that job, by working time, so I took it out.
+- A limit that follows the pace chokes such a ledger too, a little more with each block. Signed calls now count as waiting only if the ledger says that it was busy.
+- A slow start for the signed window was not built. It would shorten the onset, but cost every burst on a sound network three or four blocks.
+
+## The roofline
+
+A refusal costs the gateway 5 to 7 µs for a call of 1.4 KB. Over four fifths of that is TLS, HTTP/2 and protobuf, before Ferry sees the call. A call that is carried costs about 500 µs. So at ten times the capacity,
+refusals take a tenth of the CPU, and 90% is the most that can be settled while apps send every call. An app that waits for the refusal's time to retry costs nothing.
