@@ -1,7 +1,7 @@
 # Rules 5 against the last release, on patch day
 
 In `patch-day`, 120 CometBFT ledgers carry 1,500 calls/s over uneven pairs, and within six seconds each restarts the validator that its
-gateway reads from. This entry compares the release `31ec329` ("old") with `523ff860` ("new").
+gateway reads from. This entry compares the release `31ec329` ("old") with an early state of rules 5 ("new"), before blocks and relays were on demand. That commit was lost.
 
 **Restarts cost far less.** The slowest validator votes again after 4.4 s instead of 16.6 s, and p99 latency during the restarts falls
 from 6.2 s to 2.9 s. **The calm before them costs more**: 48% more CPU a call by the medians, and 24% in the one undisturbed pair of runs.
