@@ -69,7 +69,7 @@ func TestTwoOldDisksDoNotOutvoteTheNodeThatHasLaterBlocks(t *testing.T) {
 	s.audit(0, s.save(0))
 }
 
-// Only node 0 can reach the source.
+// Only node 0 can reach the source. Node 3 starts last, since with node 1 it could vouch for node 0 before that asks.
 func TestALaterBlockFromOutsideStopsEveryNodeUntilItHasThatBlock(t *testing.T) {
 	var sources []hindsight.Source
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
@@ -82,8 +82,9 @@ func TestALaterBlockFromOutsideStopsEveryNodeUntilItHasThatBlock(t *testing.T) {
 	sources = showing(saved.GetAttestation())
 	signed, err := os.ReadFile(s.lastSigned(1))
 	s.check(err)
-	s.start(0, 1, 3)
+	s.start(0, 1)
 	s.awaitReason(0, fmt.Sprint("the archive holds an attestation of block ", saved.GetHeight()))
+	s.start(3)
 	for _, node := range []int{1, 3} {
 		s.awaitReason(node, fmt.Sprint(" holds an attestation of block ", saved.GetHeight()))
 	}
