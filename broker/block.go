@@ -235,6 +235,8 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 			result = b.cancel(op, &targets[i].key)
 		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped:
 			result = b.work(op)
+		case txn.Report:
+			result = b.takeReport(op)
 		case txn.Complete:
 			result = b.complete(op)
 		case txn.Invoke:

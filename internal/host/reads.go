@@ -182,7 +182,7 @@ func (s service) Held(_ context.Context, request *ledgerv1.HeldRequest) (*ledger
 		pairs, total := r.Held(request.GetService(), listLimit(request.GetLimit()))
 		response := &ledgerv1.HeldResponse{Height: r.height, Pairs: pairs, Total: total}
 		if request.GetService() == "" {
-			response.Unapplied = r.Unapplied()
+			response.Unapplied, response.Reports = r.Unapplied(), r.Reports()
 		}
 		return response, nil
 	})

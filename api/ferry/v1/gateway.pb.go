@@ -3913,6 +3913,95 @@ func (*AppliedResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
+type ReportRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Up to 2,048 bytes, with a line for each trouble. It stands until the service's next report. Empty means all is well.
+	Troubles      string `protobuf:"bytes,2,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *ReportRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ReportRequest) GetTroubles() string {
+	if x != nil {
+		return x.Troubles
+	}
+	return ""
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+}
+
 type VerdictsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -3925,7 +4014,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4026,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4039,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -3987,7 +4076,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4088,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4101,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4070,7 +4159,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4171,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4184,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4456,7 +4545,11 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\bR\x04stop\"\x11\n" +
-	"\x0fAppliedResponse\"\x85\x01\n" +
+	"\x0fAppliedResponse\"E\n" +
+	"\rReportRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\btroubles\x18\x02 \x01(\tR\btroubles\"\x10\n" +
+	"\x0eReportResponse\"\x85\x01\n" +
 	"\x0fVerdictsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12.\n" +
@@ -4519,7 +4612,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\x87\n" +
+	"\fFATE_UNKNOWN\x10\x032\xc4\n" +
 	"\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
@@ -4542,7 +4635,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04Vote\x12\x15.ferry.v1.VoteRequest\x1a\x16.ferry.v1.VoteResponse\x12A\n" +
 	"\bComplete\x12\x19.ferry.v1.CompleteRequest\x1a\x1a.ferry.v1.CompleteResponse\x12C\n" +
 	"\bVerdicts\x12\x19.ferry.v1.VerdictsRequest\x1a\x1a.ferry.v1.VerdictsResponse0\x01\x12>\n" +
-	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponse\x12;\n" +
+	"\x06Report\x12\x17.ferry.v1.ReportRequest\x1a\x18.ferry.v1.ReportResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_ferry_v1_gateway_proto_rawDescOnce sync.Once
@@ -4557,7 +4651,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),               // 0: ferry.v1.Encoding
 	(Cause)(0),                  // 1: ferry.v1.Cause
@@ -4615,31 +4709,33 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*CompleteResponse)(nil),    // 53: ferry.v1.CompleteResponse
 	(*AppliedRequest)(nil),      // 54: ferry.v1.AppliedRequest
 	(*AppliedResponse)(nil),     // 55: ferry.v1.AppliedResponse
-	(*VerdictsRequest)(nil),     // 56: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),    // 57: ferry.v1.VerdictsResponse
-	(*Decision)(nil),            // 58: ferry.v1.Decision
-	(*structpb.Value)(nil),      // 59: google.protobuf.Value
-	(*Pair)(nil),                // 60: ferry.v1.Pair
-	(Verdict)(0),                // 61: ferry.v1.Verdict
-	(Reason)(0),                 // 62: ferry.v1.Reason
-	(*Parent)(nil),              // 63: ferry.v1.Parent
-	(*CallStatus)(nil),          // 64: ferry.v1.CallStatus
-	(*PendingCall)(nil),         // 65: ferry.v1.PendingCall
-	(*PairStatus)(nil),          // 66: ferry.v1.PairStatus
+	(*ReportRequest)(nil),       // 56: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),      // 57: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),     // 58: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),    // 59: ferry.v1.VerdictsResponse
+	(*Decision)(nil),            // 60: ferry.v1.Decision
+	(*structpb.Value)(nil),      // 61: google.protobuf.Value
+	(*Pair)(nil),                // 62: ferry.v1.Pair
+	(Verdict)(0),                // 63: ferry.v1.Verdict
+	(Reason)(0),                 // 64: ferry.v1.Reason
+	(*Parent)(nil),              // 65: ferry.v1.Parent
+	(*CallStatus)(nil),          // 66: ferry.v1.CallStatus
+	(*PendingCall)(nil),         // 67: ferry.v1.PendingCall
+	(*PairStatus)(nil),          // 68: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	59, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	61, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	60, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	61, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	62, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	59, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	63, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	62, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	63, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	64, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	61, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	65, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
 	4,  // 10: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	60, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	62, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	7,  // 12: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 13: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	6,  // 14: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -4648,59 +4744,59 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	6,  // 17: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	12, // 18: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	16, // 19: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	64, // 20: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	60, // 21: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	66, // 20: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	62, // 21: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,  // 22: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	64, // 23: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	59, // 24: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	64, // 25: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	64, // 26: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	66, // 23: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	61, // 24: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	66, // 25: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	66, // 26: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	23, // 27: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 28: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	7,  // 29: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	23, // 30: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	61, // 31: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	63, // 31: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	23, // 32: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	28, // 33: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	23, // 34: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	60, // 35: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	61, // 36: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	62, // 37: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	63, // 38: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	65, // 39: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	60, // 40: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	59, // 41: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	59, // 42: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	59, // 43: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	62, // 35: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	63, // 36: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	64, // 37: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	65, // 38: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	67, // 39: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	62, // 40: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	61, // 41: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	61, // 42: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	61, // 43: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
 	23, // 44: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 45: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
 	39, // 46: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
 	23, // 47: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	59, // 48: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	60, // 49: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	66, // 50: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	61, // 48: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	62, // 49: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	68, // 50: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,  // 51: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
 	46, // 52: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
 	49, // 53: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	60, // 54: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	62, // 54: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
 	47, // 55: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	59, // 56: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	59, // 57: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	60, // 58: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	61, // 56: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	61, // 57: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	62, // 58: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
 	48, // 59: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
 	49, // 60: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	60, // 61: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	59, // 62: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	62, // 61: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	61, // 62: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
 	23, // 63: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
 	23, // 64: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 65: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	58, // 66: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	60, // 66: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
 	23, // 67: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	60, // 68: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	61, // 69: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	62, // 70: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	59, // 71: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	59, // 72: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	62, // 68: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	63, // 69: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	64, // 70: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	61, // 71: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	61, // 72: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
 	8,  // 73: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
 	10, // 74: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
 	14, // 75: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
@@ -4719,30 +4815,32 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	44, // 88: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
 	50, // 89: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
 	52, // 90: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	56, // 91: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	58, // 91: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
 	54, // 92: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	9,  // 93: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 94: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	15, // 95: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	18, // 96: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	20, // 97: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	22, // 98: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	25, // 99: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	27, // 100: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	30, // 101: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	32, // 102: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	34, // 103: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	36, // 104: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	38, // 105: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	41, // 106: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	43, // 107: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	45, // 108: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	51, // 109: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	53, // 110: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	57, // 111: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	55, // 112: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	93, // [93:113] is the sub-list for method output_type
-	73, // [73:93] is the sub-list for method input_type
+	56, // 93: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	9,  // 94: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	11, // 95: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	15, // 96: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	18, // 97: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	20, // 98: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	22, // 99: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	25, // 100: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	27, // 101: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	30, // 102: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	32, // 103: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	34, // 104: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	36, // 105: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	38, // 106: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	41, // 107: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	43, // 108: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	45, // 109: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	51, // 110: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	53, // 111: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	59, // 112: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	55, // 113: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	57, // 114: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	94, // [94:115] is the sub-list for method output_type
+	73, // [73:94] is the sub-list for method input_type
 	73, // [73:73] is the sub-list for extension type_name
 	73, // [73:73] is the sub-list for extension extendee
 	0,  // [0:73] is the sub-list for field type_name
@@ -4760,7 +4858,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	FailingHandler    Kind = "failing handler"
 	StalledPair       Kind = "stalled pair"
 	StuckWorker       Kind = "stuck worker"
+	TroubledService   Kind = "troubled service"
 	UnansweredRoute   Kind = "unanswered route"
 	OverdueCalls      Kind = "overdue calls"
 	FullRoute         Kind = "full route"
@@ -54,8 +55,8 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
-	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, StalledPair,
-	UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
+	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
+	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,
 }

@@ -289,6 +289,7 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	err := requests.Wait()
 	r.noteStuck(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))
+	r.noteReports()
 	r.noteEndorsers()
 	var silent, refusing []Down
 	for _, answer := range answers {

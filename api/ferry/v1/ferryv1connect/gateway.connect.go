@@ -65,6 +65,8 @@ const (
 	GatewayServiceVerdictsProcedure = "/ferry.v1.GatewayService/Verdicts"
 	// GatewayServiceAppliedProcedure is the procedure name of the GatewayService's Applied RPC.
 	GatewayServiceAppliedProcedure = "/ferry.v1.GatewayService/Applied"
+	// GatewayServiceReportProcedure is the procedure name of the GatewayService's Report RPC.
+	GatewayServiceReportProcedure = "/ferry.v1.GatewayService/Report"
 )
 
 var (
@@ -208,6 +210,13 @@ var (
 			Procedure:  GatewayServiceAppliedProcedure,
 		}
 	})
+	gatewayServiceReportSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Report"),
+			Procedure:  GatewayServiceReportProcedure,
+		}
+	})
 )
 
 // GatewayServiceClient is a client for the ferry.v1.GatewayService service.
@@ -253,6 +262,8 @@ type GatewayServiceClient interface {
 	Verdicts(context.Context, *v1.VerdictsRequest) (GatewayServiceVerdictsClientStream, error)
 	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
 	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
+	// Report records what an app or a worker knows to be wrong, so that `ferry doctor` can show it.
+	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 }
 
 // NewGatewayServiceClient constructs a client for the ferry.v1.GatewayService service. Multiple
@@ -421,6 +432,8 @@ type GatewayServiceHandler interface {
 	Verdicts(context.Context, *v1.VerdictsRequest, GatewayServiceVerdictsServerStream) error
 	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
 	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
+	// Report records what an app or a worker knows to be wrong, so that `ferry doctor` can show it.
+	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 }
 
 // RegisterGatewayServiceHandler registers svc as the ferry.v1.GatewayService implementation on
@@ -448,6 +461,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceCompleteSpec(), Handler: adapter.complete},
 		connect.Method{Spec: gatewayServiceVerdictsSpec(), Handler: adapter.verdicts},
 		connect.Method{Spec: gatewayServiceAppliedSpec(), Handler: adapter.applied},
+		connect.Method{Spec: gatewayServiceReportSpec(), Handler: adapter.report},
 	)
 }
 
@@ -619,6 +633,10 @@ func (UnimplementedGatewayServiceHandler) Applied(context.Context, *v1.AppliedRe
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Applied is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Report is not implemented")
+}
+
 type gatewayServiceClient struct {
 	client *connect.Client
 }
@@ -778,6 +796,14 @@ func (c *gatewayServiceClient) Verdicts(ctx context.Context, req *v1.VerdictsReq
 func (c *gatewayServiceClient) Applied(ctx context.Context, req *v1.AppliedRequest) (*v1.AppliedResponse, error) {
 	var res v1.AppliedResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceAppliedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Report(ctx context.Context, req *v1.ReportRequest) (*v1.ReportResponse, error) {
+	var res v1.ReportResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceReportSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -995,6 +1021,18 @@ func (h gatewayServiceHandler) applied(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.Applied(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) report(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReportRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Report(ctx, &req)
 	if err != nil {
 		return err
 	}
