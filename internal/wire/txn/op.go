@@ -49,6 +49,8 @@ const (
 	Applied
 	// Swamped says that a worker has more calls than it can take: Service.
 	Swamped
+	// Report is what the program behind a service says is wrong, or that nothing is: Service, Body.
+	Report
 	// Complete is a worker's end of a pending call from Peer: Service, Peer, Lane, Index, Accept, Body.
 	Complete
 	// Invoke runs a contract's handler of that name: Service, Key, Body.
@@ -102,7 +104,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -165,7 +167,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -206,7 +208,7 @@ func (op *Op) read(r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -19,6 +20,8 @@ const (
 	SwampedEvery = time.Second
 	// SwampedFor is how long the ledger believes that, with a block more.
 	SwampedFor = 3 * time.Second
+	// ReportBytes bounds the text of a Report.
+	ReportBytes = 2048
 )
 
 // Rules is the first version of the rules that has the operation.
@@ -78,6 +81,9 @@ func (op *Op) checkWork() error {
 	if op.Timeout < 0 || op.Timeout > limit.Timeout {
 		return errors.New("a call was handed over between 0 and 7 days ago")
 	}
+	if op.Kind == Report && (len(op.Body) > ReportBytes || !utf8.Valid(op.Body)) {
+		return fmt.Errorf("a report has at most %d bytes of UTF-8", ReportBytes)
+	}
 	if op.Kind == Ballot && (len(op.Votes) == 0 || len(op.Votes) > BallotVotes) {
 		return fmt.Errorf("a ballot has 1 to %d votes", BallotVotes)
 	}
@@ -93,6 +99,9 @@ func (op *Op) appendWork(out []byte) []byte {
 	out = codec.AppendBytes(out, op.Service)
 	if op.Kind == Swamped {
 		return out
+	}
+	if op.Kind == Report {
+		return codec.AppendBytes(out, op.Body)
 	}
 	if op.Kind == Applied {
 		return codec.AppendBool(codec.AppendUints(out, op.Index), op.Accept)
@@ -117,6 +126,10 @@ func (op *Op) appendWork(out []byte) []byte {
 func (op *Op) readWork(r *codec.Reader) {
 	op.Service = r.Text()
 	if op.Kind == Swamped {
+		return
+	}
+	if op.Kind == Report {
+		op.Body = r.Bytes()
 		return
 	}
 	if op.Kind == Applied {
