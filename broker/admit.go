@@ -64,7 +64,7 @@ func (v *View) Oversized(tx *Tx) bool {
 }
 
 func (v *View) admitBatch(waiting Store, batch *txn.Batch) error {
-	known := v.Registry().Admin == batch.Session.Signer
+	known := v.Registry().IsAdmin(batch.Session.Signer)
 	for _, gateway := range v.Registry().Gateways {
 		known = known || gateway.Key == batch.Session.Signer
 	}

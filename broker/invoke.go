@@ -8,7 +8,7 @@ import (
 )
 
 // invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).
-func (b *Block) invoke(op *txn.Op, token string) event.Result {
+func (b *Block) invoke(op *txn.Op) event.Result {
 	// No service has such a name, so these keys are apart from those of calls.
 	keySpace := op.Service + "/"
 	id, digest := idOf(keySpace, op.Key), txn.ContentDigest(contract.Address{}, 0, op.Body)
@@ -35,6 +35,8 @@ func (b *Block) invoke(op *txn.Op, token string) event.Result {
 		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 	}
 	h := b.openAside(Run{Service: op.Service, Handler: "Invoke", Pair: b.ownPair(op.Service), Key: op.Key}, false)
+	token := event.TokenOf(b.origin)
+	h.asideParent = b.origin
 	if failed := h.run(func() error {
 		return service.handlers.Invoke(h, contract.Invocation{Key: op.Key, Token: token, Payload: h.lend(op.Body)})
 	}); failed != nil {
@@ -47,16 +49,6 @@ func (b *Block) invoke(op *txn.Op, token string) event.Result {
 		b.forgetLater(&id)
 	}
 	return event.Result{Code: event.Done}
-}
-
-// tokenOf names the token of the operation that is being run, if its batch names any.
-func (b *Block) tokenOf(batch *txn.Batch) string {
-	for _, token := range b.settings.Tokens {
-		if batch.Tokens != nil && txn.TokenIDOf(token.Hash) == batch.Tokens[len(b.results)] {
-			return token.Name
-		}
-	}
-	return ""
 }
 
 // ownPair names a run that belongs to no call.

@@ -15,9 +15,9 @@ var skipped = &failure{text: codeSkipped, panicked: true}
 // skipping is a block's orders to skip calls (R23). See journal/skipping.md.
 type skipping struct {
 	// orders are not checked until their calls come up.
-	orders map[skip.Call]skip.Order
-	// admin is the one that the block began with, whom its proposer knew.
-	admin registry.Key
+	orders map[skip.Call][]skip.Order
+	// admins are those that the block began with, whom its proposer knew.
+	admins *registry.Registry
 	// rested is the work that has had a run skipped. It gets no more runs in the block, so that one order makes
 	// one block, however many such calls wait.
 	rested map[Work]bool
@@ -27,10 +27,10 @@ func (b *Block) readOrders() {
 	if len(b.env.Orders) == 0 {
 		return
 	}
-	b.skipping = skipping{orders: map[skip.Call]skip.Order{}, admin: b.settings.Admin, rested: map[Work]bool{}}
+	b.skipping = skipping{map[skip.Call][]skip.Order{}, b.settings.Registry, map[Work]bool{}}
 	for _, order := range skip.Decode(b.env.Orders) {
 		if order.Reaches(b.env.Height) {
-			b.skipping.orders[order.Call] = order
+			b.skipping.orders[order.Call] = append(b.skipping.orders[order.Call], order)
 		}
 	}
 }
@@ -38,15 +38,21 @@ func (b *Block) readOrders() {
 // skips obeys the order against a run, if there is one.
 func (b *Block) skips(run Run) bool {
 	call, config := run.Call(), &b.broker.config
-	order, found := b.skipping.orders[call]
+	copies, found := b.skipping.orders[call]
 	if !found {
 		return false
 	}
 	target := txn.Target{Network: config.Network, Ledger: config.Ledger}
-	if order.VoidIn(b.settings.Registry) || !order.SignedBy(target, b.skipping.admin) {
+	order := copies[len(copies)-1]
+	if b.settings.versions.Rules < registry.AdminRules {
+		copies = copies[len(copies)-1:]
+	}
+	signers, enough := order.Approvers(target, b.skipping.admins, copies)
+	if order.VoidIn(b.settings.Registry) || !enough {
 		delete(b.skipping.orders, call)
 		return false
 	}
+	b.writeLog(&registry.LogEntry{Standing: registry.Made, Skip: call.String(), Signatures: b.signatures(signers...)})
 	b.skipping.rested[run.Work()] = true
 	b.notice(event.Waived, "", call.String())
 	return true

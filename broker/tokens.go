@@ -8,51 +8,80 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// grants has the services of each token, as the registry writes them.
-type grants map[txn.TokenID]map[string]bool
+// grant is one of the registry's tokens. Several may have one hash.
+type grant struct {
+	*registry.Token
+	services map[string]bool
+	// origin is what its calls record of it.
+	origin []byte
+}
+
+type grants map[txn.TokenID][]grant
 
 func grantsOf(r *registry.Registry) grants {
 	all := grants{}
-	for _, token := range r.Tokens {
-		id := txn.TokenIDOf(token.Hash)
-		if all[id] == nil {
-			all[id] = map[string]bool{}
-		}
+	for i, token := range r.Tokens {
+		id, g := txn.TokenIDOf(token.Hash), grant{&r.Tokens[i], map[string]bool{}, event.AppendToken(nil, token.Name)}
 		for _, service := range token.Services {
-			all[id][service] = true
+			g.services[service] = true
 		}
+		all[id] = append(all[id], g)
 	}
 	return all
 }
 
-// checkToken refuses a batch's operation unless its token may act as its service now (R25). The gateway has checked
-// that too, but by an earlier block. See journal/token-fence.md.
+func (g grant) covers(service string) bool { return g.services["*"] || g.services[service] }
+
+// checkToken refuses a batch's operation unless its token may act as its service now (R25), and notes the token as the
+// origin of the operation's calls. The gateway has checked it too, but by an earlier block. See journal/token-fence.md.
 func (b *Block) checkToken(batch *txn.Batch, position int) (refusal event.Result) {
-	op := &batch.Ops[position]
+	op, signer := &batch.Ops[position], batch.Session.Signer
+	if b.origin = nil; b.settings.versions.Rules >= registry.AdminRules && b.settings.IsAdmin(signer) {
+		return b.checkAdmin(signer, op)
+	}
 	if batch.Tokens == nil {
-		if b.settings.TokensWithdrawn && batch.Session.Signer != b.settings.Admin {
+		if b.settings.TokensWithdrawn && signer != b.settings.Admin {
 			refusal = refuse(event.Rejected, "the gateway did not name the token; if this lasts, upgrade the gateway")
 			refusal.RetryAfter = b.env.Interval
 		}
 		return refusal
 	}
-	switch services := b.settings.grants[batch.Tokens[position]]; {
-	case services == nil:
-		refusal.Code = event.Revoked
-	case !services["*"] && !services[op.Service]:
-		refusal = refuse(event.Rejected, "the token no longer covers service %q", op.Service)
+	live := false
+	for _, g := range b.settings.grants[batch.Tokens[position]] {
+		if g.Expired(b.clockMs) {
+			continue
+		}
+		if live = true; g.covers(op.Service) {
+			b.origin = g.origin
+			return refusal
+		}
 	}
+	if live {
+		return refuse(event.Rejected, "the token no longer covers service %q", op.Service)
+	}
+	return event.Result{Code: event.Revoked}
+}
+
+// checkAdmin lets an admin's key act as any service only where it could give itself a token for that (G1).
+func (b *Block) checkAdmin(signer registry.Key, op *txn.Op) (refusal event.Result) {
+	if op.Kind != txn.Admin && !b.settings.ActsAlone(signer) {
+		return refuse(event.Rejected, "an admin's key signs only changes while they need %d keys", b.settings.Need())
+	}
+	b.origin = event.AppendToken(nil, "key:"+b.settings.Holder(signer).Name)
 	return refusal
 }
 
-// noteWithdrawal marks a registry that takes anything away from a token.
+// noteWithdrawal marks a registry that takes anything away from a token, now or when it expires.
 func (b *Block) noteWithdrawal(next *registry.Registry) {
 	if b.settings.versions.Rules < txn.TokenRules || next.TokensWithdrawn {
 		return
 	}
 	kept := grantsOf(next)
-	next.TokensWithdrawn = slices.ContainsFunc(b.settings.Tokens, func(token registry.Token) bool {
-		services := kept[txn.TokenIDOf(token.Hash)]
-		return !services["*"] && slices.ContainsFunc(token.Services, func(had string) bool { return !services[had] })
-	})
+	next.TokensWithdrawn = slices.ContainsFunc(next.Tokens, func(t registry.Token) bool { return t.ExpiresMs != 0 }) ||
+		slices.ContainsFunc(b.settings.Tokens, func(token registry.Token) bool {
+			left := kept[txn.TokenIDOf(token.Hash)]
+			return slices.ContainsFunc(token.Services, func(had string) bool {
+				return !slices.ContainsFunc(left, func(g grant) bool { return g.covers(had) })
+			})
+		})
 }

@@ -28,6 +28,7 @@ type access struct {
 	grants   map[registry.Key]*grant
 	services map[string]*registry.Service
 	rules    uint32
+	expired  map[registry.Key]bool
 }
 
 // grant is what one token may do. When the token changes or goes, the grant ends, and with it every
@@ -53,9 +54,9 @@ type grant struct {
 }
 
 // replace installs a registry. Tokens that it leaves as they were keep their grants.
-func (g *gateway) replace(r *registry.Registry) {
+func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
-	next.rules = r.InForce().Rules
+	next.rules, next.expired = r.InForce().Rules, expired
 	g.submitter.SetRules(next.rules)
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
@@ -90,7 +91,9 @@ func (g *gateway) replace(r *registry.Registry) {
 	}
 	g.access.Store(next)
 	for hash, old := range before {
-		if t := next.grants[hash]; t == nil {
+		if t := next.grants[hash]; t == nil && expired[hash] {
+			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")))
+		} else if t == nil {
 			old.close(cause.Error(cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has been revoked")))
 		} else if t != old {
 			old.close(cause.Error(cause.Unavailable("the token's services have changed; send the request again")))
@@ -241,7 +244,9 @@ func (g *gateway) authenticate(ctx context.Context) (*grant, *ferryv1.Failure) {
 	}
 	t := g.access.Load().grants[hash]
 	if t == nil {
-		g.metrics.badTokens.Inc()
+		if g.metrics.badTokens.Inc(); g.access.Load().expired[hash] {
+			return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token has expired")
+		}
 		return nil, cause.Final(ferryv1.Cause_CAUSE_BAD_TOKEN, "the token is not registered on ledger %s", g.name)
 	}
 	return t, nil

@@ -79,7 +79,7 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 	if err != nil {
 		return fmt.Errorf("registry at block %d: %w", res.Height, err)
 	}
-	g.replace(r)
+	g.install(r)
 	return g.checkPace(r.Pace)
 }
 

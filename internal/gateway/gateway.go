@@ -76,6 +76,7 @@ type gateway struct {
 	requests, waits, uploads allowance
 	awaited                  allowance
 	leveling                 leveling
+	expiry                   expiry
 	submitter                *submit.Submitter
 	feed                     *feed.Feed
 	replay                   *feed.Replay

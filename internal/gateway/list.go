@@ -201,6 +201,6 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	return &ferryv1.EndedCall{
 		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
 		Waived: ended.Waived,
-		Parent: event.ParentOf(p.name, ended.Parent),
+		Parent: event.ParentOf(p.name, ended.Parent), Token: event.TokenOf(ended.Parent),
 	}
 }

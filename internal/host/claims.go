@@ -35,14 +35,14 @@ var (
 
 const smallRequestBytes = 16 << 10
 
-// Claim is for rpcserver.ServerConfig. Only the ledger's gateways and admin are trusted with its memory.
+// Claim is for rpcserver.ServerConfig. Only the ledger's gateways and named keys are trusted with its memory.
 func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Claim {
 	var role Role
 	var owner string
 	if latest := h.chain.latest.Load(); latest != nil && !caller.IsZero() {
 		role, owner = latest.roles.byKey[registry.Key(caller)], latest.roles.owner(registry.Key(caller))
 	}
-	if role&Member != 0 {
+	if role&(Member|Reader) != 0 {
 		return rpcserver.Claim{Known: true}
 	}
 	sibling := h.isSibling(caller)

@@ -19,7 +19,7 @@ import (
 func (s service) Follow(
 	ctx context.Context, request *ledgerv1.FollowRequest, link ledgerv1connect.LedgerServiceFollowServerStream,
 ) error {
-	stream, err := s.openStream(ctx, Member)
+	stream, err := s.openStream(ctx, Member|Reader)
 	if err != nil {
 		return err
 	}

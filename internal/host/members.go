@@ -79,7 +79,7 @@ type keyLister interface {
 func (s memberService) OpenPairs(
 	ctx context.Context, request *memberv1.OpenPairsRequest,
 ) (*memberv1.OpenPairsResponse, error) {
-	if err := s.Authorize(ctx, Member); err != nil {
+	if err := s.Authorize(ctx, Member|Reader); err != nil {
 		return nil, err
 	}
 	return read(service(s), func(r reading) (*memberv1.OpenPairsResponse, error) {
@@ -98,7 +98,7 @@ func (s memberService) OpenPairs(
 func (s memberService) Validators(
 	ctx context.Context, _ *memberv1.ValidatorsRequest,
 ) (*memberv1.ValidatorsResponse, error) {
-	if err := s.Authorize(ctx, Member); err != nil {
+	if err := s.Authorize(ctx, Member|Reader); err != nil {
 		return nil, err
 	}
 	if s.config.Validators == nil {

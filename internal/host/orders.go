@@ -18,7 +18,9 @@ import (
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -108,9 +110,12 @@ func (o *orders) inForce(height uint64, wanted func(skip.Order) bool) (found []s
 		return nil
 	}
 	o.passOver(latest.block.GetHeight())
-	for _, order := range *o.held.Load() {
-		if current := latest.roles.registry; order.Reaches(height) && wanted(order) && !order.VoidIn(current) &&
-			order.SignedBy(o.target, current.Admin) {
+	held, current := *o.held.Load(), latest.roles.registry
+	for _, order := range held {
+		if !order.Reaches(height) || !wanted(order) || order.VoidIn(current) {
+			continue
+		}
+		if _, enough := order.Approvers(o.target, current, held); enough {
 			found = append(found, order)
 		}
 	}
@@ -121,9 +126,9 @@ func (o *orders) against(run broker.Run) bool {
 	return len(o.inForce(run.Height, func(order skip.Order) bool { return order.Call == run.Call() })) > 0
 }
 
-// add returns once the order is on the disk, or with a refusal. The order takes the place of one for the same call, or
-// else of the oldest.
-func (o *orders) add(order skip.Order, signed uint64) error {
+// add returns once the order is on the disk, or with a refusal. The order takes the place of its signer's for the same
+// call. If there are too many, it takes that of its signer's oldest, so that no key can push out the others' orders.
+func (o *orders) add(order skip.Order, signer registry.Key, signed uint64) error {
 	o.passOver(o.chain.latest.Load().block.GetHeight())
 	o.changing.Lock()
 	defer o.changing.Unlock()
@@ -142,9 +147,13 @@ func (o *orders) add(order skip.Order, signed uint64) error {
 		return connect.Errorf(connect.CodeOutOfRange, "block %d is far off: the last is %d", order.Height, signed)
 	}
 	kept = slices.DeleteFunc(kept, func(old skip.Order) bool {
-		return old.Call == order.Call || !old.Reaches(signed+1)
+		return old.Call == order.Call && old.SignedBy(o.target, signer) || !old.Reaches(signed+1)
 	})
-	kept = append(kept[max(0, len(kept)+1-limit.BlockOrders):], order)
+	if len(kept) == limit.BlockOrders {
+		oldest := max(0, slices.IndexFunc(kept, func(old skip.Order) bool { return old.SignedBy(o.target, signer) }))
+		kept = slices.Delete(kept, oldest, oldest+1)
+	}
+	kept = append(kept, order)
 	if err := o.write(kept); err != nil {
 		return connect.Errorf(connect.CodeInternal, "record the order: %v", err)
 	}
@@ -184,15 +193,16 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 		return nil, err
 	}
 	given := skip.Decode(request.GetOrder())
-	if len(given) != 1 || len(request.GetOrder()) > maxOrderBytes ||
-		!given[0].SignedBy(orders.target, latest.roles.registry.Admin) {
+	caller, _ := rpcserver.Caller(ctx)
+	signer := registry.Key(caller)
+	if len(given) != 1 || len(request.GetOrder()) > maxOrderBytes || !given[0].SignedBy(orders.target, signer) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, "that is not one order under the admin's signature")
 	}
 	signed := latest.block.GetHeight()
 	if s.config.Stuck.Signed != nil {
 		signed = s.config.Stuck.Signed()
 	}
-	if err := orders.add(given[0], signed); err != nil {
+	if err := orders.add(given[0], signer, signed); err != nil {
 		return nil, err
 	}
 	return &memberv1.SkipResponse{}, nil

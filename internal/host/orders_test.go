@@ -57,15 +57,15 @@ func TestAnOrderLapsesOnceItsHandlerMayHaveReturned(t *testing.T) {
 				return h
 			}
 			h := start(6)
-			order := stuck.Order().Sign(h.limits.Target, admin)
-			if err := h.handlers.orders.add(order, 6); err != nil {
+			order, signer := stuck.Order().Sign(h.limits.Target, admin), registry.Key(identity.Public(admin))
+			if err := h.handlers.orders.add(order, signer, 6); err != nil {
 				t.Fatal(err)
 			}
 			test.block7(h)
 			publish(h, 7)
 			check := func(h *Host) {
 				t.Helper()
-				proposed, refusal := len(skip.Decode(h.Orders(8))) > 0, h.handlers.orders.add(order, 7)
+				proposed, refusal := len(skip.Decode(h.Orders(8))) > 0, h.handlers.orders.add(order, signer, 7)
 				if proposed != test.holds || (refusal == nil) != test.holds {
 					t.Errorf("the node proposes the order: %v, and answers it with %v", proposed, refusal)
 				}

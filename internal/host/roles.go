@@ -23,11 +23,15 @@ const (
 	Relay Role = 1 << iota
 	Gateway
 	Admin
+	Reader
 
 	Member = Gateway | Admin
 )
 
 func (r Role) String() string {
+	if r == Reader {
+		return "a reader"
+	}
 	return [...]string{"nobody", "a relay", "a gateway", "a relay or gateway", "the admin", "a relay or the admin",
 		"a gateway or the admin", "a relay, a gateway or the admin"}[r&(Relay|Member)]
 }
@@ -36,20 +40,21 @@ func (r Role) String() string {
 var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceCarryProcedure:     Relay,
 	ledgerv1connect.LedgerServiceReadRouteProcedure: Relay,
-	ledgerv1connect.LedgerServiceSurveyProcedure:    Relay | Member,
-	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member,
+	ledgerv1connect.LedgerServiceSurveyProcedure:    Relay | Member | Reader,
+	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member | Reader,
 	ledgerv1connect.LedgerServiceSubmitProcedure:    Member,
-	ledgerv1connect.LedgerServiceFollowProcedure:    Member,
-	ledgerv1connect.LedgerServiceFindProcedure:      Member,
-	ledgerv1connect.LedgerServiceLookupProcedure:    Member,
-	ledgerv1connect.LedgerServicePairsProcedure:     Member,
-	ledgerv1connect.LedgerServicePendingProcedure:   Member,
-	ledgerv1connect.LedgerServiceHeldProcedure:      Member,
-	ledgerv1connect.LedgerServiceRoutesProcedure:    Member,
+	ledgerv1connect.LedgerServiceFollowProcedure:    Member | Reader,
+	ledgerv1connect.LedgerServiceFindProcedure:      Member | Reader,
+	ledgerv1connect.LedgerServiceLookupProcedure:    Member | Reader,
+	ledgerv1connect.LedgerServicePairsProcedure:     Member | Reader,
+	ledgerv1connect.LedgerServicePendingProcedure:   Member | Reader,
+	ledgerv1connect.LedgerServiceHeldProcedure:      Member | Reader,
+	ledgerv1connect.LedgerServiceRoutesProcedure:    Member | Reader,
 	ledgerv1connect.LedgerServiceInboxProcedure:     Member,
-	ledgerv1connect.LedgerServiceRegistryProcedure:  Member,
+	ledgerv1connect.LedgerServiceRegistryProcedure:  Member | Reader,
 	ledgerv1connect.LedgerServiceQueryProcedure:     Member,
-	ledgerv1connect.LedgerServiceEvidenceProcedure:  Member,
+	ledgerv1connect.LedgerServiceEvidenceProcedure:  Member | Reader,
+	ledgerv1connect.LedgerServiceAdminLogProcedure:  Member | Reader,
 }
 
 // maxCarries bounds a relay's streams. It needs two; others are left from before a cut or a restart.
@@ -72,8 +77,9 @@ func newRoles(current *registry.Registry, last *roles) *roles {
 	r, old := *last, last.registry
 	r.registry, r.records = current, last.records.after(current.Members)
 	sameName := func(a, b *member.Record) bool { return a == b || a.Name == b.Name }
-	if r.byKey == nil || old.Admin != current.Admin || !slices.Equal(old.Gateways, current.Gateways) ||
-		!registry.Shared(old.Relays, current.Relays) || !slices.EqualFunc(old.Members, current.Members, sameName) {
+	if r.byKey == nil || !slices.Equal(old.AllKeys(), current.AllKeys()) ||
+		!slices.Equal(old.Gateways, current.Gateways) || !registry.Shared(old.Relays, current.Relays) ||
+		!slices.EqualFunc(old.Members, current.Members, sameName) {
 		r.index()
 	}
 	return &r
@@ -83,7 +89,12 @@ func (r *roles) index() {
 	current, keys := r.registry, len(r.registry.Relays)
 	r.byKey, r.relays = make(map[registry.Key]Role, keys), make(map[registry.Key][]string, keys)
 	r.members = make(map[string]bool, len(current.Members))
-	r.byKey[current.Admin] = Admin
+	for _, named := range current.AllKeys() {
+		r.byKey[named.Key] = Reader
+		if named.Role == registry.RoleAdmin {
+			r.byKey[named.Key] = Admin
+		}
+	}
 	for _, gateway := range current.Gateways {
 		r.byKey[gateway.Key] |= Gateway
 	}

@@ -4,6 +4,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -31,11 +32,11 @@ func (h *Host) sightingConfig() sighting.Config {
 		})
 		return peers, mark, err
 	}
-	config.Admin = func() (admin identity.PublicKey) {
-		if h.readStored(func(view *broker.View) { admin = identity.PublicKey(view.Registry().Admin) }) != nil {
-			return h.config.Sightings.Admin()
+	config.IsAdmin = func(key identity.PublicKey) (is bool) {
+		if h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) }) != nil {
+			return h.config.Sightings.IsAdmin(key)
 		}
-		return admin
+		return is
 	}
 	return config
 }

@@ -2025,9 +2025,11 @@ type EndedCall struct {
 	Height     uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	TimeUnixMs int64  `protobuf:"varint,6,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// As in Outcome, and known on the source only.
-	Key           string  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
-	Waived        bool    `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
-	Parent        *Parent `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
+	Key    string  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Waived bool    `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
+	Parent *Parent `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
+	// As in CallStatus.
+	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2123,6 +2125,13 @@ func (x *EndedCall) GetParent() *Parent {
 		return x.Parent
 	}
 	return nil
+}
+
+func (x *EndedCall) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 type ListPendingRequest struct {
@@ -4320,7 +4329,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x04next\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xaa\x02\n" +
+	"timeUnixMs\"\xc0\x02\n" +
 	"\tEndedCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4331,7 +4340,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12\x10\n" +
 	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
 	"\x06waived\x18\b \x01(\bR\x06waived\x12(\n" +
-	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\"B\n" +
+	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x14\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\"B\n" +
 	"\x12ListPendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"n\n" +

@@ -360,7 +360,9 @@ type CallStatus struct {
 	// Set if a handler made the call.
 	Parent *Parent `protobuf:"bytes,16,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The destination has deferred the call. Its stage is still SAVED.
-	Pending       bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
+	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +514,13 @@ func (x *CallStatus) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *CallStatus) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 // Parent is the call whose handler made another. If the pair ends at this ledger, that was its Execute
@@ -1198,7 +1207,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xd2\x04\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xe8\x04\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1219,7 +1228,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06waived\x18\x0e \x01(\bR\x06waived\x12%\n" +
 	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
-	"\apending\x18\x11 \x01(\bR\apending\"B\n" +
+	"\apending\x18\x11 \x01(\bR\apending\x12\x14\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\"B\n" +
 	"\x06Parent\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +

@@ -80,7 +80,7 @@ var refusals = map[event.Code]struct {
 		ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER,
 		"the key's date is over a minute ahead of the ledger's clock",
 	},
-	event.Revoked:     {ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_NEVER, "the token has been revoked"},
+	event.Revoked:     {ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_NEVER, "the token is revoked or expired"},
 	event.Unsupported: {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "the other ledger lacks a feature"},
 	event.Rejected: {
 		ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it",

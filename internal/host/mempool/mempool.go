@@ -210,7 +210,11 @@ func (p *Pool) adoptRegistry(current *registry.Registry) {
 	}
 	oldSigners := p.bySigner
 	p.registry, p.signers, p.bySigner = current, nil, map[registry.Key]*signer{}
-	for _, node := range append([]registry.Node{{Key: current.Admin}}, current.Gateways...) {
+	var admins []registry.Node
+	for _, admin := range current.Admins() {
+		admins = append(admins, registry.Node{Key: admin.Key})
+	}
+	for _, node := range append(admins, current.Gateways...) {
 		if p.bySigner[node.Key] != nil {
 			continue
 		}

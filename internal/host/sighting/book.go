@@ -46,8 +46,8 @@ type Config struct {
 	Keepers func() [][]ledger.Node
 	// Proceed, if set, gets the names of members that the node is not to wait for.
 	Proceed func(without []string) error
-	// Admin may name them. The host puts the admin in the ledger's state before this one.
-	Admin func() identity.PublicKey
+	// IsAdmin says who may name them. The host puts the ledger's state before this.
+	IsAdmin func(identity.PublicKey) bool
 }
 
 // Book is safe for concurrent use.

@@ -89,9 +89,9 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node never waits for other members")
 	}
 	caller, shown := rpcserver.Caller(ctx)
-	if !shown || caller != identity.Public(s.config.Key) && caller != s.config.Admin() {
+	if !shown || caller != identity.Public(s.config.Key) && !s.config.IsAdmin(caller) {
 		return nil, connect.NewError(connect.CodePermissionDenied,
-			"this takes the node's own key, or the admin key that its data has")
+			"this takes the node's own key, or the admin key that its data has, unless that needs approvals")
 	}
 	if err := s.config.Proceed(request.GetWithout()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())

@@ -144,7 +144,7 @@ func TestAnEmptyBookBorrowsTheLatestTrueSightingOfItsSiblings(t *testing.T) {
 func TestOnlyANodesOperatorNamesAbsentMembers(t *testing.T) {
 	config, admin := ofCustoms(route.TrustRoot{}, "customs"), identity.NewKey()
 	named := make(chan []string, 3)
-	config.Admin = func() identity.PublicKey { return identity.Public(admin) }
+	config.IsAdmin = func(key identity.PublicKey) bool { return key == identity.Public(admin) }
 	config.Proceed = func(without []string) error {
 		named <- without
 		return nil

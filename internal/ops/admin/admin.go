@@ -113,6 +113,10 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	if err != nil || change == (registry.Change{}) {
 		return 0, err
 	}
+	if rules := current.InForce().Rules; rules < change.Rules() {
+		return 0, hint.Next(fmt.Errorf("this needs rules %d, and ledger %s has rules %d", change.Rules(), a.Ledger.Name,
+			rules), "run `ferry admin upgrade %s`", a.Ledger.Name)
+	}
 	next, err := current.With(change)
 	if err != nil {
 		return 0, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)

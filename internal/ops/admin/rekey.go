@@ -9,7 +9,7 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// Rekey hands the ledger to a new admin key, which then takes the place of the old one's file.
+// Rekey replaces this admin's key with a new one, which then takes the place of the old one's file.
 //
 // The new key is on disk before the ledger hears of it, and the old one until the change is
 // final. So wherever this is cut short, one of the two works, and running it again finishes the job.
@@ -30,10 +30,16 @@ func (a *Admin) Rekey(ctx context.Context) (next identity.PublicKey, height uint
 	}
 	defer successor.Close()
 
-	height, err = a.Set(ctx, registry.Change{SetAdmin: new(registry.Key(next))})
+	height, err = a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
+		own := r.Holder(registry.Key(identity.Public(a.Key())))
+		if own.Key = registry.Key(next); own.Name == registry.FirstAdmin {
+			return registry.Change{SetAdmin: &own.Key}, nil
+		}
+		return registry.Change{SetKey: &own}, nil
+	})
 	// An old key that is refused may have been replaced by an earlier run.
 	if connect.CodeOf(err) == connect.CodePermissionDenied {
-		if current, nextErr := successor.Current(ctx); nextErr == nil && current.Admin == registry.Key(next) {
+		if current, nextErr := successor.Current(ctx); nextErr == nil && current.IsAdmin(registry.Key(next)) {
 			err = nil
 		}
 	}

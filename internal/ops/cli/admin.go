@@ -48,6 +48,9 @@ type applied struct {
 func (a *app) adminCommand() *cobra.Command {
 	cmd := group("admin", "Change a running ledger's registry, with its admin key",
 		a.showCommand(),
+		a.adminLogCommand(),
+		a.adminApproveCommand(),
+		a.adminKeyCommand(),
 		group("service", "Add services and set their stall limits", a.serviceAddCommand(), a.serviceSetCommand()),
 		group("caller", "Say who may call a service", a.callerAddCommand(), a.callerRemoveCommand()),
 		group("token", "Let apps act as services", a.tokenCreateCommand(), a.tokenRemoveCommand()),
@@ -135,6 +138,12 @@ func (a *app) changeCommand(
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
 		defer cancel()
+		ctx = ledger.TellUnapproved(ctx, func(e *ledger.UnapprovedError) {
+			if !a.json {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for `ferry admin approve %s %d`: %s.\n", e.Ledger, e.Number,
+					e.Detail)
+			}
+		})
 		s := &session{a, cmd, network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
 		for err = errOvertaken; errors.Is(err, errOvertaken); {
 			err = run(ctx, s, args)
@@ -209,7 +218,10 @@ func (a *app) withAdmin(network *netfile.Network, l *netfile.Ledger, use func(*a
 	}
 	defer client.Close()
 	err = use(client)
-	switch {
+	switch unapproved, waits := errors.AsType[*ledger.UnapprovedError](err); {
+	case waits:
+		return hint.Next(unapproved, "have other admins run `ferry admin approve %s %d` within a day, and then run "+
+			"this command again to finish", l.Name, unapproved.Number)
 	case hint.Of(err) != "" || errors.As(err, new(usageError)):
 		return err
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):

@@ -14,8 +14,8 @@ import (
 func (a *app) rekeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rekey LEDGER",
-		Short: "Replace a ledger's admin key",
-		Long: `Replace a ledger's admin key with a new one, in the same file.
+		Short: "Replace your own admin key",
+		Long: `Replace your own admin key for a ledger with a new one, in the same file.
 Every copy of the old key then counts for nothing.
 
 If this is cut short, run it again. The network file keeps the first key, which is part of the genesis.`,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -73,13 +74,20 @@ func writeRegistry(w io.Writer, r *registry.Registry, traits netfile.Traits) {
 			fmt.Fprintf(w, "validator\t%x\n", []byte(key))
 		}
 	}
+	if len(r.Keys) > 0 {
+		writeKeys(w, r)
+	}
 	fmt.Fprintln(w, "\nSERVICE\tCONTRACT\tSTALL LIMIT\tCALLERS")
 	for _, s := range r.Services {
 		fmt.Fprintf(w, "%s\t%s\t%v\t%s\n", s.Name, s.Contract, s.StallLimit(), strings.Join(s.Callers, " "))
 	}
-	fmt.Fprintln(w, "\nTOKEN\tSERVICES")
+	fmt.Fprintln(w, "\nTOKEN\tSERVICES\tEXPIRES")
 	for _, t := range r.Tokens {
-		fmt.Fprintf(w, "%s\t%s\n", t.Name, strings.Join(t.Services, " "))
+		expires := "never"
+		if t.ExpiresMs != 0 {
+			expires = time.UnixMilli(t.ExpiresMs).UTC().Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", t.Name, strings.Join(t.Services, " "), expires)
 	}
 	fmt.Fprintln(w, "\nPEER\tTRUST ROOT\tPAIR CALLS OUT/IN\tROUTE CALLS OUT/IN\tSTANDING")
 	for _, p := range r.Peers {

@@ -31,7 +31,8 @@ Abandon leaves its call pending.
 A skipped Send or Invoke is refused, and a skipped Execute rolls it back as failed. A skipped Callback
 or Rollback is waived: what it would have done, such as a refund, is yours to do.
 
-The command succeeds only once a final block has skipped the handler. Run it again to ask again.`,
+The command succeeds only once a final block has skipped the handler. Run it again to ask again.
+Where a change needs several admins, each of them runs this same command.`,
 		Args: Arguments(5, 5),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
@@ -49,7 +50,8 @@ The command succeeds only once a final block has skipped the handler. Run it aga
 			height, recorded, err := client.Skip(ctx, order)
 			if errors.Is(err, admin.ErrSkipOpen) {
 				return hint.Next(err, "do none of the handler's work yet: see what the ledger is stuck in now with "+
-					"`ferry doctor%s`, and run this command again", a.pathFlags())
+					"`ferry doctor%s`, and run this command again; if a change needs several admins, so does this",
+					a.pathFlags())
 			} else if err != nil {
 				return hint.Next(err, "leave the handler's work to it, and see whether the ledger is stuck now with "+
 					"`ferry doctor%s`", a.pathFlags())

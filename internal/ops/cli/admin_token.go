@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,12 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 	var hash identity.TokenHash
 	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself",
 		func(text string) error { return hash.UnmarshalText([]byte(text)) })
+	var expiresMs *int64
+	cmd.Flags().Func("expires", "refuse it from this `time` on: a date, an RFC 3339 time, a duration such as 720h, or "+
+		"never (default as it was, or else never)", func(text string) (err error) {
+		expiresMs, err = parseExpiry(text)
+		return err
+	})
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := netfile.CheckName(args[1]); err != nil {
 			return usageError{err}
@@ -45,7 +52,13 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 				if hash == (identity.TokenHash{}) {
 					hash, err = tokenFor(path, r.Token(args[1]))
 				}
-				return registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}, err
+				token = registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}
+				if expiresMs != nil {
+					token.ExpiresMs = *expiresMs
+				} else if old := r.Token(args[1]); old != nil {
+					token.ExpiresMs = old.ExpiresMs
+				}
+				return token, err
 			})
 			if err == nil && holdsToken(path+identity.PendingSuffix, hash) {
 				err = identity.Confirm(path)
@@ -56,6 +69,24 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 			return height, err
 		})
 	})
+}
+
+// parseExpiry gives zero for never.
+func parseExpiry(text string) (*int64, error) {
+	if text == "never" {
+		return new(int64), nil
+	}
+	at, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		at, err = time.Parse(time.DateOnly, text)
+	}
+	if life, notDuration := time.ParseDuration(text); notDuration == nil {
+		at, err = time.Now().Add(life), nil
+	}
+	if err != nil || !at.After(time.Now()) {
+		return nil, errors.New("give a time to come, such as 2031-06-30, 2031-06-30T12:00:00Z or 720h, or never")
+	}
+	return new(at.UnixMilli()), nil
 }
 
 // tokenFor keeps the secret of a token that is registered. For any other it proposes one, since the file at path may

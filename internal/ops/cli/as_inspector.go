@@ -28,7 +28,8 @@ func (a *app) inspectCommand(cmd *cobra.Command, run func(in *inspect.Inspector,
 
 func withoutAdminKey(err error) error {
 	if errors.Is(err, inspect.ErrNoAdminKey) {
-		return hint.Next(err, "only a ledger's admin can read it: name the keys directory with --keys")
+		return hint.Next(err, "only a ledger's admin can read it, or a reader: name the keys directory with "+
+			"--keys, or make a key with `ferry admin key new`")
 	}
 	return err
 }

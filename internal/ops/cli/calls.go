@@ -137,6 +137,9 @@ func writeEnded(w io.Writer, call inspect.EndedCall) {
 	if call.Parent != nil {
 		fmt.Fprintf(w, "  parent %s", call.Parent)
 	}
+	if call.Token != "" {
+		fmt.Fprintf(w, "  token %s", inspect.Data(call.Token).Printable())
+	}
 	if call.Waived {
 		fmt.Fprint(w, "  handler waived")
 	}

@@ -2,12 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
 )
@@ -15,12 +21,13 @@ import (
 func (a *app) traceCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "trace KEY", Short: "Show one call's path, and what it now waits for", Args: Arguments(1, 1),
+		Long: "Show one call's path, and what it now waits for. An app that has no key can trace its own calls, with " +
+			"--from LEDGER/SERVICE and its token in --token-file or $FERRY_TOKEN.",
 	}
 	from := cmd.Flags().String("from",
 		"", "look only on this `ledger` or ledger/service (default every ledger whose admin key is here)")
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error { return checkKey(args[0]) }
-	return a.inspectCommand(cmd, func(in *inspect.Inspector, args []string) error {
-		traces, err := in.Trace(cmd.Context(), *from, args[0])
+	show := func(traces []inspect.Trace, err error, args []string) error {
 		if len(traces) == 0 {
 			return cmp.Or(a.unread(err), hint.Next(fmt.Errorf("no call is saved under the key %q", args[0]),
 				"a call that was refused, or is not final yet, leaves no record: resend it under the same key, or "+
@@ -34,7 +41,30 @@ func (a *app) traceCommand() *cobra.Command {
 				writeTrace(w, trace)
 			}
 		}), hint.Next(err, "a call under the same key may be on that ledger too: narrow the search with --from"))
-	})
+	}
+	asApp := a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		traces, err := inspect.TraceOwn(ctx, c, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		return show(traces, nil, args[1:])
+	}).RunE
+	asOperator := a.inspectCommand(cmd, func(in *inspect.Inspector, args []string) error {
+		traces, err := in.Trace(cmd.Context(), *from, args[0])
+		return show(traces, err, args)
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ledger, service, _ := strings.Cut(*from, "/")
+		keyless := service != "" && !netfile.Has(a.layout().AdminKey(ledger))
+		switch {
+		case !cmd.Flags().Changed("token-file") && (!keyless || os.Getenv("FERRY_TOKEN") == ""):
+			return asOperator(cmd, args)
+		case service == "":
+			return usageError{errors.New("with a token, name its service as --from LEDGER/SERVICE")}
+		}
+		return asApp(cmd, []string{*from, args[0]})
+	}
+	return cmd
 }
 
 func writeTrace(w io.Writer, t inspect.Trace) {
@@ -45,6 +75,9 @@ func writeTrace(w io.Writer, t inspect.Trace) {
 	}
 	if t.Call.Parent != nil {
 		fmt.Fprintf(w, "parent\t%s\n", t.Call.Parent)
+	}
+	if t.Call.Token != "" {
+		fmt.Fprintf(w, "token\t%s\n", inspect.Data(t.Call.Token).Printable())
 	}
 	fmt.Fprintln(w)
 	for _, step := range t.Steps {

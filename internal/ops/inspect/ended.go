@@ -15,16 +15,17 @@ type EndedCall struct {
 	// Verdict is "executed" or "rolled back".
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason,omitempty"`
-	// Key, Waived and Parent are known on the source only.
+	// Key, Waived, Parent and Token are known on the source only.
 	Key    string  `json:"key,omitempty"`
 	Waived bool    `json:"waived,omitempty"`
 	Parent *Parent `json:"parent,omitempty"`
+	Token  string  `json:"token,omitempty"`
 }
 
 // EndedCallOf converts a gateway's answer.
 func EndedCallOf(c *ferryv1.EndedCall) EndedCall {
 	return EndedCall{
 		timeOf(c.TimeUnixMs), c.Height, pairOf(c.Pair), c.Index, words(c.Verdict), words(c.Reason),
-		c.Key, c.Waived, ParentOf(c.Parent),
+		c.Key, c.Waived, ParentOf(c.Parent), c.Token,
 	}
 }

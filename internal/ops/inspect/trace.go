@@ -112,10 +112,7 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 		return nil
 	}
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
-	steps := []Step{
-		{"saved", source, Done}, {"sealed", source, Done}, {"delivered", destination, Done},
-		{"decided", destination, Done}, {"receipt", source, Done}, {"settled", source, Done},
-	}
+	steps := stepsOf(t.Call.Pair)
 	if t.Call.Stage == "settled" {
 		t.Steps = steps
 		return nil
@@ -131,6 +128,15 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 	t.Steps = steps
 	t.explain(pair, s)
 	return nil
+}
+
+// stepsOf lists the steps of a call that has passed them all.
+func stepsOf(pair Pair) []Step {
+	source, destination := pair.Source(), pair.Destination()
+	return []Step{
+		{"saved", source, Done}, {"sealed", source, Done}, {"delivered", destination, Done},
+		{"decided", destination, Done}, {"receipt", source, Done}, {"settled", source, Done},
+	}
 }
 
 // explain places an open call by the counters of its pair.

@@ -31,17 +31,20 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("ledger %s refused the change: %s", e.Ledger, e.Detail)
 }
 
-// Admin signs one change with the client's key and returns the finalized height at which it took
-// effect, or a *RefusedError. If ctx ends first, the change may still take effect, at most once.
-func (c *Client) Admin(ctx context.Context, change registry.Change) (uint64, error) {
+// Sign signs one change with the client's key and returns the finalized height at which it took effect, or that it
+// waits for approval, or a *RefusedError. If ctx ends first, the change may still take effect, at most once.
+func (c *Client) Sign(ctx context.Context, change registry.Change) (uint64, *UnapprovedError, error) {
 	height, results, err := c.Transact(ctx, txn.Op{Kind: txn.Admin, Body: change.Encode()})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	if result := results[0]; result.Code.Refusal() {
-		return 0, &RefusedError{c.config.Name, result.Code, result.Detail}
+	switch result := results[0]; {
+	case result.Code == event.Proposed:
+		return 0, &UnapprovedError{c.config.Name, result.Index, result.Detail}, nil
+	case result.Code.Refusal():
+		return 0, nil, &RefusedError{c.config.Name, result.Code, result.Detail}
 	}
-	return height, nil
+	return height, nil, nil
 }
 
 var errFound = errors.New("the batch is final")

@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// Code is the answer to one operation. From Conflict on, it is a refusal, which changed nothing.
+// Code is the answer to one operation. From Conflict on, it is a refusal, which changed nothing but the admins' log.
 type Code uint8
 
 // The values are part of the stored format.
@@ -53,6 +53,8 @@ const (
 	Revoked
 	// Unsupported means that the peer has not named a feature (R26). With RetryAfter, it is being asked.
 	Unsupported
+	// Proposed means that an admin's change is recorded, and waits for approvals (G1). Index is its number.
+	Proposed
 )
 
 // Refusal reports whether the operation was refused.

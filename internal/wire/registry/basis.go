@@ -14,6 +14,8 @@ func (r *Registry) BasisOf(change Change) Key {
 		old = named(r.Services, change.SetService.Name)
 	case change.SetToken != nil:
 		old = named(r.Tokens, change.SetToken.Name)
+	case change.SetKey != nil:
+		old = named(r.AllKeys(), change.SetKey.Name)
 	case change.Rotate != nil:
 		old = r.Root
 	}

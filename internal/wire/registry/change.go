@@ -19,7 +19,7 @@ var ErrNotRegistered = errors.New("is not registered")
 // events, and must be that of a program which cannot decode the change.
 var ErrNotAChange = errors.New("not the encoding of exactly one change")
 
-// Change is one act of an admin. Exactly one field is set, beside any Basis.
+// Change is one act of an admin. Exactly one field is set, beside any Basis and Approves.
 //
 // Peers and services are never removed, and no change touches a counter (R1).
 type Change struct {
@@ -31,6 +31,13 @@ type Change struct {
 	SetGateway *Node    `json:"set_gateway,omitempty"`
 	SetToken   *Token   `json:"set_token,omitempty"`
 	SetAdmin   *Key     `json:"set_admin,omitempty"`
+	// SetKey adds a named key, or replaces the key and role of a name.
+	SetKey    *NamedKey `json:"set_key,omitempty"`
+	RemoveKey string    `json:"remove_key,omitempty"`
+	// SetApprovals changes Registry.Approvals.
+	SetApprovals int `json:"set_approvals,omitempty"`
+	// Unsign takes the signer's own signature from the waiting change of this number. It needs no approval.
+	Unsign uint64 `json:"unsign,omitempty"`
 	// SetMember approves a member and its record key, or enters a later record of it (R20).
 	SetMember *member.Record `json:"set_member,omitempty"`
 	// SetEndorsers replaces Registry.Endorsers.
@@ -60,6 +67,8 @@ type Change struct {
 
 	// Basis, if set, has the change refused unless the ledger's own registry gives the same BasisOf.
 	Basis *Key `json:"basis,omitempty"`
+	// Approves, if set, has the change refused unless the same one waits under this number (G1).
+	Approves uint64 `json:"approves,omitempty"`
 }
 
 // Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.
@@ -93,6 +102,10 @@ type OrderID struct {
 
 // Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
+	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
+		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
+		return AdminRules
+	}
 	if c.SetEndorsers != nil {
 		return EndorserRules
 	}
@@ -128,6 +141,7 @@ func DecodeChange(encoded []byte) (change Change, field string, err error) {
 	canonical := json.Unmarshal(encoded, &change) == nil && json.Unmarshal(encoded, &fields) == nil &&
 		bytes.Equal(change.Encode(), encoded)
 	delete(fields, "basis")
+	delete(fields, "approves")
 	if !canonical || len(fields) != 1 {
 		return Change{}, "", ErrNotAChange
 	}
@@ -162,6 +176,12 @@ func (r *Registry) With(change Change) (*Registry, error) {
 		err = next.setEndorsers(*change.SetEndorsers)
 	case change.SetAdmin != nil:
 		next.Admin = *change.SetAdmin
+	case change.SetKey != nil:
+		err = next.setKey(*change.SetKey)
+	case change.RemoveKey != "":
+		err = next.removeKey(change.RemoveKey)
+	case change.SetApprovals != 0:
+		next.Approvals = change.SetApprovals
 	case change.SetKeyWindowS != 0:
 		next.KeyWindowS = change.SetKeyWindowS
 	case change.RemoveRelay != "":

@@ -41,7 +41,11 @@ func (k *Key) UnmarshalText(text []byte) error {
 
 // Registry is a ledger's settings. Names are unique within each list.
 type Registry struct {
-	Admin Key `json:"admin"`
+	// Admin is the first of the named keys, and Keys are the others. Ask IsAdmin or Approvers who may act.
+	Admin Key        `json:"admin"`
+	Keys  []NamedKey `json:"keys,omitempty"`
+	// Approvals is how many admins must sign a change. Zero is one.
+	Approvals int `json:"approvals,omitempty"`
 	// Root is this ledger's own trust root, and Rotations the heights at which it changed.
 	Root      route.TrustRoot `json:"root"`
 	Rotations []uint64        `json:"rotations,omitempty"`
@@ -149,7 +153,12 @@ type Token struct {
 	Hash Key `json:"hash"`
 	// Services are those that the app may act as; "*" is all.
 	Services []string `json:"services"`
+	// ExpiresMs is the time from which it is refused, if it is not zero.
+	ExpiresMs int64 `json:"expires_ms,omitempty"`
 }
+
+// Expired reports whether the token is refused at a time.
+func (t *Token) Expired(nowMs int64) bool { return t.ExpiresMs != 0 && nowMs >= t.ExpiresMs }
 
 // Allows reports whether the token may act as the service.
 func (t *Token) Allows(service string) bool {
@@ -209,7 +218,7 @@ func (r *Registry) validateAfter(old *Registry) error {
 	if r.Admin == (Key{}) {
 		return errors.New("the ledger has no admin key")
 	}
-	return errors.Join(r.validateKeyWindow(), validateMembers(old.Members, r.Members),
+	return errors.Join(r.validateKeys(), r.validateKeyWindow(), validateMembers(old.Members, r.Members),
 		validateList("peer", old.Peers, r.Peers), validateList("service", old.Services, r.Services),
 		validateList("relay", old.Relays, r.Relays), validateList("gateway", old.Gateways, r.Gateways),
 		validateList("token", old.Tokens, r.Tokens))

@@ -3230,6 +3230,121 @@ func (x *QueryResponse) GetOutputs() [][]byte {
 	return nil
 }
 
+type AdminLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the first entry.
+	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminLogRequest) Reset() {
+	*x = AdminLogRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminLogRequest) ProtoMessage() {}
+
+func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
+func (*AdminLogRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *AdminLogRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *AdminLogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type AdminLogResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Each is a registry.LogEntry as JSON. There may be fewer than were asked for.
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The number of the log's last entry.
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminLogResponse) Reset() {
+	*x = AdminLogResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminLogResponse) ProtoMessage() {}
+
+func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
+func (*AdminLogResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AdminLogResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AdminLogResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AdminLogResponse) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type EvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -3239,7 +3354,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3366,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3379,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3287,7 +3402,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3414,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3427,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3579,7 +3694,14 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\"A\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\aoutputs\x18\x02 \x03(\fR\aoutputs\"%\n" +
+	"\aoutputs\x18\x02 \x03(\fR\aoutputs\";\n" +
+	"\x0fAdminLogRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"X\n" +
+	"\x10AdminLogResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"%\n" +
 	"\x0fEvidenceRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\"|\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
@@ -3620,7 +3742,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12TROUBLE_LOST_BLOCK\x10\t\x12\x1f\n" +
 	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
 	"\x12\x1b\n" +
-	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\xbf\t\n" +
+	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\x90\n" +
+	"\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
@@ -3637,7 +3760,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
 	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponse\x12O\n" +
-	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
+	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponse\x12O\n" +
+	"\bAdminLog\x12 .ferry.ledger.v1.AdminLogRequest\x1a!.ferry.ledger.v1.AdminLogResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ferry_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -3652,7 +3776,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -3699,14 +3823,16 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*RegistryResponse)(nil),  // 42: ferry.ledger.v1.RegistryResponse
 	(*QueryRequest)(nil),      // 43: ferry.ledger.v1.QueryRequest
 	(*QueryResponse)(nil),     // 44: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 45: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 46: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 47: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 48: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 49: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 50: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 51: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 52: ferry.v1.WaitingCall
+	(*AdminLogRequest)(nil),   // 45: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),  // 46: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),   // 47: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 48: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 49: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 50: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 51: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 52: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 53: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 54: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -3722,23 +3848,23 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	20, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	47, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	49, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	23, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	48, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	47, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	49, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	50, // 18: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	49, // 19: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	50, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	49, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	51, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	52, // 18: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	51, // 19: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
 	32, // 20: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
-	51, // 21: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	53, // 21: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
 	36, // 22: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
 	35, // 23: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
 	3,  // 24: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
 	38, // 25: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	47, // 26: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	49, // 26: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
 	40, // 27: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	49, // 28: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	52, // 29: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	51, // 28: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	54, // 29: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
 	5,  // 30: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
 	9,  // 31: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
 	11, // 32: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
@@ -3754,25 +3880,27 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	37, // 42: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
 	41, // 43: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
 	43, // 44: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	45, // 45: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	6,  // 46: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 47: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 48: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	22, // 49: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	15, // 50: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	17, // 51: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	19, // 52: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	25, // 53: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	27, // 54: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	31, // 55: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	29, // 56: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	34, // 57: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	39, // 58: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	42, // 59: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	44, // 60: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	46, // 61: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	46, // [46:62] is the sub-list for method output_type
-	30, // [30:46] is the sub-list for method input_type
+	47, // 45: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	45, // 46: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	6,  // 47: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 48: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 49: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	22, // 50: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	15, // 51: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	17, // 52: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	19, // 53: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	25, // 54: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	27, // 55: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	31, // 56: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	29, // 57: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	34, // 58: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	39, // 59: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	42, // 60: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	44, // 61: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	48, // 62: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	46, // 63: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	47, // [47:64] is the sub-list for method output_type
+	30, // [30:47] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -3789,7 +3917,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

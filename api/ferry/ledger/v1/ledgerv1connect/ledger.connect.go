@@ -57,6 +57,8 @@ const (
 	LedgerServiceQueryProcedure = "/ferry.ledger.v1.LedgerService/Query"
 	// LedgerServiceEvidenceProcedure is the procedure name of the LedgerService's Evidence RPC.
 	LedgerServiceEvidenceProcedure = "/ferry.ledger.v1.LedgerService/Evidence"
+	// LedgerServiceAdminLogProcedure is the procedure name of the LedgerService's AdminLog RPC.
+	LedgerServiceAdminLogProcedure = "/ferry.ledger.v1.LedgerService/AdminLog"
 )
 
 var (
@@ -172,6 +174,13 @@ var (
 			Procedure:  LedgerServiceEvidenceProcedure,
 		}
 	})
+	ledgerServiceAdminLogSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("AdminLog"),
+			Procedure:  LedgerServiceAdminLogProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the ferry.ledger.v1.LedgerService service.
@@ -204,6 +213,8 @@ type LedgerServiceClient interface {
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
 	// Evidence returns what a peer was last frozen for.
 	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
+	// AdminLog reads the admins' acts, in order.
+	AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the ferry.ledger.v1.LedgerService service.
@@ -298,6 +309,8 @@ type LedgerServiceHandler interface {
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
 	// Evidence returns what a peer was last frozen for.
 	Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error)
+	// AdminLog reads the admins' acts, in order.
+	AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the ferry.ledger.v1.LedgerService implementation on
@@ -321,6 +334,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: ledgerServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: ledgerServiceEvidenceSpec(), Handler: adapter.evidence},
+		connect.Method{Spec: ledgerServiceAdminLogSpec(), Handler: adapter.adminLog},
 	)
 }
 
@@ -428,6 +442,10 @@ func (UnimplementedLedgerServiceHandler) Query(context.Context, *v1.QueryRequest
 
 func (UnimplementedLedgerServiceHandler) Evidence(context.Context, *v1.EvidenceRequest) (*v1.EvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Evidence is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) AdminLog(context.Context, *v1.AdminLogRequest) (*v1.AdminLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.AdminLog is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -557,6 +575,14 @@ func (c *ledgerServiceClient) Query(ctx context.Context, req *v1.QueryRequest) (
 func (c *ledgerServiceClient) Evidence(ctx context.Context, req *v1.EvidenceRequest) (*v1.EvidenceResponse, error) {
 	var res v1.EvidenceResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceEvidenceSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) AdminLog(ctx context.Context, req *v1.AdminLogRequest) (*v1.AdminLogResponse, error) {
+	var res v1.AdminLogResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceAdminLogSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -738,6 +764,18 @@ func (h ledgerServiceHandler) evidence(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.Evidence(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) adminLog(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AdminLogRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AdminLog(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,129 @@
+package broker
+
+import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A change takes effect once enough of the present admins have signed it (G1). See journal/approvals.md.
+
+// proposal is a change that waits. The change itself, and its signatures, are in the log's entry of that number.
+type proposal struct {
+	number   uint64
+	lapsesMs int64
+	proposer registry.Key
+	change   route.Hash
+}
+
+// proposals leaves out those that have lapsed.
+func (b *Block) proposals() (waiting []proposal) {
+	r := codec.NewReader(b.store.Get(proposalsKey))
+	for r.Len() > 0 {
+		if p := (proposal{r.Uint(), r.Int(), registry.Key(r.Hash()), r.Hash()}); b.clockMs < p.lapsesMs {
+			waiting = append(waiting, p)
+		}
+	}
+	mustDecode("proposals", r.Err())
+	return waiting
+}
+
+func (b *Block) saveProposals(waiting []proposal) {
+	var out []byte
+	for _, p := range waiting {
+		out = slices.Concat(codec.AppendUints(out, p.number, uint64(p.lapsesMs)), p.proposer[:], p.change[:])
+	}
+	if out == nil {
+		b.store.Delete(proposalsKey)
+	} else {
+		b.store.Set(proposalsKey, out)
+	}
+}
+
+// sign adds an admin's signature to a change, and makes the change if that is enough. The change may name the proposal
+// that it approves. Otherwise it approves one with the same bytes, or is a new one.
+func (b *Block) sign(signer registry.NamedKey, change registry.Change, field string) event.Result {
+	named := change.Approves
+	change.Approves = 0
+	entry, waiting := registry.LogEntry{Change: change.Encode()}, b.proposals()
+	at := slices.IndexFunc(waiting, func(p proposal) bool { return p.change == sha256.Sum256(entry.Change) })
+	if named != 0 && (at < 0 || waiting[at].number != named) {
+		return refuse(event.NotFound, "no such change waits as number %d", named)
+	}
+	if at >= 0 {
+		entry = b.logEntry(waiting[at].number)
+	}
+	if !entry.SignedBy(signer.Key) {
+		entry.Signatures = slices.DeleteFunc(entry.Signatures,
+			func(old registry.Signature) bool { return old.Key == signer.Key })
+		entry.Signatures = append(entry.Signatures, b.signatures(signer)...)
+	}
+	if _, enough := b.settings.Approvers(entry.SignedBy); !enough {
+		return b.await(&entry, waiting, signer.Key)
+	}
+	for i := range entry.Signatures {
+		entry.Signatures[i].Void = entry.Signatures[i].Void || !b.settings.IsAdmin(entry.Signatures[i].Key)
+	}
+	result := b.makeChange(change, field)
+	switch {
+	case at >= 0 && result.Code.Refusal():
+		b.conclude(&entry, registry.Refused)
+	case at >= 0:
+		b.conclude(&entry, registry.Made)
+	case !result.Code.Refusal():
+		entry.Standing = registry.Made
+		b.writeLog(&entry)
+	}
+	return result
+}
+
+// await records a change that lacks approvals.
+func (b *Block) await(entry *registry.LogEntry, waiting []proposal, signer registry.Key) event.Result {
+	isNew := entry.Number == 0
+	if isNew {
+		others := slices.DeleteFunc(slices.Clone(waiting), func(p proposal) bool { return p.proposer == signer })
+		if len(waiting)-len(others) >= registry.MostProposals {
+			return refuse(event.Rejected, "%d changes of this key wait already", registry.MostProposals)
+		}
+		entry.Standing, entry.LapsesMs = registry.Waiting, b.clockMs+registry.ProposalLife.Milliseconds()
+	}
+	b.writeLog(entry)
+	if isNew {
+		b.saveProposals(append(waiting, proposal{entry.Number, entry.LapsesMs, signer, sha256.Sum256(entry.Change)}))
+	}
+	result := refuse(event.Proposed, "change %d needs %d admins' keys, and is signed by %s", entry.Number,
+		b.settings.Need(), strings.Join(entry.Signers(), ", "))
+	result.Index = entry.Number
+	return result
+}
+
+func (b *Block) conclude(entry *registry.LogEntry, standing registry.Standing) {
+	entry.Standing, entry.LapsesMs = standing, 0
+	b.writeLog(entry)
+	b.saveProposals(slices.DeleteFunc(b.proposals(), func(p proposal) bool { return p.number == entry.Number }))
+}
+
+// unsign takes an admin's own signature back. A change that is left with none is over.
+func (b *Block) unsign(signer registry.Key, number uint64) event.Result {
+	if !slices.ContainsFunc(b.proposals(), func(p proposal) bool { return p.number == number }) {
+		return refuse(event.NotFound, "no change waits as number %d", number)
+	}
+	entry := b.logEntry(number)
+	if !entry.SignedBy(signer) {
+		return refuse(event.Rejected, "change %d does not have this key's signature", number)
+	}
+	for i, signature := range entry.Signatures {
+		entry.Signatures[i].Void = signature.Void || signature.Key == signer
+	}
+	if len(entry.Signers()) == 0 {
+		b.conclude(&entry, registry.Withdrawn)
+	} else {
+		b.writeLog(&entry)
+	}
+	return event.Result{Code: event.Done}
+}

@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// enrol gives a person a key for port, and returns the flag that acts with it.
+func enrol(o *testnet.Operator, name, role string) string {
+	o.Helper()
+	dir := o.TempDir()
+	var made struct{ Key string }
+	o.Decode(o.OK("admin", "key", "new", "port", "--keys", dir, "--json"), &made)
+	o.Expect("admin key add port "+name+" "+made.Key+" --role "+role, 0, "final at height")
+	return " --keys " + dir
+}
+
+// approved runs a command to its end, while another admin approves the entry that it makes.
+func approved(o *testnet.Operator, line, number, approver string) {
+	o.Helper()
+	proposer := o.Command(o.Context(), strings.Fields(line)...)
+	var said strings.Builder
+	proposer.Stdout, proposer.Stderr = &said, &said
+	o.Must(proposer.Start())
+	o.Eventually("admin log port --waiting --from "+number+approver, "waiting")
+	o.Expect("admin approve port "+number+approver, 0)
+	if err := proposer.Wait(); err != nil || !strings.Contains(said.String(), "ferry admin approve port "+number) {
+		o.Fatalf("%s: %v\n%s", line, err, &said)
+	}
+}
+
+func TestG1AReaderLooksAndTwoAdminsChange(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet", "--validators", "1")
+	second, third, oncall := enrol(o, "second", "admin"), enrol(o, "third", "admin"), enrol(o, "oncall", "reader")
+	o.Expect("admin key require port 3", 1, "so that a lost key can be replaced")
+	o.Expect("admin key require port 2", 0, "final at height")
+
+	o.Expect("call port/echo customs/echo --key one", 0, "executed")
+	o.Expect("trace one"+oncall, 0, "settled", "token app")
+	o.Expect("status"+oncall, 0, "port")
+	o.Eventually("doctor"+oncall, "0 problems")
+	o.Expect("admin show port"+oncall, 0, "oncall reader", "needs 2 of 3")
+	o.Expect("admin service add port/desk echo"+oncall, 1, "that of a reader")
+
+	approved(o, "admin token create port payroll --services echo", "5", second)
+	o.Expect("call port/echo customs/echo --key two --token-file "+o.Layout.Token("port", "payroll"), 0, "executed")
+	approved(o, "admin token remove port payroll"+third, "6", second)
+	o.Expect("calls port/echo", 0, "token payroll")
+
+	approved(o, "admin rekey port"+second, "7", third)
+	approved(o, "admin rotate port", "8", second)
+	o.Expect("admin approve port 8"+oncall, 0, "made")
+	o.Expect("admin log port"+oncall, 0, `made admin set key {"name":"second"`, "made admin, second set token",
+		`made third, second remove token "payroll"`, "made second, third set key")
+	o.Expect("call port/echo customs/echo", 0, "executed")
+}
+
+func TestATokenTracesItsOwnCallsUntilItExpires(t *testing.T) {
+	o := testnet.Running(t, "--service", "customs/clerk=worker", "--service", "port/other=echo")
+	o.Expect("admin token create port brief --services echo --expires 2001-01-01", 2, "a time to come")
+	o.Expect("admin token create port brief --services echo --expires 720h", 0, "token_file")
+	asApp := " --keys " + filepath.Join(o.TempDir(), "none") + " --token-file " + o.Layout.Token("port", "brief")
+	o.Expect("call port/echo customs/clerk --key open --detach"+asApp, 0)
+	o.Expect("trace open --from port/echo"+asApp, 0, "token brief", "waits for: a receipt from customs")
+	o.Expect("trace open --from port/other"+asApp, 1, "does not cover")
+	o.Expect("trace never --from port/echo"+asApp, 1, "no call is saved")
+
+	o.Expect("admin token create port brief --services echo --expires 2s", 0, "final at height")
+	o.Eventually("trace open --from port/echo"+asApp, "the token has expired")
+	o.Expect("admin token create port brief --services echo --expires never", 0, "final at height")
+	o.Expect("call port/echo customs/echo"+asApp, 0, "executed")
+}
