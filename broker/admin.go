@@ -9,16 +9,25 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// administer applies one registry.Change, whole or not at all.
+// administer takes an admin's signature of one registry.Change.
 func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
-	if signer != b.settings.Admin {
+	if !b.settings.IsAdmin(signer) {
 		return refuse(event.Rejected, "only the ledger's admin may make changes")
 	}
 	change, field, err := registry.DecodeChange(encoded)
 	switch {
-	case err != nil:
-	case change.Rules() > b.settings.versions.Rules:
-		err = registry.ErrNotAChange
+	case err != nil || change.Rules() > b.settings.versions.Rules:
+		return event.Result{Code: event.Rejected, Detail: registry.ErrNotAChange.Error()}
+	case change.Unsign != 0:
+		return b.unsign(signer, change.Unsign)
+	}
+	return b.sign(b.settings.Holder(signer), change, field)
+}
+
+// makeChange applies a change that has its approvals, whole or not at all.
+func (b *Block) makeChange(change registry.Change, field string) event.Result {
+	var err error
+	switch {
 	case change.Basis != nil && *change.Basis != b.settings.BasisOf(change):
 		return refuse(event.Conflict, "what the change would overwrite is not as its admin read it")
 	case change.DropRecord == b.broker.config.Ledger:

@@ -123,6 +123,9 @@ type Block struct {
 	// settledChild means that an outcome that is not hashed yet has a parent.
 	settledChild bool
 
+	// origin is what the calls of the operation being run record in the place of a parent.
+	origin []byte
+
 	lastService *service
 	handler     handlerContext
 	intake      intake
@@ -193,7 +196,7 @@ func (b *Block) Apply(tx *txn.Tx) (err error) {
 }
 
 func (b *Block) runBatch(batch *txn.Batch) error {
-	if signer := batch.Session.Signer; signer != b.settings.Admin && !b.settings.gateways[signer] {
+	if signer := batch.Session.Signer; !b.settings.gateways[signer] && !b.settings.IsAdmin(signer) {
 		return ErrUnknownSigner
 	}
 	next := b.nextSequence(batch.Session)
@@ -212,6 +215,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	for run := range slices.Chunk(batch.Ops, runSteps) {
 		b.runOps(batch, run)
 	}
+	b.origin = nil
 	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
 	b.events.Results = answer.AppendTo(b.events.Results)
 	return nil
@@ -238,7 +242,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 		case txn.Complete:
 			result = b.complete(op)
 		case txn.Invoke:
-			result = b.invoke(op, b.tokenOf(batch))
+			result = b.invoke(op)
 		case txn.Admin:
 			result = b.administer(batch.Session.Signer, op.Body)
 		}

@@ -55,6 +55,7 @@ const (
 	tagRoster      = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
 	tagLateSettled = 'y' // pair, page: the blocks in which calls that were deferred settled
 	tagSecondsHeap = 'z' // service, position: a second in which it has appointments
+	tagAdminLog    = '@' // see admin_log.go
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

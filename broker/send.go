@@ -187,7 +187,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}, event.Result{}
 }
 
-// parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
+// parent names the call whose handler is running. An app's call, the first send of its run, has its token.
 func (h *handlerContext) parent() []byte {
 	switch {
 	case h.isAside():
@@ -197,7 +197,7 @@ func (h *handlerContext) parent() []byte {
 	case len(h.sends) > 0:
 		return event.AppendParent(nil, h.sends[0].pair.place(h.sends[0].message.Index), false)
 	}
-	return nil
+	return h.block.origin
 }
 
 func (b *Block) unreserve(s *send) {

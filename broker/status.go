@@ -108,6 +108,7 @@ func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.C
 		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
 		Result:        record.result,
 		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
+		Token: event.TokenOf(record.parent),
 	}
 }
 

@@ -86,7 +86,8 @@ type Outcome struct {
 	CancelSent bool
 	// AgeMs is the time from saving to the outcome's block, and TimeoutMs that from saving to the deadline.
 	AgeMs, TimeoutMs int64
-	// Parent is what AppendParent wrote, if a handler made the call. See ConcealParents for its form in a proof.
+	// Parent is what AppendParent wrote, if a handler made the call, or else what AppendToken did.
+	// See ConcealParents for its form in a proof.
 	Parent []byte
 	Result []byte
 }
