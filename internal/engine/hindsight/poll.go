@@ -5,21 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/transport/wake"
-)
-
-// Each request is a handshake, which holds about 100 kB at both ends. When a whole network starts, every node makes and
-// answers one for each source, so many sources are asked in waves.
-const (
-	// Up to fewSources are all asked, and at once.
-	fewSources = 32
-	waves      = 8
-	// A request that is not answered in turnTime makes way for the next.
-	turnTime = time.Second
 )
 
 // poll is the requests of one Run.
@@ -38,8 +26,10 @@ type poll struct {
 	highest *Proof
 	// reserves are those of each member that have not been needed.
 	reserves map[Member][]Source
-	// turns has a value for each request that has its turn, and begun is told when a source's first gets it.
-	turns, begun chan struct{}
+	// queue has the open sources that wait for a turn, and unasked counts those that have never had one.
+	queue   []Source
+	unasked int
+	pace    *pace
 }
 
 // ask takes the sources as they now are. It asks those that are new, and if so told those that have failed.
@@ -57,8 +47,8 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 			due = append(due, source)
 		}
 	}
-	if p.turns == nil {
-		p.turns = make(chan struct{}, max(fewSources, len(due)/waves))
+	if p.pace == nil {
+		p.pace = newPace(len(due))
 	}
 	p.sendAll(due)
 }
@@ -99,33 +89,40 @@ func (p *poll) askOneAgain() {
 }
 
 func (p *poll) send(source Source) {
-	p.open[source.Name] = true
-	first := errors.Is(p.said[source.Name], errNotYet)
-	// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
-	go func() {
-		select {
-		case p.turns <- struct{}{}:
-		case <-p.ctx.Done():
-			return
+	p.open[source.Name], p.queue = true, append(p.queue, source)
+	if p.isFirst(source) {
+		p.unasked++
+	}
+}
+
+func (p *poll) isFirst(source Source) bool { return errors.Is(p.said[source.Name], errNotYet) }
+
+// dispatch makes the requests that have a turn, and reports whether one was a source's first.
+func (p *poll) dispatch() (first bool) {
+	for ; len(p.queue) > 0 && p.pace.begin(p.queue[0].Name); p.queue = p.queue[1:] {
+		if p.isFirst(p.queue[0]) {
+			first, p.unasked = true, p.unasked-1
 		}
-		if first {
-			wake.Raise(p.begun)
-		}
-		makeWay := sync.OnceFunc(func() { <-p.turns })
-		defer makeWay()
-		defer time.AfterFunc(turnTime, makeWay).Stop()
-		ctx, cancel := context.WithTimeout(p.ctx, askWithin)
-		defer cancel()
-		untrusted, err := source.Ask(ctx, p.tip)
-		select {
-		case p.replies <- reply{source.Name, source.Of, untrusted, err}:
-		case <-p.ctx.Done():
-		}
-	}()
+		// Nobody waits for this goroutine, since a request to a hung file system cannot be ended.
+		go p.request(p.queue[0])
+	}
+	return first
+}
+
+func (p *poll) request(source Source) {
+	ctx, cancel := context.WithTimeout(p.ctx, askWithin)
+	defer cancel()
+	began := time.Now()
+	untrusted, err := source.Ask(ctx, p.tip)
+	select {
+	case p.replies <- reply{source.Name, source.Of, untrusted, err, time.Since(began)}:
+	case <-p.ctx.Done():
+	}
 }
 
 func (p *poll) take(r reply, proof *Proof) {
 	delete(p.open, r.source)
+	p.pace.end(r)
 	if p.said[r.source] != nil || errors.Is(r.err, sighting.ErrTookMore) {
 		p.said[r.source] = r.err
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/transport/rpc"
 )
 
 // crowd is many members of four nodes each, of which the first is the asker's share.
@@ -64,6 +66,60 @@ func TestAMembersOtherNodesAreAskedIfItsShareDoesNotAnswer(t *testing.T) {
 			n.tip.Continuity = watermark.Unbroken
 			if found, took := n.start(new(crowd).sources(share, n.block(9, ago(0)))...); found.Proof == nil {
 				n.t.Errorf("it went on after %v", took)
+			}
+		})
+	}
+}
+
+// A processor shares its time among the requests that it holds, and gives up on one as a handshake does.
+type processor struct {
+	perSecond           int
+	open, asked, failed atomic.Int64
+}
+
+func (m *processor) ask(context.Context, Tip) ([][]byte, error) {
+	const step = 100 * time.Millisecond
+	m.asked.Add(1)
+	m.open.Add(1)
+	defer m.open.Add(-1)
+	for began, done := time.Now(), 0.0; done < 1; done += step.Seconds() * float64(m.perSecond) / float64(m.open.Load()) {
+		if time.Sleep(step); time.Since(began) > rpc.HandshakeTimeout {
+			m.failed.Add(1)
+			return nil, context.DeadlineExceeded
+		}
+	}
+	return nil, nil
+}
+
+func manyMembers(ask func(context.Context, Tip) ([][]byte, error)) (sources []Source) {
+	for i := range 4 * crowdMembers {
+		sources = append(sources, of(fmt.Sprint(i/4), 3, Source{Name: fmt.Sprint(i), Reserve: i%4 != 0, Ask: ask}))
+	}
+	return sources
+}
+
+func TestSlowAnswersBringNoMoreRequests(t *testing.T) {
+	for _, perSecond := range []int{2, 5, 10, 40} {
+		onNode(t, func(n *node) {
+			n.tip.Continuity = watermark.Unbroken
+			m := &processor{perSecond: perSecond}
+			found, took := n.start(manyMembers(m.ask)...)
+			time.Sleep(askWithin)
+			if m.asked.Load() > crowdMembers*11/10 || m.failed.Load() > 0 || len(found.Unknown) > 0 {
+				n.t.Errorf("at %d a second it asked %d times, of which %d timed out, and went on without %d after %v",
+					perSecond, m.asked.Load(), m.failed.Load(), len(found.Unknown), took)
+			}
+		})
+	}
+}
+
+func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
+	for delay, most := range map[time.Duration]time.Duration{1200 * time.Millisecond: 15 * time.Second, never: time.Minute} {
+		onNode(t, func(n *node) {
+			n.tip.Continuity = watermark.Unbroken
+			_, took := n.start(manyMembers(showing("", delay).Ask)...)
+			if n.t.Log(took); took > most {
+				n.t.Errorf("with answers after %v it went on after %v", delay, took)
 			}
 		})
 	}

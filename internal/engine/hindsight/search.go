@@ -10,7 +10,6 @@ import (
 
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -91,6 +90,7 @@ type reply struct {
 	of        Member
 	untrusted [][]byte
 	err       error
+	took      time.Duration
 }
 
 // Run asks each source until it answers, or ctx ends. Once all have replied or had their patience, it reports what it
@@ -104,16 +104,16 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	p := &poll{
 		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
-		reserves: map[Member][]Source{}, begun: wake.NewSignal(),
+		reserves: map[Member][]Source{},
 	}
 	p.ask(s.sources(), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
 	// Until the first finding, each source's patience counts from its turn.
-	begun := p.begun
+	reported := false
 	for {
 		// A finding costs as much as there are sources, so replies that come together share one.
 		if len(p.open) == 0 || patient == nil {
-			patient, begun = nil, nil
+			patient, reported = nil, true
 			if !settled {
 				if tip.IsCold() && tip.awaited(p.sources, p.said) == "" {
 					p.ask(s.sources(), false) // The answers may have named more members.
@@ -124,6 +124,9 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 {
 				return nil
 			}
+		}
+		if p.dispatch() && !reported {
+			patient = time.After(patience)
 		}
 		select {
 		case r := <-p.replies:
@@ -144,10 +147,10 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 				p.askOneAgain()
 			}
 			again = time.After(p.retryAfter(time.Since(began), settled))
-		case <-begun:
-			patient = time.After(patience)
+		case <-p.pace.lulled.C:
+			p.pace.makeWay()
 		case <-patient:
-			if patient = nil; begun != nil && p.askForTheSilent() {
+			if patient = nil; !reported && (p.unasked > 0 || p.askForTheSilent()) {
 				patient = time.After(patience)
 			}
 		case <-ctx.Done():

@@ -74,6 +74,8 @@ type follower struct {
 	waiting sync.WaitGroup
 	// failedItself is when a node last got no answer at its own address.
 	failedItself time.Time
+	// While no node answers a poll, all are asked together ever more rarely. The last rest ends at poll restsUntil.
+	rest, restsUntil int
 	// glance is the last at the files, and settled says that a full look has followed the one at which it changed.
 	glance  netfile.Glance
 	settled bool
@@ -273,6 +275,9 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	}
 	node := unwatched[turn%len(unwatched)]
 	news, err := f.hasNews(ctx, node)
+	if err == nil {
+		f.rest, f.restsUntil = 0, 0
+	}
 	if err == nil && !news {
 		f.keepVigil(ctx, node)
 		return true
@@ -281,12 +286,14 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 		f.failedItself = time.Now()
 	}
 	// Nodes that are slow for want of CPU must not each bring a handshake with all the others on themselves.
-	if err != nil && turn%max(1, len(nodes)/handshakesPerPoll) != 0 {
+	if err != nil && (turn < f.restsUntil || turn%max(1, len(nodes)/handshakesPerPoll) != 0) {
 		return false
 	}
 	answers, err := Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, f.beyondApproved())
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
+		f.rest = min(2*f.rest+1, quietPolls)
+		f.restsUntil = turn + f.rest
 	}
 	f.approve(slices.Concat(answers.Later(f.trusted), answers.Records())...)
 	return err == nil

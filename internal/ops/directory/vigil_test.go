@@ -39,11 +39,11 @@ func (h *holding) Exchange(ctx context.Context, r *memberv1.ExchangeRequest) (*m
 	return answer, nil
 }
 
-func TestAProcessPollsOnlyUntilOverAThirdOfItsNodesHoldARequest(t *testing.T) {
-	t.Parallel()
+// followFour runs a gateway's follower beside four nodes. It returns a value as each poll begins.
+func followFour(t *testing.T, nodes memberv1connect.MemberServiceHandler) <-chan struct{} {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	nodes, services, quiet := &holding{release: make(chan struct{})}, connect.NewServer(), slog.New(slog.DiscardHandler)
+	services, quiet := connect.NewServer(), slog.New(slog.DiscardHandler)
 	memberv1connect.RegisterMemberServiceHandler(services, nodes)
 	port := netfile.Ledger{Name: "port"}
 	for range 4 {
@@ -62,6 +62,13 @@ func TestAProcessPollsOnlyUntilOverAThirdOfItsNodesHoldARequest(t *testing.T) {
 			Name: "port.gateway0", Key: identity.NewKey(), Logger: quiet, Read: func(error) { beats <- struct{}{} },
 		})
 	})
+	return beats
+}
+
+func TestAProcessPollsOnlyUntilOverAThirdOfItsNodesHoldARequest(t *testing.T) {
+	t.Parallel()
+	nodes := &holding{release: make(chan struct{})}
+	beats := followFour(t, nodes)
 	for nodes.vigils.Load() < 2 {
 		<-beats
 	}
@@ -71,5 +78,26 @@ func TestAProcessPollsOnlyUntilOverAThirdOfItsNodesHoldARequest(t *testing.T) {
 	}
 	for nodes.release <- struct{}{}; nodes.vigils.Load() < 3; {
 		<-beats
+	}
+}
+
+// starting stands for nodes that do not serve yet.
+type starting struct {
+	memberv1connect.UnimplementedMemberServiceHandler
+	asked atomic.Int32
+}
+
+func (s *starting) Exchange(context.Context, *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
+	s.asked.Add(1)
+	return nil, connect.NewError(connect.CodeUnavailable, "it is catching up")
+}
+
+func TestALedgerThatDoesNotAnswerIsDialledEverMoreRarely(t *testing.T) {
+	t.Parallel()
+	nodes := new(starting)
+	beats := followFour(t, nodes)
+	_, _, _, _, _ = <-beats, <-beats, <-beats, <-beats, <-beats
+	if asked := nodes.asked.Load(); asked > 3*4+5 {
+		t.Errorf("four polls made %d requests", asked)
 	}
 }

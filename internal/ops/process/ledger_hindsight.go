@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"sync"
 
 	"tidewater.example/ferry/internal/engine/catchup"
@@ -24,8 +25,10 @@ func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight
 			sources = append(sources, siblingSource(p.Ledger.Name, node, p.PrivateKey))
 		}
 		held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
+		// Each ledger begins with the members after its own. Nodes that start together would else queue at the same one.
+		own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == p.Ledger.Name })
 		for i := range network.Ledgers {
-			if other := &network.Ledgers[i]; other.Name != p.Ledger.Name {
+			if other := &network.Ledgers[(own+1+i)%len(network.Ledgers)]; other.Name != p.Ledger.Name {
 				sources = append(sources, p.sourcesOn(other, "", network, held)...)
 			}
 		}
