@@ -57,8 +57,8 @@ func TestHalfConnectedOwner(t *testing.T) {
 	if got := n.send("a", "b"); got != order[1] {
 		t.Errorf("carried by %s, want %s", got, order[1])
 	}
-	n.do(func() { n.ledgers["a"].mute[order[0]] = false })
 	n.awaitCarrying(order[1])
+	n.do(func() { n.ledgers["a"].mute[order[0]] = false })
 	n.sendUntil(order[1], heads)
 }
 

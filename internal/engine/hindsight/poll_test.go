@@ -82,7 +82,8 @@ func (m *processor) ask(context.Context, Tip) ([][]byte, error) {
 	m.asked.Add(1)
 	m.open.Add(1)
 	defer m.open.Add(-1)
-	for began, done := time.Now(), 0.0; done < 1; done += step.Seconds() * float64(m.perSecond) / float64(m.open.Load()) {
+	eachStep := step.Seconds() * float64(m.perSecond)
+	for began, done := time.Now(), 0.0; done < 1; done += eachStep / float64(m.open.Load()) {
 		if time.Sleep(step); time.Since(began) > rpc.HandshakeTimeout {
 			m.failed.Add(1)
 			return nil, context.DeadlineExceeded
@@ -114,11 +115,11 @@ func TestSlowAnswersBringNoMoreRequests(t *testing.T) {
 }
 
 func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
-	for delay, most := range map[time.Duration]time.Duration{1200 * time.Millisecond: 15 * time.Second, never: time.Minute} {
+	const far = 1200 * time.Millisecond
+	for delay, most := range map[time.Duration]time.Duration{far: 15 * time.Second, never: time.Minute} {
 		onNode(t, func(n *node) {
 			n.tip.Continuity = watermark.Unbroken
-			_, took := n.start(manyMembers(showing("", delay).Ask)...)
-			if n.t.Log(took); took > most {
+			if _, took := n.start(manyMembers(showing("", delay).Ask)...); took > most {
 				n.t.Errorf("with answers after %v it went on after %v", delay, took)
 			}
 		})

@@ -25,7 +25,7 @@ func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight
 			sources = append(sources, siblingSource(p.Ledger.Name, node, p.PrivateKey))
 		}
 		held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
-		// Each ledger begins with the members after its own. Nodes that start together would else queue at the same one.
+		// Each ledger begins with the next member, or all that start together would queue at the same one.
 		own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == p.Ledger.Name })
 		for i := range network.Ledgers {
 			if other := &network.Ledgers[(own+1+i)%len(network.Ledgers)]; other.Name != p.Ledger.Name {
