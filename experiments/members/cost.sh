@@ -14,6 +14,11 @@ done | xargs -L 1 -P 8 "$ferry" member init --engine comet --block-ms 1000 >/dev
 "$ferry" up --dir net >up.log 2>&1 &
 up=$!
 until "$ferry" call --dir net m0000/echo m0010/echo hello >/dev/null 2>&1; do sleep 1; done
+# A founder goes on asking members that are down for later blocks. A warm start ends that, as their answers would.
+for node in 0 1 2 3; do
+	kill "$(pgrep -P "$up" -f " ledger m0000[.]node$node")"
+	sleep 6
+done
 for peer in $(seq -f m%04g 10); do
 	while sleep 2; do
 		"$ferry" call --dir net --detach m0000/echo "$peer/echo" hello

@@ -28,8 +28,10 @@ type pace struct {
 	turns, least, most int
 	// flying has the sources whose requests are on their way, and holders those that take up a turn.
 	flying, holders map[string]bool
-	lulled          *time.Timer
-	excused         int
+	// lulled runs while a request waits for a turn.
+	lulled  *time.Timer
+	timing  bool
+	excused int
 }
 
 func newPace(requests int) *pace {
@@ -47,10 +49,11 @@ func newPace(requests int) *pace {
 // begin reports whether a request may go now.
 func (p *pace) begin(source string) bool {
 	if len(p.holders) >= p.turns {
+		if !p.timing {
+			p.timing = true
+			p.lulled.Reset(lull)
+		}
 		return false
-	}
-	if len(p.holders) == 0 {
-		p.lulled.Reset(lull)
 	}
 	p.flying[source], p.holders[source] = true, true
 	return true
@@ -63,7 +66,8 @@ func (p *pace) end(r reply) {
 	if r.err != nil {
 		return
 	}
-	if p.lulled.Reset(lull); r.took < slowAnswer {
+	p.lulled.Stop()
+	if p.timing = false; r.took < slowAnswer {
 		p.turns, p.excused = min(p.turns+1, p.most), max(p.excused-1, min(p.excused, firstExcused))
 		return
 	}
@@ -73,15 +77,12 @@ func (p *pace) end(r reply) {
 
 // makeWay follows a lull. Unless that is excused, the requests that had turns go on without them.
 func (p *pace) makeWay() {
-	switch {
+	switch p.timing = false; {
 	case len(p.holders) < p.turns:
 	case p.excused > 0:
 		p.excused--
 	default:
 		p.turns = min(2*p.turns, p.most)
 		clear(p.holders)
-	}
-	if len(p.holders) > 0 {
-		p.lulled.Reset(lull)
 	}
 }
