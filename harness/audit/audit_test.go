@@ -69,11 +69,13 @@ func TestPromises(t *testing.T) {
 
 		t.Log("rotating validators while every relay is paused")
 		m.signal(syscall.SIGSTOP, "relay-0", "relay-1", "relay-2")
+		resumed := watch.Relayless()
 		for _, ledger := range []string{"sim-0", "comet-0"} {
 			if err := m.network.Ferry(t.Context(), "admin", "rotate", ledger); err != nil {
 				t.Error(err)
 			}
 		}
+		resumed()
 		m.signal(syscall.SIGCONT, "relay-0", "relay-1", "relay-2")
 		blocks("comet-0", 4)
 

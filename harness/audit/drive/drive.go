@@ -266,6 +266,17 @@ func (w *Watch) Blocks(ctx context.Context, name string, count uint64) error {
 	return w.ledger(name).blocks(ctx, count)
 }
 
+// Relayless notes that no relay runs, until over is called.
+func (w *Watch) Relayless() (over func()) {
+	d := w.driver
+	from := d.now()
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.history.Relayless = append(d.history.Relayless, history.Span{From: from, To: d.now()})
+	}
+}
+
 // Answers waits until a node of a ledger answers from the last block heard so far, or a later one.
 func (w *Watch) Answers(ctx context.Context, ledger, name string) error {
 	l := w.ledger(ledger)

@@ -71,7 +71,12 @@ type History struct {
 	Taps       []Tap
 	// Unfinished is work that the network had not let the audit complete when its time ran out.
 	Unfinished []string
+	// Relayless has the times during which the faults let no relay run.
+	Relayless []Span
 }
+
+// Span is a part of a run.
+type Span struct{ From, To time.Duration }
 
 // Setback says that a ledger's clock was so far behind for a time. Without one, no ledger may be ahead (R24).
 type Setback struct {

@@ -14,6 +14,8 @@ const (
 	// maxWait is how long a plain call may take while both its ledgers work: about ten times its floor.
 	// It assumes that some relay reaches both.
 	maxWait = 20 * time.Second
+	// relaylessWait is the most that a time with no relay adds to a wait. The audit may take longer to end that fault.
+	relaylessWait = 5 * time.Second
 )
 
 type span struct{ from, to time.Duration }
@@ -51,7 +53,7 @@ func (j *court) checkProgress() {
 		for _, a := range working[from] {
 			for _, b := range working[to] {
 				began := max(attempts[0].Began, a.from, b.from)
-				wait := min(blocks[n].Heard, a.to, b.to) - began
+				wait := j.waited(began, min(blocks[n].Heard, a.to, b.to))
 				if wait > j.LongestWait {
 					j.LongestWait, j.WaitedOn = wait,
 						fmt.Sprintf("%s to %s, from %v", from, to, began.Round(time.Second))
@@ -62,6 +64,14 @@ func (j *court) checkProgress() {
 			}
 		}
 	}
+}
+
+func (j *court) waited(from, to time.Duration) time.Duration {
+	wait := to - from
+	for _, gap := range j.Relayless {
+		wait -= max(0, min(to, gap.To)-max(from, gap.From)-relaylessWait)
+	}
+	return wait
 }
 
 func spans(blocks []history.Block) (all []span) {
