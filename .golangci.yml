@@ -150,6 +150,14 @@ linters:
             - tidewater.example/ferry/internal/transport/failover
             - tidewater.example/ferry/internal/transport/pace
             - tidewater.example/ferry/internal/transport/wake
+        connect:
+          list-mode: lax
+          files: ["${base-path}/internal/connect/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "a connector uses only the public client" }]
+          allow:
+            - tidewater.example/ferry/api
+            - tidewater.example/ferry/client
+            - tidewater.example/ferry/internal/connect
         cli:
           list-mode: lax
           files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]
@@ -164,6 +172,7 @@ linters:
             - tidewater.example/ferry/internal/network
             - tidewater.example/ferry/internal/transport
             - tidewater.example/ferry/internal/ops
+            - tidewater.example/ferry/internal/connect
             - tidewater.example/ferry/internal/gateway/content$
             - tidewater.example/ferry/internal/adapter$
         cosmos:

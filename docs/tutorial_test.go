@@ -22,9 +22,9 @@ const patience = 5 * time.Minute
 var (
 	fence = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
 	// These only read, and a person is slow enough to find the call where the page says that it is.
-	watches = regexp.MustCompile(`^(\./ferry (trace|doctor)|cat )`)
+	watches = regexp.MustCompile(`^((\./)?ferry (trace|doctor)|cat |psql \w+ -c "TABLE )`)
 	// These each keep a terminal until the end.
-	stays = regexp.MustCompile(`^\./(ferry up|desk)$`)
+	stays = regexp.MustCompile(`^((\./)?ferry up|\./desk|ferry connect \w+ \w+/.*)$`)
 )
 
 // TestTutorial saves each of the page's files and types each of its commands, in an empty directory.
@@ -38,19 +38,7 @@ func TestTutorial(t *testing.T) {
 	}
 	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(),
 		"FERRY="+checkout, "FERRY_DIR=", "FERRY_TOKEN=", "GOWORK=off", "GOPROXY=off", "GOSUMDB=off")}
-	for _, block := range fence.FindAllStringSubmatch(read(t, "tutorial.md"), -1) {
-		switch file, language, body := block[1], block[2], block[3]; {
-		case file != "":
-			must(t, os.WriteFile(filepath.Join(term.dir, file), []byte(body), 0o600))
-		case language == "console":
-			for _, step := range strings.Split("\n"+body, "\n$ ")[1:] {
-				command, want, _ := strings.Cut(step, "\n")
-				term.enter(command, want)
-			}
-		default:
-			t.Fatalf("this block is neither a file nor a session, so nothing tests it:\n%s", body)
-		}
-	}
+	term.follow("tutorial.md")
 	if term.console == "" {
 		t.Fatal("the tutorial started no network")
 	}
@@ -66,6 +54,22 @@ type terminal struct {
 	*testing.T
 	dir, console string
 	env          []string
+}
+
+func (term *terminal) follow(page string) {
+	for _, block := range fence.FindAllStringSubmatch(read(term.T, page), -1) {
+		switch file, language, body := block[1], block[2], block[3]; {
+		case file != "":
+			must(term.T, os.WriteFile(filepath.Join(term.dir, file), []byte(body), 0o600))
+		case language == "console":
+			for _, step := range strings.Split("\n"+body, "\n$ ")[1:] {
+				command, want, _ := strings.Cut(step, "\n")
+				term.enter(command, want)
+			}
+		default:
+			term.Fatalf("this block is neither a file nor a session, so nothing tests it:\n%s", body)
+		}
+	}
 }
 
 func (term *terminal) shell(ctx context.Context, script string) *exec.Cmd {

@@ -4,17 +4,15 @@ package python_test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
-	"os/user"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -23,52 +21,18 @@ const python = "/usr/bin/python3"
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
 
-// startPostgres runs a server of the test's own, on a socket only, and returns its connection string.
-func startPostgres(t *testing.T, n *testnet.Net, programs string) string {
-	dir, err := os.MkdirTemp("", "ferry-postgres")
-	n.Must(err)
-	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	attributes := &syscall.SysProcAttr{}
-	if os.Geteuid() == 0 {
-		// The server refuses to run as root.
-		owner, err := user.Lookup("postgres")
-		n.Must(err)
-		uid, _ := strconv.Atoi(owner.Uid)
-		gid, _ := strconv.Atoi(owner.Gid)
-		n.Must(os.Chown(dir, uid, gid))
-		attributes.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-	}
-	command := func(name string, args ...string) *exec.Cmd {
-		cmd := exec.Command(filepath.Join(programs, name), append(args, "-D", filepath.Join(dir, "data"))...)
-		cmd.Dir, cmd.SysProcAttr = dir, attributes
-		return cmd
-	}
-	if output, err := command("initdb",
-		"--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8").CombinedOutput(); err != nil {
-		t.Fatalf("initdb: %v\n%s", err, output)
-	}
-	server := command("postgres", "-k", dir, "-c", "listen_addresses=")
-	n.Must(server.Start())
-	t.Cleanup(func() { _, _ = server.Process.Signal(syscall.SIGINT), server.Wait() })
-	database := fmt.Sprintf("host=%s user=ferry dbname=postgres", dir)
-	n.Until("PostgreSQL serves", func() bool {
-		return exec.Command(filepath.Join(programs, "pg_isready"), "-d", database).Run() == nil
-	})
-	return database
-}
-
 // harbour runs the two ledgers and a database with the schema. start runs a program until kill or the test's end.
 func harbour(t *testing.T) (
 	n *testnet.Net, psql func(args ...string) string, start func(script, ledger string) (kill func()),
 ) {
-	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
-	if len(installed) == 0 || exec.Command(python, "-c", "import psycopg").Run() != nil {
-		t.Skip("install Debian's postgresql and python3-psycopg")
+	if exec.Command(python, "-c", "import psycopg").Run() != nil {
+		t.Skip("install Debian's python3-psycopg")
 	}
 	n = testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
-	database := startPostgres(t, n, installed[0])
+	server := pgtest.New(t)
+	database := server.Database()
 	psql = func(args ...string) string {
-		output, err := exec.Command(filepath.Join(installed[0], "psql"),
+		output, err := exec.Command(filepath.Join(server.Programs, "psql"),
 			append(args, "-XAt", "-v", "ON_ERROR_STOP=1", database)...).CombinedOutput()
 		if err != nil {
 			t.Fatalf("psql %q: %v\n%s", args, err, output)

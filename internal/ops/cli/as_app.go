@@ -29,8 +29,7 @@ const restartTime = time.Second
 func (a *app) appCommand(
 	cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error,
 ) *cobra.Command {
-	tokenFile := cmd.Flags().String("token-file",
-		"", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+	tokenFile := tokenFlag(cmd)
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for an answer")
 	cmd.GroupID = GroupInspect
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -38,14 +37,9 @@ func (a *app) appCommand(
 		if err != nil {
 			return err
 		}
-		token := os.Getenv("FERRY_TOKEN")
-		if token == "" || *tokenFile != "" {
-			token, err = identity.LoadToken(cmp.Or(*tokenFile, a.layout().Token(ledger.Name, netfile.AppToken)))
-			if err != nil {
-				return hint.Next(err,
-					"give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`",
-					ledger.Name)
-			}
+		token, err := a.appToken(ledger, *tokenFile)
+		if err != nil {
+			return err
 		}
 		c, err := client.Open(a.layout().File, ledger.Name, token)
 		if err != nil {
@@ -65,6 +59,20 @@ func (a *app) appCommand(
 		return run(ctx, c, args)
 	})
 	return cmd
+}
+
+func tokenFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("token-file",
+		"", "the `file` of the app's token (default $FERRY_TOKEN, or else the ledger's \"app\" token)")
+}
+
+func (a *app) appToken(ledger *netfile.Ledger, file string) (string, error) {
+	if token := os.Getenv("FERRY_TOKEN"); token != "" && file == "" {
+		return token, nil
+	}
+	token, err := identity.LoadToken(cmp.Or(file, a.layout().Token(ledger.Name, netfile.AppToken)))
+	return token, hint.Next(err,
+		"give --token-file or $FERRY_TOKEN; the admin of %s makes tokens with `ferry admin token create`", ledger.Name)
 }
 
 // reach returns nil as soon as one gateway takes the token. The client would wait patiently for that,

@@ -1,0 +1,129 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+)
+
+const notSaved = "not_saved"
+
+// answer is what the ledger made of a row. With an error the row stays in the outbox.
+type answer struct {
+	index                   uint64
+	verdict, reason, detail string
+	result                  []byte
+	err                     error
+}
+
+// land waits for a page's answers, and records them. It fails unless every call is saved.
+func (l *line) land(ctx context.Context, page []flight) error {
+	answers := make([]answer, len(page))
+	var asking sync.WaitGroup
+	ask := func(request func()) {
+		l.requests <- struct{}{}
+		asking.Go(func() { request(); <-l.requests })
+	}
+	var broken error
+	for i, f := range page {
+		a := &answers[i]
+		var saved client.Saved
+		switch {
+		case f.Verb != "call":
+			// A cancel must not overtake its call.
+			if a.err = broken; broken == nil {
+				ask(func() { a.err = l.order(ctx, f.row) })
+			}
+			continue
+		case f.err == nil:
+			saved, f.err = f.pending.Wait(ctx)
+		}
+		refusal, refused := errors.AsType[*client.Refusal](f.err)
+		switch a.index = saved.Index; {
+		case refused && !errors.Is(f.err, client.ErrUnknown):
+			a.verdict, a.reason, a.detail = notSaved, connect.Word(refusal.Cause), text(refusal.Message)
+			broken = cmp.Or(broken, errRefused)
+		case f.err != nil:
+			broken = cmp.Or(broken, f.err)
+			a.err = broken
+		case saved.Duplicate && saved.Height < f.Horizon:
+			ask(func() { a.err = l.lookUp(ctx, f.row, a) })
+		}
+	}
+	asking.Wait()
+	failed := l.record(ctx, page, answers)
+	for _, a := range answers {
+		failed = cmp.Or(failed, a.err)
+	}
+	return cmp.Or(failed, broken)
+}
+
+// order passes on a cancel or a completion.
+func (l *line) order(ctx context.Context, r row) (err error) {
+	if r.Verb != "cancel" {
+		_, err = l.ledger.Complete(ctx,
+			&ferryv1.CompleteRequest{Pair: l.pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body})
+		return err
+	}
+	// A key whose row was not saved has no call, or else another's.
+	var saved bool
+	const query = "SELECT EXISTS (SELECT FROM ferry.calls WHERE source = $1 AND key = $2 AND reason IS NULL)"
+	if err = l.work.QueryRow(ctx, query, l.Service, r.Key).Scan(&saved); saved {
+		_, err = l.ledger.Cancel(ctx, l.Service, r.Key)
+	}
+	return err
+}
+
+// lookUp finds the outcome of a call that is older than its row, if the stream of outcomes has passed it. The app may
+// have entered it again after the database was put back.
+func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
+	for pause := new(connect.Backoff); ; pause.Wait(ctx) {
+		// The client answers from no block before one that it has heard of.
+		info, err := l.ledger.Info(ctx)
+		if err != nil {
+			return err
+		} else if info.Height+1 >= r.Horizon {
+			break
+		}
+	}
+	status, err := l.ledger.Lookup(ctx, l.Service, r.Key)
+	if status.GetStage() == ferryv1.Stage_STAGE_SETTLED && status.SettledHeight < r.Horizon {
+		a.verdict, a.reason = connect.Word(status.Verdict), connect.Word(status.Reason)
+		a.detail, a.result = detail(status.Verdict, status.Result), status.Result
+	}
+	return err
+}
+
+func (l *line) record(ctx context.Context, page []flight, answers []answer) error {
+	var ordinals []int64
+	var indexes []uint64
+	var verdicts, reasons, details []string
+	var results [][]byte
+	ended := false
+	for i, a := range answers {
+		if a.err == nil {
+			ordinals, indexes = append(ordinals, page[i].Ordinal), append(indexes, a.index)
+			verdicts, reasons = append(verdicts, a.verdict), append(reasons, a.reason)
+			details, results, ended = append(details, a.detail), append(results, a.result), ended || a.verdict != ""
+		}
+	}
+	if len(ordinals) == 0 {
+		return nil
+	}
+	_, err := l.work.Exec(ctx, "SELECT ferry.answer($1, $2, $3, $4, $5, $6, $7, $8)",
+		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results)
+	if ended {
+		l.wake(l.name)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, ordinal := range ordinals {
+		delete(l.flying, ordinal)
+	}
+	return err
+}

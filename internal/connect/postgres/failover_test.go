@@ -1,0 +1,79 @@
+package postgres_test
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/fstest"
+
+	"github.com/jackc/pgx/v5"
+
+	"tidewater.example/ferry/internal/connect/postgres"
+)
+
+func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec("SELECT bank.pay('ann', 'north/echo', '', 1)")
+	behind := b.server.Backup()
+	b.connect("--database", fmt.Sprintf("host=%s,%s user=ferry dbname=postgres", b.server.Dir, behind.Dir))
+	b.exec(insert("lost") + insert("changed"))
+	b.send(payment(0, "ann", 20))("executed")
+	b.send(payment(1, "bob", -700))("executed")
+	b.becomes(accounts, "ann 1019 0, bob 300 0")
+	b.becomes(unended, "0")
+
+	p := b.Process("south.copy0")
+	b.Pause(p)
+	b.server.Kill()
+	behind.Start()
+	b.use(behind)
+	b.is(accounts, "ann 1000 1, bob 1000 0")
+	b.exec("UPDATE bank.accounts SET cents = 500 WHERE name = 'bob'")
+	// The money for this comes only with a verdict that is replayed.
+	ends := b.send(payment(2, "ann", -1019))
+	b.Must(p.Signal(syscall.SIGCONT))
+	ends("executed")
+	b.becomes(accounts, "ann 0 0, bob 500 0")
+	b.becomes("SELECT key FROM ferry.strays ORDER BY index", "lost, changed")
+	b.Eventually("doctor", "stray: call changed was executed", "its reservation is lost")
+
+	b.exec(insert("lost") + "INSERT INTO ferry.calls (key, destination, payload) VALUES ('changed', 'north/echo', '1');" +
+		insert("new") + "UPDATE bank.accounts SET cents = 1000 WHERE name = 'bob'")
+	b.becomes("SELECT key, index, outcome FROM ferry.calls WHERE length(key) < 10 ORDER BY key",
+		"changed <nil> not_saved, lost 2 executed, new 4 executed")
+	b.is("SELECT key FROM ferry.strays", "changed")
+	b.becomes(accounts, "ann 0 0, bob 300 0")
+}
+
+func TestRowsFromADumpOfAnOlderClusterAreSent(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec(insert("a"))
+	b.exec("UPDATE ferry.outbox SET xid = '9000000000'")
+	b.connect()
+	b.becomes(order, "a")
+}
+
+func TestAnUpgradeOfTheSchemaKeepsItsRowsAndStopsOlderCopies(t *testing.T) {
+	b := south(t)
+	p := b.connect()
+	b.exec(insert("a"))
+	b.becomes(order, "a")
+	conn, err := pgx.Connect(b.Ctx, b.server.Database())
+	b.Must(err)
+	defer conn.Close(b.Ctx)
+	var had int
+	b.Must(conn.QueryRow(b.Ctx, "SELECT steps FROM ferry.version").Scan(&had))
+	newer := fstest.MapFS{"schema/99.sql": {Data: []byte("ALTER TABLE ferry.calls ADD note text DEFAULT 'new'")}}
+	for step := range had {
+		newer[fmt.Sprintf("schema/%02d.sql", step)] = &fstest.MapFile{Data: []byte("This must not run again.")}
+	}
+	b.Must(postgres.InstallSteps(b.Ctx, conn, newer))
+	b.is("SELECT key, note FROM ferry.calls", "a new")
+	b.Until("the older copy ends", func() bool { return p.State() != nil })
+	if failure := p.Failure().Error(); !strings.Contains(failure, "a newer release") {
+		t.Error(failure)
+	}
+}

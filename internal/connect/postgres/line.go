@@ -1,0 +1,197 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+)
+
+const (
+	pageRows = 1024
+	// maxPages bounds what a pair has in flight, beside the client's own bound in bytes.
+	maxPages = 256
+	// nothing is the lowest unread ordinal of a pair that has no unread row.
+	nothing = math.MaxInt64
+)
+
+// errRefused ends a chain of calls. The ledger refuses all that were sent behind a call that is not saved.
+var errRefused = errors.New("a call was not saved")
+
+// A line sends one pair's rows in the order of their ordinals. All that it does may be done twice, or by two copies at
+// once: a row's key makes one call, and each call is saved only after the one before it.
+type line struct {
+	*outbox
+	name  string
+	pair  *ferryv1.Pair
+	woken chan struct{}
+
+	mu sync.Mutex
+	// The rows that are visible in the snapshot seen have all been read, up to the ordinal unread.
+	unread int64
+	seen   string
+	// flying has the ordinals that are read and not yet answered. A late commit makes the line read them again.
+	flying map[int64]bool
+}
+
+// row is a result of ferry.read.
+type row struct {
+	Ordinal   int64
+	Verb, Key string
+	Index     uint64
+	Body      []byte
+	TimeoutMS int64
+	Long      bool
+	Horizon   uint64
+}
+
+// flight is a row on its way. A call has what Send returned.
+type flight struct {
+	row
+	pending *client.Pending
+	err     error
+}
+
+func (o *outbox) startLine(ctx context.Context, name string) (*line, error) {
+	pair, _, err := connect.ParsePair(name)
+	if err != nil {
+		return nil, err
+	}
+	l := &line{outbox: o, name: name, pair: pair, woken: make(chan struct{}, 1), unread: nothing}
+	o.lines.Go(func() { l.run(ctx) })
+	return l, nil
+}
+
+// tell says that a snapshot has unread rows from an ordinal on. An empty one means the last.
+func (l *line) tell(first int64, snapshot string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unread = min(l.unread, first); snapshot != "" {
+		l.seen = snapshot
+	}
+	select {
+	case l.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (l *line) run(ctx context.Context) {
+	s := setback{term: l.term, pair: l.name, kind: "sending"}
+	for careful := false; ctx.Err() == nil; careful = true {
+		l.flying = map[int64]bool{}
+		if err := l.chain(ctx, careful); !errors.Is(err, errRefused) {
+			s.fail(ctx, err)
+		}
+		l.tell(0, "")
+	}
+}
+
+// chain sends rows until one fails. A careful chain begins with single rows, since the next may well fail too.
+func (l *line) chain(ctx context.Context, careful bool) error {
+	sender := l.ledger.NewSender()
+	for most := 1; careful && most < pageRows; most *= 2 {
+		page, err := l.next(ctx, sender, most)
+		if err == nil {
+			err = l.land(ctx, page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	pages := make(chan []flight, maxPages)
+	group, sending := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for {
+			page, err := l.next(sending, sender, pageRows)
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- page:
+			case <-sending.Done():
+				return nil
+			}
+		}
+	})
+	group.Go(func() error {
+		for {
+			select {
+			case page := <-pages:
+				for range len(pages) {
+					if len(page) >= pageRows {
+						break
+					}
+					page = append(page, <-pages...)
+				}
+				if err := l.land(sending, page); err != nil {
+					return err
+				}
+			case <-sending.Done():
+				return sending.Err()
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// next waits for rows, and sends the calls among them.
+func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page []flight, _ error) {
+	for len(page) == 0 {
+		select {
+		case <-l.woken:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		rows, err := l.read(ctx, most)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range rows {
+			f := flight{row: r}
+			if r.Verb == "call" {
+				f.pending, f.err = sender.Send(ctx, client.Call{
+					From: l.pair.From, To: l.pair.To, Lane: uint8(l.pair.Lane), Key: r.Key, Payload: r.Body,
+					Timeout: time.Duration(r.TimeoutMS) * time.Millisecond, Long: r.Long,
+				})
+				f.Body = nil
+			}
+			page = append(page, f)
+		}
+	}
+	return page, ctx.Err()
+}
+
+// read takes no row that is newer than the last news. Such a row might follow one whose ordinal is below unread.
+func (l *line) read(ctx context.Context, most int) (fresh []row, _ error) {
+	l.mu.Lock()
+	first, seen := l.unread, l.seen
+	l.unread = nothing
+	l.mu.Unlock()
+	if first == nothing {
+		return nil, nil
+	}
+	result, _ := l.work.Query(ctx, "SELECT * FROM ferry.read($1, $2, $3, $4::text::pg_snapshot, $5)",
+		l.id, l.name, first, seen, most)
+	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
+	size := 0
+	l.mu.Lock()
+	for _, r := range rows {
+		if size += len(r.Body); !l.flying[r.Ordinal] {
+			l.flying[r.Ordinal], fresh = true, append(fresh, r)
+		}
+	}
+	l.mu.Unlock()
+	// A page that was cut at 4 MiB is within one payload of that.
+	if len(rows) == most || size > 3<<20 {
+		l.tell(rows[len(rows)-1].Ordinal+1, "")
+	}
+	return fresh, err
+}

@@ -1,0 +1,93 @@
+package postgres
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+)
+
+// The outbox is polled, at the first pace while it has had news within the last and otherwise at the second. NOTIFY
+// would make the app's commits take turns at the disk, and bar it from PREPARE TRANSACTION.
+const busyPoll, idlePoll, idleAfter = 3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Second
+
+// outbox sends the rows of one share of the pairs.
+type outbox struct {
+	*term
+	// ledger is closed with the outbox, which ends the resends of its calls.
+	ledger *client.Client
+	// requests has a value for each cancel, completion or look-up in flight.
+	requests chan struct{}
+	lines    sync.WaitGroup
+}
+
+const maxRequests = 1024
+
+// startSending works on a share until stop is called.
+func (t *term) startSending(ctx context.Context, s share) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		if err := t.send(ctx, s); ctx.Err() == nil {
+			t.end(err)
+		}
+	})
+	return func() { cancel(); sending.Wait() }
+}
+
+func (t *term) send(ctx context.Context, s share) error {
+	ledger, err := t.Open()
+	if err != nil {
+		return err
+	}
+	o := &outbox{term: t, ledger: ledger, requests: make(chan struct{}, maxRequests)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() { cancel(); o.lines.Wait(); ledger.Close() }()
+
+	lines := map[string]*line{}
+	seen, busyAt := "1:1:", time.Now() // No transaction is visible in this snapshot.
+	for pause := busyPoll; connect.Sleep(ctx, pause); {
+		var news map[string]int64
+		if news, seen, err = t.news(ctx, seen); err != nil {
+			return err
+		}
+		for pair, first := range news {
+			if !s.has(pair) {
+				continue
+			}
+			if lines[pair] == nil {
+				if lines[pair], err = o.startLine(ctx, pair); err != nil {
+					return err
+				}
+			}
+			lines[pair].tell(first, seen)
+			busyAt = time.Now()
+		}
+		if pause = busyPoll; time.Since(busyAt) > idleAfter {
+			pause = idlePoll
+		}
+	}
+	return nil
+}
+
+// news returns each pair's lowest ordinal among the rows that were committed since a snapshot, and the next snapshot.
+func (t *term) news(ctx context.Context, seen string) (news map[string]int64, now string, err error) {
+	var pair string
+	var first int64
+	var snapshot *string
+	news = map[string]int64{}
+	rows, _ := t.own.Query(ctx, "SELECT * FROM ferry.news($1, $2::text::pg_snapshot)", t.Service, seen)
+	_, err = pgx.ForEachRow(rows, []any{&pair, &first, &snapshot}, func() error {
+		if snapshot != nil {
+			now = *snapshot
+		} else {
+			news[pair] = first
+		}
+		return nil
+	})
+	return news, now, err
+}

@@ -1,0 +1,67 @@
+-- This lists the pairs whose rows have been committed since a snapshot, whatever their ordinals. Its last row has only
+-- the present snapshot. No transaction that stays open delays it, and it passes no dead rows.
+CREATE FUNCTION ferry.news(service text, seen pg_snapshot) RETURNS TABLE (pair text, first bigint, snapshot text)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY
+  SELECT o.pair, min(o.ordinal), NULL FROM (
+    SELECT b.pair, b.ordinal FROM ferry.outbox b WHERE xid >= pg_snapshot_xmax(seen)
+    UNION ALL
+    SELECT b.pair, b.ordinal FROM ferry.outbox b WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(seen)))
+  ) o WHERE split_part(o.pair, ' ', 1) = service GROUP BY o.pair
+  UNION ALL
+  SELECT '', 0, pg_current_snapshot()::text;
+END $$;
+
+-- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on.
+CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
+RETURNS TABLE (
+  ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint
+) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  service_name text := split_part(line, ' ', 1);
+BEGIN
+  PERFORM ferry.fence(copy);
+  SELECT height + least(position, 1) INTO horizon
+  FROM ferry.cursors WHERE service = service_name AND stream = 'outcomes';
+  RETURN QUERY
+  SELECT o.ordinal, o.verb, coalesce(o.key, ''), coalesce(o.index, 0),
+    coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
+    coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon
+  FROM (
+    SELECT b.*, sum(b.size) OVER (ORDER BY b.ordinal ROWS UNBOUNDED PRECEDING) AS total FROM ferry.outbox b
+    WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most
+  ) o LEFT JOIN LATERAL (SELECT * FROM ferry.calls k WHERE k.source = service_name AND k.key = o.key LIMIT 1) c ON true
+  WHERE o.total <= 4 << 20 ORDER BY o.ordinal;
+END $$;
+
+-- This takes rows out of the outbox with the ledger's answers. A verdict here is not_saved, or one that was looked up.
+CREATE FUNCTION ferry.answer(
+  copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
+  results bytea[]
+) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  caller text := split_part(line, ' ', 1);
+  answered record;
+  ended ferry.inbox[];
+BEGIN
+  PERFORM ferry.fence(copy);
+  FOR i IN 1 .. cardinality(ordinals) LOOP
+    DELETE FROM ferry.outbox WHERE pair = line AND ordinal = ordinals[i] RETURNING verb, key INTO answered;
+    CONTINUE WHEN NOT FOUND OR answered.verb <> 'call';
+    IF indexes[i] > 0 THEN
+      UPDATE ferry.calls SET index = indexes[i] WHERE source = caller AND key = answered.key;
+    ELSE
+      UPDATE ferry.calls SET reason = reasons[i] WHERE source = caller AND key = answered.key;
+      PERFORM ferry.report(line, 'invalid row', format('call %s is not saved: %s', answered.key, details[i]));
+    END IF;
+    IF verdicts[i] <> '' THEN
+      ended := ended || ROW(line, i, nullif(indexes[i], 0), answered.key, verdicts[i], nullif(reasons[i], ''),
+        nullif(details[i], ''), NULL, results[i], true, NULL)::ferry.inbox;
+    END IF;
+  END LOOP;
+  IF ended IS NOT NULL THEN
+    PERFORM ferry.enqueue(ended);
+  END IF;
+  DELETE FROM ferry.problems WHERE pair = line AND kind = 'sending';
+END $$;

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/ops/telemetry"
+)
+
+func (a *app) connectCommand() *cobra.Command {
+	cmd := group("connect", "Connect a service to a database or an HTTP service, with no client code",
+		a.connectPostgresCommand())
+	cmd.GroupID = GroupRun
+	return cmd
+}
+
+// connectorCommand completes a command that runs a connector for the service in its first argument.
+func (a *app) connectorCommand(cmd *cobra.Command, run func(context.Context, connect.Config) error) *cobra.Command {
+	var cfg connect.Config
+	tokenFile := tokenFlag(cmd)
+	cmd.Flags().Uint64Var(&cfg.FromBlock, "from-block", 0,
+		"at the first start for a service that has served calls before, apply the verdicts from this `block` on")
+	metrics := cmd.Flags().String("metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+		ledger, _, err := findService(network, args[0])
+		if err != nil {
+			return err
+		}
+		token, err := a.appToken(ledger, *tokenFile)
+		if err != nil {
+			return err
+		}
+		log := &telemetry.Log{Out: os.Stderr, Dropped: func(lines int) {
+			cfg.Logger.Warn("log lines were dropped, since nobody read them", "lines", lines)
+		}}
+		if cfg.Logger, err = a.logger(log, "info"); err != nil {
+			return err
+		}
+		defer log.Flush(time.Second)
+		server, err := telemetry.Start(*metrics)
+		if err != nil {
+			return err
+		}
+		defer server.Close()
+		launch.ReportReady(server.Address())
+		cfg.Service, cfg.Ready = args[0], server.SetReady
+		cfg.Open = func() (*client.Client, error) { return client.Open(a.layout().File, ledger.Name, token) }
+		return run(cmd.Context(), cfg)
+	})
+	return cmd
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/connect/postgres"
+)
+
+func (a *app) connectPostgresCommand() *cobra.Command {
+	var cfg postgres.Config
+	cmd := &cobra.Command{
+		Use: "postgres SERVICE", Short: "Make a service's calls from a table, and serve its calls with SQL functions",
+		Long: `Run a connector between a service and a PostgreSQL database. It installs and upgrades the schema ferry.
+Each row that the app commits to ferry.calls becomes one call, and gets its outcome. With --serve, the
+functions reserve, commit and release of that schema serve the calls to the service.
+
+Several copies may run, and share the work.`,
+		Example: `  ferry connect postgres --install --database dbname=bank
+  ferry connect postgres north/pay --database dbname=bank --serve bank`,
+		Args: Arguments(0, 1),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Database, "database", "",
+		"the connection `string`, to which $PGHOST, $PGPASSWORD and the like add")
+	flags.StringVar(&cfg.Serve, "serve", "", "serve calls with the functions of this `schema`")
+	flags.IntVar(&cfg.Connections, "connections", 16, "how many pairs the database works on at once")
+	install := flags.Bool("install", false, "only install or upgrade the schema, so that the app can refer to it")
+	connector := a.connectorCommand(cmd, func(ctx context.Context, common connect.Config) error {
+		cfg.Config = common
+		return postgres.Run(ctx, cfg)
+	}).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case *install == (len(args) == 1):
+			return usageError{errors.New("give either a service or --install")}
+		case cfg.Connections < 1 || cfg.Connections > connect.Hands:
+			return usageError{fmt.Errorf("--connections must be 1 to %d", connect.Hands)}
+		case !*install:
+			return connector(cmd, args)
+		}
+		if err := postgres.Install(cmd.Context(), cfg.Database); err != nil {
+			return err
+		}
+		return Print(cmd, map[string]any{"installed": true}, func(w io.Writer) {
+			fmt.Fprintln(w, "The schema ferry is up to date.")
+		})
+	}
+	return cmd
+}
