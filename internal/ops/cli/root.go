@@ -94,6 +94,7 @@ func (a *app) root() *cobra.Command {
 		a.ledgerCommand(),
 		a.gatewayCommand(),
 		a.relayCommand(),
+		a.connectCommand(),
 		a.callCommand(),
 		a.callsCommand(),
 		a.queryCommand(),
