@@ -17,10 +17,11 @@ type Config struct {
 	Service string
 	// Open returns a new client for the service's ledger.
 	Open func() (*client.Client, error)
-	// FromBlock is where a connector that has no cursor begins to read verdicts. It may be zero for a service that has
-	// executed no call.
+	// FromBlock is where a connector that has no cursor begins. It may be zero for a service with no history.
 	FromBlock uint64
-	Logger    *slog.Logger
+	// Connections bounds how many pairs the member's system works on at once.
+	Connections int
+	Logger      *slog.Logger
 	// Ready hears whether the connector is at work.
 	Ready func(bool)
 }

@@ -87,14 +87,14 @@ func (t *term) applies(pair string) bool {
 
 // apply empties a pair's inbox, however long that takes.
 func (t *term) apply(ctx context.Context, pair string) {
-	s := setback{term: t, pair: pair, kind: "applying"}
+	s := t.setback(pair, "applying")
 	for state := ""; state != "done" && ctx.Err() == nil && t.applies(pair); {
-		err := s.try(ctx, func() error {
+		err := s.Try(ctx, func() error {
 			return t.work.QueryRow(ctx, "CALL ferry.apply($1, $2, NULL)", t.id, pair).Scan(&state)
 		})
 		if err != nil {
 			state = ""
-			s.fail(ctx, err)
+			t.fail(ctx, s, err)
 		} else if state == "early" {
 			connect.Sleep(ctx, earlyPause)
 		}

@@ -84,11 +84,11 @@ func (l *line) tell(first int64, snapshot string) {
 }
 
 func (l *line) run(ctx context.Context) {
-	s := setback{term: l.term, pair: l.name, kind: "sending"}
+	s := l.setback(l.name, "sending")
 	for careful := false; ctx.Err() == nil; careful = true {
 		l.flying = map[int64]bool{}
 		if err := l.chain(ctx, careful); !errors.Is(err, errRefused) {
-			s.fail(ctx, err)
+			l.fail(ctx, s, err)
 		}
 		l.tell(0, "")
 	}

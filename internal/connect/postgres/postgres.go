@@ -25,8 +25,6 @@ type Config struct {
 	Database string
 	// Serve names the schema with the app's functions. Without it the connector only calls.
 	Serve string
-	// Connections bounds how many pairs the database works on at once.
-	Connections int
 }
 
 // Install makes or upgrades the schema, and does nothing else.

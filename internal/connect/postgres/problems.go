@@ -2,60 +2,28 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"strings"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"tidewater.example/ferry/internal/connect"
 )
 
-// fencedCode is what ferry.fence raises.
-const fencedCode = "FR001"
-
-// A setback follows one pair through the failures of one kind of its work.
-type setback struct {
-	*term
-	pair, kind string
-	pause      connect.Backoff
-	// last is the latest failure, or empty.
-	last string
+func (t *term) setback(pair, kind string) *connect.Setback {
+	return &connect.Setback{Pair: pair, Kind: kind, Retries: t.retries}
 }
 
-// try runs a step that needs a connection. Pairs that have failed share a few.
-func (s *setback) try(ctx context.Context, step func() error) error {
-	if s.last != "" {
-		select {
-		case s.retries <- struct{}{}:
-			defer func() { <-s.retries }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	err := step()
-	if err == nil {
-		s.last, s.pause = "", connect.Backoff{}
-	}
-	return err
-}
-
-// fail records a failure where the app and doctor see it, and waits until the next try is due.
-func (s *setback) fail(ctx context.Context, failure error) {
-	if refused, ok := errors.AsType[*pgconn.PgError](failure); ok && refused.Code == fencedCode {
-		s.end(failure)
-	}
-	if ctx.Err() != nil {
-		return
-	}
-	if failure.Error() != s.last {
-		s.last = failure.Error()
-		s.Logger.Warn("a pair is held up", "pair", s.pair, "while", s.kind, "error", failure)
-	}
+// fail records a failure where the app and doctor see it, and waits until the next try is due. If that cannot be done,
+// the fault is not the pair's: the database is gone, or this copy is fenced.
+func (t *term) fail(ctx context.Context, s *connect.Setback, failure error) {
 	const report = "SELECT ferry.fence($1), ferry.report($2, $3, $4)"
-	if _, err := s.own.Exec(ctx, report, s.id, s.pair, s.kind, text(s.last)); err != nil && ctx.Err() == nil {
-		s.end(err)
+	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(failure.Error()))
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		t.end(err)
+	default:
+		s.Note(t.Logger, failure)
+		s.Wait(ctx)
 	}
-	s.pause.Wait(ctx)
 }
 
 // text replaces what PostgreSQL's text cannot hold.

@@ -44,10 +44,9 @@ type term struct {
 	end context.CancelCauseFunc
 	// own runs none of the app's code, and work does.
 	own, work *pgxpool.Pool
-	// retries has a value for each failed pair that has a connection, so that such pairs leave most to the others.
-	retries chan struct{}
-	share   atomic.Pointer[share]
-	inbox   connect.Drains
+	retries   connect.Retries
+	share     atomic.Pointer[share]
+	inbox     connect.Drains
 	// caughtUp says that no verdict waits whose reservation was lost.
 	caughtUp atomic.Bool
 }
@@ -64,7 +63,7 @@ func (s *share) has(pair string) bool {
 func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *connect.Reporter) *term {
 	t := &term{
 		Config: cfg, id: rand.Text(), client: c, database: database.Copy(), reporter: reporter,
-		retries: make(chan struct{}, max(cfg.Connections/4, 1)),
+		retries: connect.NewRetries(cfg.Connections),
 	}
 	t.database.ConnConfig.ConnectTimeout = silence
 	maps.Copy(t.database.ConnConfig.RuntimeParams, map[string]string{
@@ -148,7 +147,7 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) (verdicts, outcomes *
 		}
 	}
 	if err == nil {
-		outcomes, err = t.cursor(ctx, conn, "outcomes", t.FirstOutcomes)
+		outcomes, err = t.cursor(ctx, conn, "outcomes", t.firstOutcomes)
 	}
 	if err == nil {
 		_, err = conn.Exec(ctx, "SELECT ferry.enlist($1, $2, $3), ferry.commit_durably()", t.id, t.Service, t.Serve)
@@ -176,6 +175,12 @@ func (t *term) cursor(
 			return nil, err
 		}
 	}
+}
+
+// firstOutcomes begins at the present. No earlier call has a row, and a row that takes one's key looks it up.
+func (t *term) firstOutcomes(ctx context.Context, c *client.Client) (*ferryv1.Cursor, error) {
+	info, err := c.Info(ctx)
+	return &ferryv1.Cursor{Height: info.GetHeight() + 1}, err
 }
 
 // beat keeps the copy enlisted, follows its share of the pairs, and passes the database's problems on.

@@ -15,18 +15,18 @@ const behindPause = 20 * time.Millisecond
 
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-	s := setback{term: t, pair: connect.Incoming(run.Pair), kind: "voting"}
+	s := t.setback(connect.Incoming(run.Pair), "voting")
 	for ctx.Err() == nil {
 		var votes []client.Vote
-		err := s.try(ctx, func() (err error) {
+		err := s.Try(ctx, func() (err error) {
 			if err = t.catchUp(ctx); err == nil {
-				votes, err = t.reserve(ctx, s.pair, run.Offers)
+				votes, err = t.reserve(ctx, s.Pair, run.Offers)
 			}
 			return err
 		})
 		switch {
 		case err != nil:
-			s.fail(ctx, err)
+			t.fail(ctx, s, err)
 		case len(votes) > 0:
 			return votes, nil
 		default:

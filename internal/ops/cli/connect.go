@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"time"
 
@@ -16,19 +17,25 @@ import (
 
 func (a *app) connectCommand() *cobra.Command {
 	cmd := group("connect", "Connect a service to a database or an HTTP service, with no client code",
-		a.connectPostgresCommand())
+		a.connectPostgresCommand(), a.connectWebhookCommand())
 	cmd.GroupID = GroupRun
 	return cmd
 }
 
 // connectorCommand completes a command that runs a connector for the service in its first argument.
-func (a *app) connectorCommand(cmd *cobra.Command, run func(context.Context, connect.Config) error) *cobra.Command {
+func (a *app) connectorCommand(
+	cmd *cobra.Command, connections int, run func(context.Context, connect.Config) error,
+) *cobra.Command {
 	var cfg connect.Config
 	tokenFile := tokenFlag(cmd)
 	cmd.Flags().Uint64Var(&cfg.FromBlock, "from-block", 0,
-		"at the first start for a service that has served calls before, apply the verdicts from this `block` on")
+		"at the first start for a service that has had calls, the first `block` that is not yet applied")
+	cmd.Flags().IntVar(&cfg.Connections, "connections", connections, "how many pairs to work on at once")
 	metrics := cmd.Flags().String("metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+		if cfg.Connections < 1 || cfg.Connections > connect.Hands {
+			return usageError{fmt.Errorf("--connections must be 1 to %d", connect.Hands)}
+		}
 		ledger, _, err := findService(network, args[0])
 		if err != nil {
 			return err

@@ -29,9 +29,8 @@ Several copies may run, and share the work.`,
 	flags.StringVar(&cfg.Database, "database", "",
 		"the connection `string`, to which $PGHOST, $PGPASSWORD and the like add")
 	flags.StringVar(&cfg.Serve, "serve", "", "serve calls with the functions of this `schema`")
-	flags.IntVar(&cfg.Connections, "connections", 16, "how many pairs the database works on at once")
 	install := flags.Bool("install", false, "only install or upgrade the schema, so that the app can refer to it")
-	connector := a.connectorCommand(cmd, func(ctx context.Context, common connect.Config) error {
+	connector := a.connectorCommand(cmd, 16, func(ctx context.Context, common connect.Config) error {
 		cfg.Config = common
 		return postgres.Run(ctx, cfg)
 	}).RunE
@@ -39,8 +38,6 @@ Several copies may run, and share the work.`,
 		switch {
 		case *install == (len(args) == 1):
 			return usageError{errors.New("give either a service or --install")}
-		case cfg.Connections < 1 || cfg.Connections > connect.Hands:
-			return usageError{fmt.Errorf("--connections must be 1 to %d", connect.Hands)}
 		case !*install:
 			return connector(cmd, args)
 		}

@@ -1,0 +1,135 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// answerBytes holds the largest result, even if JSON escapes every byte.
+	answerBytes = 2 << 20
+	// longestRetryAfter bounds how long an answer can put off the next try.
+	longestRetryAfter = 5 * time.Minute
+)
+
+// endpoint is the one address that the connector calls. It uses no proxy, and follows no redirect.
+type endpoint struct {
+	url     string
+	client  http.Client
+	signers []*standardwebhooks.Webhook
+	// requests has a value for each one in flight.
+	requests chan struct{}
+}
+
+func newEndpoint(cfg *Config) (*endpoint, error) {
+	address, err := url.Parse(cfg.URL)
+	if err != nil || address.Hostname() == "" || address.Scheme != "https" && address.Scheme != "http" {
+		return nil, errors.New("--url must be an address like https://host/path")
+	}
+	ip, _ := netip.ParseAddr(address.Hostname())
+	if address.Scheme == "http" && !ip.IsLoopback() && address.Hostname() != "localhost" && !cfg.AllowHTTP {
+		return nil, errors.New("without TLS, whoever is on the path can read calls and forge votes: " +
+			"use https, or give --allow-http")
+	}
+	e := &endpoint{url: cfg.URL, requests: make(chan struct{}, cfg.Connections), client: http.Client{
+		Timeout:       requestTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport:     &http.Transport{MaxIdleConnsPerHost: cfg.Connections, IdleConnTimeout: time.Minute},
+	}}
+	errSecret := errors.New("each secret must be whsec_ and then 24 to 64 random bytes in base64")
+	for _, secret := range cfg.Secrets {
+		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
+		if err != nil || len(key) < 24 || len(key) > 64 {
+			return nil, errSecret
+		}
+		signer, err := standardwebhooks.NewWebhookRaw(key)
+		if err != nil {
+			return nil, err
+		}
+		e.signers = append(e.signers, signer)
+	}
+	if len(e.signers) == 0 {
+		return nil, errSecret
+	}
+	return e, nil
+}
+
+// post makes one try, and returns the body of a successful answer.
+func (e *endpoint) post(ctx context.Context, m message) ([]byte, error) {
+	e.requests <- struct{}{}
+	defer func() { <-e.requests }()
+	req, err := e.request(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	res, err := e.client.Do(req)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return nil, failed.Err // The address may hold a secret, and this text goes to the ledger.
+	} else if err != nil {
+		return nil, err
+	}
+	defer res.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(res.Body, answerBytes))
+	if res.StatusCode/100 != 2 {
+		return nil, &statusError{m.id, res.StatusCode, retryAfter(res.Header.Get("Retry-After"))}
+	}
+	return answer, err
+}
+
+func (e *endpoint) request(ctx context.Context, m message) (*http.Request, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(m.body))
+	if err != nil {
+		return nil, err
+	}
+	now, signatures := time.Now(), make([]string, len(e.signers))
+	for i, signer := range e.signers {
+		if signatures[i], err = signer.Sign(m.id, now, m.body); err != nil {
+			return nil, err
+		}
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set(standardwebhooks.HeaderWebhookID, m.id)
+	req.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	req.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+	return req, nil
+}
+
+type statusError struct {
+	id      string
+	status  int
+	retryAt time.Time
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("%s was answered with %d %s", e.id, e.status, http.StatusText(e.status))
+}
+
+func retryAfter(header string) time.Time {
+	at, _ := http.ParseTime(header)
+	wait := time.Until(at)
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		wait = time.Duration(seconds) * time.Second
+	}
+	return time.Now().Add(min(max(wait, 0), longestRetryAfter))
+}
+
+// retryAt is the earliest time for the next try that a failure asks for.
+func retryAt(failure error) time.Time {
+	if refused, ok := errors.AsType[*statusError](failure); ok {
+		return refused.retryAt
+	}
+	return time.Time{}
+}

@@ -1,0 +1,139 @@
+// Package webhook connects a service to an HTTP service, which gets its offers, verdicts and outcomes as signed
+// requests. See docs/webhooks.md and journal/connectors.md.
+package webhook
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+)
+
+// Config says what to connect.
+type Config struct {
+	connect.Config
+	URL string
+	// AllowHTTP admits a URL without TLS whose host is not this machine. Whoever is on that path can then forge votes.
+	AllowHTTP bool
+	// Secrets each sign every request, so that one can be replaced with no outage.
+	Secrets []string
+	// Serve adds offers and verdicts to the outcomes.
+	Serve bool
+	// State is the spool's file.
+	State string
+}
+
+type connector struct {
+	*Config
+	// ctx outlives each run of offers, and end stops the connector.
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	endpoint *endpoint
+	spool    *spool
+	retries  connect.Retries
+	drains   connect.Drains
+	troubles troubles
+	// pairs has a *pair under each name.
+	pairs sync.Map
+}
+
+// Run connects the service until ctx ends, the spool fails or the ledger refuses it for good.
+func Run(parent context.Context, cfg Config) (err error) {
+	ctx, end := context.WithCancelCause(parent)
+	defer end(nil)
+	k := &connector{Config: &cfg, ctx: ctx, end: end, retries: connect.NewRetries(cfg.Connections)}
+	if k.endpoint, err = newEndpoint(&cfg); err != nil {
+		return err
+	}
+	if k.spool, err = openSpool(cfg.State, cfg.Service); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, k.spool.db.Close()) }()
+	c, err := cfg.Open()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var tasks sync.WaitGroup
+	if err := k.start(c, &tasks); err != nil {
+		end(err)
+	}
+	tasks.Wait()
+	k.drains.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
+	var verdicts *ferryv1.Cursor
+	outcomes, err := k.spool.cursor("outcomes", func() (*ferryv1.Cursor, error) { return k.FirstOutcomes(k.ctx, c) })
+	if err == nil && k.Serve {
+		verdicts, err = k.spool.cursor("verdicts",
+			func() (*ferryv1.Cursor, error) { return k.FirstVerdicts(k.ctx, c) })
+	}
+	if err != nil {
+		return err
+	}
+	waiting, err := k.spool.pairs()
+	if err != nil {
+		return err
+	}
+	k.drains.Drain = k.drain
+	for _, name := range waiting {
+		k.drains.Wake(name)
+	}
+	tasks.Go(func() { k.end(k.FollowOutcomes(k.ctx, c, outcomes, k.takeOutcomes)) })
+	if k.Serve {
+		tasks.Go(func() {
+			k.end(c.Work(k.ctx, client.Worker{
+				Service: k.Service, Cursor: verdicts, Vote: k.vote, Commit: k.takeVerdicts,
+				Concurrency: connect.Hands, Shared: true,
+			}))
+		})
+	}
+	var reporter connect.Reporter
+	tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
+	tasks.Go(func() {
+		for connect.Sleep(k.ctx, time.Second/4) {
+			reporter.Set(k.troubles.list()...)
+		}
+	})
+	k.Logger.Info("connected", "service", k.Service, "state", k.State)
+	k.Ready(true)
+	return nil
+}
+
+func (k *connector) takeOutcomes(res *ferryv1.OutcomesResponse) error {
+	var messages []message
+	for _, o := range res.Outcomes {
+		messages = append(messages, outcomeMessage(o, time.UnixMilli(res.TimeUnixMs)))
+	}
+	return k.take("outcomes", messages, res.Cursor)
+}
+
+func (k *connector) takeVerdicts(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
+	var messages []message
+	for _, d := range decisions {
+		messages = append(messages, verdictMessage(d))
+		if !d.WasPending {
+			k.pair(connect.Incoming(d.Pair)).decided.Store(d.Index)
+		}
+	}
+	return k.take("verdicts", messages, next)
+}
+
+func (k *connector) take(stream string, messages []message, next *ferryv1.Cursor) error {
+	if err := k.spool.add(stream, messages, next); err != nil {
+		return err
+	}
+	for _, m := range messages {
+		k.drains.Wake(m.pair)
+	}
+	return nil
+}

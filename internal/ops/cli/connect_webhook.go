@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/connect/webhook"
+	"tidewater.example/ferry/internal/network/identity"
+)
+
+func (a *app) connectWebhookCommand() *cobra.Command {
+	var cfg webhook.Config
+	cmd := &cobra.Command{
+		Use: "webhook SERVICE", Short: "Post a service's outcomes, offers and verdicts to an HTTP service",
+		Long: `Run a connector between a service and an HTTP service. It posts the outcomes of the service's calls and,
+with --serve, the offers and verdicts of the calls to it. Each request is signed as the Standard Webhooks
+specification says, and is repeated until it is answered. Each pair's requests come in order.`,
+		Example: "  ferry connect webhook customs/desk --serve --url https://example.com/ferry --secret-file secret",
+		Args:    Arguments(1, 1),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.URL, "url", "", "the `address` to post to")
+	secretFile := flags.String("secret-file", "", "the `file` of the signing secret, or of several with a line each")
+	flags.BoolVar(&cfg.Serve, "serve", false, "also serve the calls to the service")
+	flags.BoolVar(&cfg.AllowHTTP, "allow-http", false, "allow an address without TLS on another machine")
+	flags.StringVar(&cfg.State, "state", "",
+		"the `file` for cursors and undelivered requests (default DATA/webhooks/LEDGER/SERVICE)")
+	// Both flags exist.
+	_, _ = cmd.MarkFlagRequired("url"), cmd.MarkFlagRequired("secret-file")
+	return a.connectorCommand(cmd, 64, func(ctx context.Context, common connect.Config) error {
+		secrets, err := identity.LoadToken(*secretFile)
+		if err != nil {
+			return err
+		}
+		cfg.Config, cfg.Secrets = common, strings.Fields(secrets)
+		cfg.State = cmp.Or(cfg.State, filepath.Join(a.layout().Data, "webhooks", cfg.Service))
+		return webhook.Run(ctx, cfg)
+	})
+}
