@@ -13,7 +13,7 @@ func (h *Host) archiveFor(ctx context.Context) *memberv1.Archive {
 	caller, _ := rpcserver.Caller(ctx)
 	sibling := h.isSibling(caller)
 	if past := h.config.History; sibling || past.Place == "" {
-		return &memberv1.Archive{Place: past.Place, Versioned: past.Versioned}
+		return &memberv1.Archive{Place: past.Place, Versioned: past.Versioned, OffSite: past.OffSite}
 	}
 	return &memberv1.Archive{Place: netfile.WithheldArchive}
 }

@@ -49,6 +49,10 @@ type unattested struct {
 	own []byte
 	// barred says that this node has signed another block at this height.
 	barred bool
+	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
+	withheld, secured bool
+	// published, if set, follows its attestation.
+	published func()
 }
 
 func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
@@ -65,7 +69,7 @@ func (u *unattested) height() int64 { return int64(u.header.Height) }
 // sign adds this node's signature if it has a key of the root. The block must be durable, and in the watermark.
 func (u *unattested) sign(keys *validatorKeys) {
 	for position, public := range quorum.Validators(u.root.Data) {
-		if key := keys.find(public); key != nil && u.own == nil && !u.barred {
+		if key := keys.find(public); key != nil && u.own == nil && !u.barred && !u.withheld {
 			signature := u.header.Sign(u.root, key)
 			u.own = codec.AppendUints(nil, uint64(position), uint64(u.header.TimeMs))
 			u.own = append(append(u.own, u.header.Commitment[:]...), signature...)

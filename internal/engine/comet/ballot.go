@@ -240,11 +240,8 @@ func (n *node) commit() (done bool, err error) {
 		block.draft.Abandon()
 		return false, err
 	}
-	stored.sign(n.keys)
-	if stored.own != nil {
-		n.courier.Count(signatureParcel(b.height, stored.own))
-		n.dispatch(signatureParcel(b.height, stored.own))
-	}
+	n.signAndSend(stored)
+	n.keepDecided(b.last, stored, block)
 	block.draft.Seal()
 
 	if n.chain.started {

@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
@@ -42,11 +41,7 @@ func (b *blocks) Block(height uint64) (*ledgerv1.Block, error) {
 
 // owe takes the record of the block after the store's, with the note that stands in for its attestation.
 func (b *blocks) owe(record *ledgerv1.Block) {
-	b.owed, b.owedSince = new(ledgerv1.Block), time.Now().Add(attestedWithin)
-	record.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		b.owed.ProtoReflect().Set(field, value) // shares the record's bytes, which never change
-		return true
-	})
+	b.owed, b.owedSince = catchup.Alias(record), time.Now().Add(attestedWithin)
 	b.signed.Store(record.GetHeight())
 }
 

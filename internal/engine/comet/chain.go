@@ -165,8 +165,11 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 
 // mark records a block beside the keys, before it is signed or shown. A second block at that height is barred
 // from being signed, and waits for the others' attestation. That is how a node that once executed it wrongly comes
-// back.
+// back. With off-site blocks it waits for the node's copy, so that no watermark is ahead of the archive.
 func (c *chain) mark(block *unattested) error {
+	if block.withheld = c.cfg.History.OffSite && !block.secured && block.attestation == nil; block.withheld {
+		return nil
+	}
 	last := c.disk.watermark.Mark()
 	if block.header.Height == last.Height && block.header.Commitment != last.Digest && !block.barred {
 		block.barred = true
@@ -194,6 +197,9 @@ func (c *chain) publish() error {
 		}
 		if err := c.disk.store.attest(block.record); err != nil {
 			return err
+		}
+		if block.published != nil {
+			block.published()
 		}
 		if c.started {
 			publication, err := c.host.Prepare(host.Final{

@@ -175,6 +175,9 @@ func (n *node) resume() error {
 		}
 		waiting.sign(n.keys)
 	}
+	if err := n.keepResumed(); err != nil {
+		return err
+	}
 	n.seating.seat()
 	err := n.recallVotes()
 	n.resumedLocked = n.core.Votes().BacksABlock()

@@ -71,6 +71,7 @@ type node struct {
 	// ownProofs are those of the validator keys that the driver has found.
 	ownProofs atomic.Pointer[[][]byte]
 	watchdog  watchdog
+	offSite   offSite
 	greetings greetings
 	plan      plan
 	// wanted is as in decide.Facts.
@@ -120,6 +121,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		return err
 	}
 	defer n.catchup.Close()
+	defer n.openOffSite()()
 
 	defer func() {
 		cancel()

@@ -57,6 +57,8 @@ type Ledger struct {
 	// ArchiveVersioned says that the archive keeps whatever a node overwrites or deletes. Only then do the nodes of a
 	// ledger that has several let go of their own copies.
 	ArchiveVersioned bool `toml:"archive_versioned,omitempty"`
+	// OffSite has the validators of a CometBFT ledger attest a block only once the archive has a copy of it.
+	OffSite bool `toml:"off_site,omitempty"`
 	// Seed fixes a simulated ledger's planned block times.
 	Seed int64 `toml:"seed"`
 	// GenesisUnixMS is the block time of height 0.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,10 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
 	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
 	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
+	flags.StringVar(&f.ledger.Archive, "archive", "",
+		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored")
+	flags.BoolVar(&f.ledger.OffSite, "off-site", false,
+		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies comet")
 	flags.StringArrayVar(&f.services, "service", nil,
 		"add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
 }
@@ -59,7 +64,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	}
 	// Replicas outlive a disk only on other machines. On loopback they would all share one.
 	usualEngine := netfile.Sim
-	if len(plan.Hosts) > 0 {
+	if len(plan.Hosts) > 0 || f.ledger.OffSite {
 		usualEngine = netfile.Comet
 	}
 	for _, name := range ledgers {
@@ -188,6 +193,11 @@ func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error
 	if errors.Is(err, fs.ErrExist) {
 		return nil, hint.Next(err,
 			"keys and data are never overwritten: give another --dir, or delete the whole of the old one")
+	}
+	for i := 0; err == nil && i < len(network.Ledgers); i++ {
+		if l := &network.Ledgers[i]; l.Archive != "" && !strings.Contains(l.Archive, "://") {
+			err = os.MkdirAll(layout.ArchiveDir(l), 0o700) // A node never makes it, since its disk may not be mounted.
+		}
 	}
 	return network, hint.Next(err, "correct the flags and run it again")
 }

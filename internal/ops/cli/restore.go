@@ -15,21 +15,24 @@ import (
 
 func (a *app) restoreCommand() *cobra.Command {
 	var named process.Generation
+	var source process.Source
 	cmd := &cobra.Command{
-		Use:   "restore LEDGER DIR",
-		Short: "Bring a CometBFT ledger back from the data directory of one node",
+		Use:   "restore LEDGER [DIR]",
+		Short: "Bring a CometBFT ledger back from its archive, or from the data directory of one node",
 		Long: `Give the data in DIR, which may be a spare's, to each node of the ledger whose key is on this machine.
-Stop those nodes first. Nothing changes if a node, a watermark, the archive or another ledger shows a later block.
+Without DIR, rebuild that data from the ledger's archive. Stop those nodes first. Nothing changes if a node, a
+watermark, the archive or another ledger shows a later block.
 
 This begins a generation, which must be the same on every machine.`,
 		GroupID: GroupAdmin,
-		Args:    Arguments(2, 2),
+		Args:    Arguments(1, 2),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 			ledger, err := findLedger(network, args[0])
 			if err != nil {
 				return err
 			}
-			done, err := process.Restore(cmd.Context(), a.recoveryConfig(), network, ledger, args[1], named)
+			source.From = strings.Join(args[1:], "")
+			done, err := process.Restore(cmd.Context(), a.recoveryConfig(), network, ledger, source, named)
 			if err != nil {
 				return err
 			}
@@ -37,12 +40,19 @@ This begins a generation, which must be the same on every machine.`,
 		}),
 	}
 	generationFlag(cmd, &named)
+	cmd.Flags().BoolVar(&source.AcceptLoss, "accept-loss", false,
+		"go on with an archive that is damaged, or that may lack the last blocks")
+	cmd.Flags().BoolVar(&source.SkipHistory, "skip-history", false,
+		"do not read the archive's old blocks first, but leave them for the nodes to check")
 	return cmd
 }
 
 func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) {
 	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
 	fmt.Fprintf(w, "The ledger goes on in generation %s.\n", done.Generation)
+	if done.Doubt != "" {
+		fmt.Fprintf(w, "You have accepted this of the archive: %s.\n", done.Doubt)
+	}
 	for _, dir := range done.Replaced {
 		fmt.Fprintf(w, "The earlier data is kept in %s.\n", dir)
 	}

@@ -10,10 +10,11 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 )
 
-// Archive has a ledger's `archive` and `archive_versioned`.
+// Archive has a ledger's `archive`, `archive_versioned` and `off_site`.
 type Archive struct {
 	Place     string `json:"archive"`
 	Versioned bool   `json:"archive_versioned"`
+	OffSite   bool   `json:"off_site"`
 }
 
 // AskArchive returns the archive that over a third of a ledger's seats run with. Unless the key is that of one of
@@ -23,7 +24,8 @@ func AskArchive(ctx context.Context, l Ledger, key ed25519.PrivateKey) (Archive,
 	votes := map[Archive]int{}
 	var agreed []Archive
 	for _, answer := range answers.seated {
-		said := Archive{answer.GetArchive().GetPlace(), answer.GetArchive().GetVersioned()}
+		told := answer.GetArchive()
+		said := Archive{told.GetPlace(), told.GetVersioned(), told.GetOffSite()}
 		// Nodes of the release before tell anyone, and must not seem to disagree with those that have been upgraded.
 		if key == nil && said.Place != "" {
 			said = Archive{Place: netfile.WithheldArchive}

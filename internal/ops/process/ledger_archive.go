@@ -48,7 +48,7 @@ func (p *process) learnArchive(ctx context.Context) error {
 			err = errors.New("they do not list this node yet")
 		}
 		if err == nil {
-			encoded, _ := json.Marshal(archive) // a string and a flag
+			encoded, _ := json.Marshal(archive) // a string and flags
 			return files.Replace(vfs.Default, p.archiveFile(), encoded)
 		}
 		if time.Since(warned) > 10*time.Second {
@@ -72,9 +72,9 @@ func (p *process) withArchive() (*process, error) {
 	}
 	if err != nil {
 		return nil, hint.Next(fmt.Errorf("no other node has said where the archive of %s is: %w", p.Ledger.Name, err),
-			"copy `archive` and `archive_versioned` into %s from the admin's network file", p.Layout.File)
+			"copy `archive`, `archive_versioned` and `off_site` into %s from the admin's network file", p.Layout.File)
 	}
 	next, l := *p, *p.Ledger
-	next.Ledger, l.Archive, l.ArchiveVersioned = &l, archive.Place, archive.Versioned
+	next.Ledger, l.Archive, l.ArchiveVersioned, l.OffSite = &l, archive.Place, archive.Versioned, archive.OffSite
 	return &next, nil
 }

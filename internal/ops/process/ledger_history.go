@@ -23,7 +23,7 @@ func historyOf(p *process) (history.Config, error) {
 	config := history.Config{
 		IndexDir: filepath.Join(data, "index"), NotesDir: filepath.Join(data, "pins"),
 		Rank:  func() int { return p.place().Index },
-		Place: p.Ledger.Archive, Versioned: p.Ledger.ArchiveVersioned,
+		Place: p.Ledger.Archive, Versioned: p.Ledger.ArchiveVersioned, OffSite: p.Ledger.OffSite,
 		Siblings: siblingsOf(p), Key: p.PrivateKey, Follows: catchup.Follows,
 	}
 	if p.Ledger.Archive == "" {

@@ -37,21 +37,33 @@ type Restored struct {
 	Replaced []string `json:"replaced"`
 	// Unasked says why each place that might have seen later blocks gave no answer.
 	Unasked map[string]string `json:"unasked"`
+	// Doubt says why the archive may have lacked the last blocks, if the operator has accepted that.
+	Doubt string `json:"doubt,omitempty"`
 }
 
-// Restore gives one node's data directory to each node of a CometBFT ledger whose key is on this machine. They must
-// all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a peer ledger shows a later
-// block, and never the source, unless that is one of those nodes' own. They enter the generation that is named, or if
-// that is zero one that begins after the data's last block.
+// Source is what a ledger is restored from.
+type Source struct {
+	// From is a data directory, or else empty or the ledger's archive. The rest applies only to an archive.
+	From string
+	// AcceptLoss is the operator's word to go on with an archive that may lack blocks.
+	AcceptLoss bool
+	// SkipHistory leaves the old spans to the nodes' scrubbers.
+	SkipHistory bool
+}
+
+// Restore gives a data directory, or one that it makes from the archive, to each node of a CometBFT ledger whose key is
+// on this machine. They must all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a
+// peer ledger shows a later block, and never the source, unless that is one of those nodes' own. They enter the
+// generation that is named, or if that is zero one that begins after the data's last block.
 func Restore(
-	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string,
+	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, source Source,
 	named Generation,
 ) (_ *Restored, err error) {
 	if !l.Traits().Consensus {
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"put its node's latest data directory in place, and start it")
 	}
-	done := &Restored{Unasked: map[string]string{}}
+	from, done := source.From, &Restored{Unasked: map[string]string{}}
 	local, err := localNodes(config, network, l, &done.Nodes)
 	if err != nil {
 		return nil, err
@@ -66,21 +78,19 @@ func Restore(
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
-	end, release, err := readCopy(reader, from)
+	end, err := readSource(ctx, reader, local, source, named)
 	if err != nil {
-		return nil, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
-			config.Layout.NodeData(l.Nodes[0].Name))
+		return nil, err
 	}
-	defer release()
+	defer end.release()
 	tip := end.Tip
 	done.Height = tip.Height
 	var remembered error
 	var nodes []comet.Stopped
 	for _, p := range local {
-		// The watermark's lock keeps the node from starting meanwhile.
-		signed, err := watermark.Open(vfs.Default, p.Layout.Watermark(p.Name), true)
+		signed, err := openWatermark(p)
 		if err != nil {
-			return nil, hint.Next(err, "stop %s, and run this again", p.Name)
+			return nil, err
 		}
 		defer signed.Close()
 		if err := checkNotPast(p, signed.Mark().Height, tip, slices.Contains(takers, p)); err != nil {
@@ -92,6 +102,13 @@ func Restore(
 	// A proof says more than a trace, which may be of a false history.
 	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
 		return nil, err
+	}
+	if end.doubt != nil {
+		if done.Doubt = end.doubt.Error(); !source.AcceptLoss {
+			return nil, hint.Next(fmt.Errorf("the archive ends at block %d, but %w", tip.Height, end.doubt),
+				"restore from a node's data if any is left; otherwise add --accept-loss, and have apps send their "+
+					"latest calls again, under the same keys")
+		}
 	}
 	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
@@ -111,6 +128,50 @@ func Restore(
 		}
 	}
 	return done, enterAll(nodes, done.Generation)
+}
+
+// staged is a source of which a node has a copy in its incomingDir.
+type staged struct {
+	comet.End
+	// doubt is as rebuild gives it.
+	doubt   error
+	release func()
+}
+
+func readSource(
+	ctx context.Context, reader *process, local []*process, source Source, named Generation,
+) (s staged, err error) {
+	if archived, err := isArchive(reader, source.From); err != nil {
+		return s, err
+	} else if !archived {
+		s.End, s.release, err = readCopy(reader, source.From)
+		return s, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
+			reader.Layout.NodeData(reader.Ledger.Nodes[0].Name))
+	}
+	signed := named.Height
+	for _, p := range local {
+		mark, err := openWatermark(p)
+		if err != nil {
+			return s, err
+		}
+		traced, err := tracedBy(p, mark)
+		signed = max(signed, mark.Mark().Height, traced)
+		if err := errors.Join(err, mark.Close()); err != nil {
+			return s, err
+		}
+	}
+	cfg := storedConfig(reader)
+	cfg.DataDir, s.release = filepath.Join(cfg.DataDir, incomingDir), func() {}
+	if s.doubt, err = rebuild(ctx, reader, cfg.DataDir, signed, source); err == nil {
+		s.End, err = comet.EndOf(cfg)
+	}
+	return s, err
+}
+
+// openWatermark keeps a node from starting until the file is closed.
+func openWatermark(p *process) (*watermark.File, error) {
+	signed, err := watermark.Open(vfs.Default, p.Layout.Watermark(p.Name), true)
+	return signed, hint.Next(err, "stop %s, and run this again", p.Name)
 }
 
 // readCopy stages a node's copy of the source, and returns where that ends. No node can open the source until release.
@@ -211,23 +272,30 @@ func checkNotPast(p *process, signed uint64, tip hindsight.Tip, hasOtherData boo
 
 // checkNotTraced refuses a tip that the machine remembers a node going past, whose watermark may have been put back.
 func checkNotTraced(p *process, signed *watermark.File, tip hindsight.Tip) error {
+	traced, err := tracedBy(p, signed)
+	if err != nil || traced <= tip.Height {
+		return err
+	}
+	return hint.Next(
+		fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
+			p.Name, traced, tip.Height),
+		findLater+"; if that block was of a false history, run `ferry vouch` first")
+}
+
+// tracedBy returns the last block that the machine remembers a node signing.
+func tracedBy(p *process, signed *watermark.File) (last uint64, _ error) {
 	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers, nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, trace := range tracesOf(p) {
 		traced, err := signed.Traced(trace, search.Word())
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if traced > tip.Height {
-			return hint.Next(
-				fmt.Errorf("this machine remembers that %s signed block %d, and this data ends at block %d",
-					p.Name, traced, tip.Height),
-				findLater+"; if that block was of a false history, run `ferry vouch` first")
-		}
+		last = max(last, traced)
 	}
-	return nil
+	return last, nil
 }
 
 const findLater = "restore from data that has that block: going on from here could undo saved or executed calls"

@@ -1,11 +1,9 @@
 package process
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -34,9 +32,7 @@ func completeHistory(ctx context.Context, reader *process, takers []*process) (e
 	} else if err != nil {
 		return others.mend(ctx, blocks) // Whole data needs no credentials for the archive.
 	}
-	config.IndexDir = filepath.Join(staged, filepath.Base(config.IndexDir))
-	config.NotesDir = filepath.Join(staged, filepath.Base(config.NotesDir))
-	past, err := history.OpenIdle(config, blocks, cmp.Or(reader.Logger, slog.Default()))
+	past, err := openIdle(reader, config, staged, blocks)
 	if err != nil {
 		return err
 	}

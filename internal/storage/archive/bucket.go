@@ -38,6 +38,8 @@ type bucket interface {
 	open(ctx context.Context, o object) (content io.ReadCloser, size int64, err error)
 	// list returns the objects of one folder that have a prefix, and if asked every version that is kept of them.
 	list(ctx context.Context, prefix string, versions bool) ([]object, error)
+	// remove deletes the present version of an object, if there is one.
+	remove(ctx context.Context, name string) error
 	// probe writes an object and tries to destroy it. It fails with ErrDestructible if it could.
 	probe(ctx context.Context, name string) error
 }

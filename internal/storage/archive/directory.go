@@ -22,6 +22,8 @@ const (
 	mostFileOperations = 32
 	// slowestWrite is in bytes a second. A sync shows no progress, so each gets silenceLimit on top of that.
 	slowestWrite = 64 << 10
+	// unfinishedSuffix ends the name of a file that is being written, or was when its writer died.
+	unfinishedSuffix = ".new"
 )
 
 // directories has the turns of each by its path, so that all its users share that bound.
@@ -124,6 +126,18 @@ func (d directory) list(ctx context.Context, prefix string, _ bool) ([]object, e
 	return found, nil
 }
 
+func (d directory) remove(ctx context.Context, name string) error {
+	return run(ctx, d.turns, func(report chan<- error) {
+		root, err := os.OpenRoot(d.path)
+		if err == nil {
+			defer root.Close()
+			err = root.RemoveAll(name)
+			_ = root.Remove(path.Dir(name)) // A folder goes with its last object.
+		}
+		report <- err
+	})
+}
+
 // probe need not try, since put replaces a file for good.
 func (directory) probe(context.Context, string) error {
 	return fmt.Errorf("%w: a directory keeps no versions", ErrDestructible)
@@ -138,7 +152,7 @@ func (d directory) write(name string, content []byte, progress func()) error {
 	if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
 		return err
 	}
-	temporary := name + "." + rand.Text() + ".new"
+	temporary := name + "." + rand.Text() + unfinishedSuffix
 	file, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err

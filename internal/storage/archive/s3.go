@@ -92,6 +92,10 @@ func (b *s3) list(ctx context.Context, prefix string, versions bool) (found []ob
 	return found, context.Cause(ctx) // The library ends a listing that is cut short without an error.
 }
 
+func (b *s3) remove(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}
+
 func (b *s3) probe(ctx context.Context, name string) error {
 	const content = "Ferry has tried to destroy this object, to see whether the bucket would keep it.\n"
 	first, err := b.putVersion(ctx, name, []byte(content))

@@ -90,6 +90,8 @@ type Config struct {
 	Place string
 	// Versioned lets a node with siblings let go of blocks, once it has seen the archive keep what is overwritten.
 	Versioned bool
+	// OffSite has a validator sign a block only once the archive has its copy.
+	OffSite bool
 	// Rank, if set, gives the node's place among the ledger's nodes, from 0. They take turns to write in that order.
 	Rank func() int
 	// Siblings are the ledger's other nodes, which know this one by Key.

@@ -21,12 +21,12 @@ func (h *History) register(metrics prometheus.Registerer) error {
 	return errors.Join(
 		behind("ferry_history_unindexed_blocks", "Blocks that streams and listings must still scan.", h.indexedHeight),
 		behind("ferry_history_unarchived_blocks",
-			"Blocks that this node has not found in the archive; 0 if there is none.", h.archivedHeight))
+			"Blocks that this node has not found in the archive; 0 if there is none.", h.ArchivedHeight))
 }
 
-// archivedHeight is the block before the first span that the archive is not known to have whole. What earlier
+// ArchivedHeight is the block before the first span that the archive is not known to have whole. What earlier
 // releases wrote does not count, since operators go by this to delete it.
-func (h *History) archivedHeight() uint64 {
+func (h *History) ArchivedHeight() uint64 {
 	if h.archive == nil {
 		return h.latest.Load().GetHeight()
 	}
@@ -41,7 +41,7 @@ func (h *History) archivedHeight() uint64 {
 	return spans * catalog.SpanBlocks
 }
 
-// isArchived is archivedHeight for one span.
+// isArchived is ArchivedHeight for one span.
 func (h *History) isArchived(span uint64) bool {
 	return h.archive != nil && span < h.progress.get().Tended && h.opinions.get(span) == route.Hash{} &&
 		h.due.get(span) == nil

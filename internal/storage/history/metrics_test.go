@@ -16,13 +16,13 @@ func TestOldObjectsDoNotCountAsArchived(t *testing.T) {
 	nodes := g.startAll(g.fullDisk())
 	n := nodes[0]
 	n.awaitTended(t)
-	if height := n.archivedHeight(); height != 0 {
+	if height := n.ArchivedHeight(); height != 0 {
 		t.Fatalf("with nothing but old objects, blocks up to %d count as archived", height)
 	}
 	n.awaitTrouble(t, ledgerv1.Trouble_TROUBLE_WAITING_ARCHIVE, "after block 128 ")
 
 	g.raiseRules(nodes, 0, 1, 2, 3)
-	until(t, "all count as archived", func() bool { return n.archivedHeight() == catalog.LastOf(3) })
+	until(t, "all count as archived", func() bool { return n.ArchivedHeight() == catalog.LastOf(3) })
 }
 
 func TestANewDiskCountsASpanAsArchivedOnlyIfItOrItsSiblingsHaveFoundIt(t *testing.T) {
@@ -52,7 +52,7 @@ func TestANewDiskCountsASpanAsArchivedOnlyIfItOrItsSiblingsHaveFoundIt(t *testin
 			// A sibling that is slow to answer only makes the node look for itself.
 			until(t, "it has heard its siblings", func() bool { return h.siblingsArchived(t.Context(), 0) == found })
 			must(t, h.tendNew(t.Context()))
-			if height := h.archivedHeight(); !found && height != 0 {
+			if height := h.ArchivedHeight(); !found && height != 0 {
 				t.Fatalf("blocks up to %d count as archived, though the archive has none of the first", height)
 			}
 		})

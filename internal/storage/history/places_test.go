@@ -7,8 +7,8 @@ import (
 	"testing"
 )
 
-// archivedHeights returns those that a node's identity alone finds after a height.
-func archivedHeights(t *testing.T, config Config, height uint64) (found []uint64) {
+// ArchivedHeights returns those that a node's identity alone finds after a height.
+func ArchivedHeights(t *testing.T, config Config, height uint64) (found []uint64) {
 	for block, err := range config.Archived(t.Context(), height) {
 		if err == nil {
 			found = append(found, block.Height)
@@ -22,7 +22,7 @@ func TestTheArchiveShowsLaterSpansPastOneThatIsLost(t *testing.T) {
 	dir := t.TempDir()
 	config, _ := archivedIn(t, dir)
 	remove(t, objects(dir, 0, "*"))
-	if found := archivedHeights(t, config, 9); !slices.Equal(found, []uint64{65, 129}) {
+	if found := ArchivedHeights(t, config, 9); !slices.Equal(found, []uint64{65, 129}) {
 		t.Errorf("it shows %v", found)
 	}
 }
@@ -33,12 +33,12 @@ func TestANewNodesKeyComesToOpenWhatTheFoundersArchived(t *testing.T) {
 	founder := g.startAndForget(1)[0]
 	founder.stop()
 	g.replace(3)
-	if found := archivedHeights(t, g.config(3), 9); len(found) > 0 {
+	if found := ArchivedHeights(t, g.config(3), 9); len(found) > 0 {
 		t.Fatalf("a key that was no node's opens %v", found)
 	}
 	must(t, startUntold(t, g.config(0), founder.disk).shareKeys(t.Context()))
 	for _, config := range []Config{g.config(3), founder.config} {
-		if found := archivedHeights(t, config, 9); !slices.Equal(found, []uint64{9, 10, 65, 129}) {
+		if found := ArchivedHeights(t, config, 9); !slices.Equal(found, []uint64{9, 10, 65, 129}) {
 			t.Errorf("node %d opens %v", config.Rank(), found)
 		}
 	}
@@ -51,7 +51,7 @@ func TestARunningNodeGivesTheArchivesKeysToANewOne(t *testing.T) {
 	g.replace(3)
 	founder.config.Siblings.Set(slices.Clone(g.nodes[1:]))
 	until(t, "every span's key is shared", func() bool { return founder.progress.get().Unshared == 0 })
-	if found := archivedHeights(t, g.config(3), 8); !slices.Equal(found, []uint64{8, 9, 65, 129}) {
+	if found := ArchivedHeights(t, g.config(3), 8); !slices.Equal(found, []uint64{8, 9, 65, 129}) {
 		t.Errorf("the new node opens %v", found)
 	}
 }

@@ -246,6 +246,7 @@ type Archive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Place         string                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
 	Versioned     bool                   `protobuf:"varint,2,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	OffSite       bool                   `protobuf:"varint,3,opt,name=off_site,json=offSite,proto3" json:"off_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +291,13 @@ func (x *Archive) GetPlace() string {
 func (x *Archive) GetVersioned() bool {
 	if x != nil {
 		return x.Versioned
+	}
+	return false
+}
+
+func (x *Archive) GetOffSite() bool {
+	if x != nil {
+		return x.OffSite
 	}
 	return false
 }
@@ -609,10 +617,11 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
 	"\fAcceptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"X\n" +
 	"\aArchive\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x1c\n" +
-	"\tversioned\x18\x02 \x01(\bR\tversioned\"<\n" +
+	"\tversioned\x18\x02 \x01(\bR\tversioned\x12\x19\n" +
+	"\boff_site\x18\x03 \x01(\bR\aoffSite\"<\n" +
 	"\x10OpenPairsRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"S\n" +

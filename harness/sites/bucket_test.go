@@ -1,0 +1,188 @@
+package sites_test
+
+import (
+	"errors"
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+var (
+	destructions = flag.Int("destructions", 2, "how often every disk is destroyed")
+	burst        = flag.Int("burst", 10, "how many calls each of eight lanes sends at once, in each direction")
+	callsBefore  = flag.Int64("calls-before", 0, "how many calls come before the first destruction")
+	lifetime     = flag.Duration("lifetime", 4*time.Minute, "when a test has hung")
+)
+
+func TestOffSiteBlocksOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
+	bucket := startMinIO(t)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	out, in := w.flow("port", "bank", *burst), w.flow("bank", "port", *burst)
+	w.Until("the ledger has a past", func() bool { return out.count.Load()+in.count.Load() >= *callsBefore })
+	seed, prober := rand.Uint64(), w.Client("port")
+	t.Log("seed", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for round := range *destructions {
+		// The moment may come before the new generation has a checkpoint.
+		if round == 0 || random.IntN(4) > 0 {
+			out.moves(*burst)
+			in.moves(*burst)
+			time.Sleep(time.Duration(random.Int64N(int64(*destructions) * int64(time.Second) / 2)))
+		}
+		w.destroy(round%2 == 1)
+		began := time.Now()
+		said := strings.Fields(w.OK("restore", "port"))
+		restored := time.Since(began)
+		w.Start()
+		w.Until("port serves again", func() bool {
+			_, err := prober.Call(w.Ctx, client.Call{From: "echo", To: "bank/echo"})
+			return err == nil
+		})
+		t.Logf("after %d calls: restored to block %s in %v, and a new call ended after %v",
+			out.count.Load()+in.count.Load(), said[4], restored, time.Since(began))
+	}
+	out.stop()
+	in.check()
+	out.check()
+	w.Eventually("doctor", "Found 0 problems")
+}
+
+// inDirectory starts port with an archive whose files a test can reach.
+func inDirectory(t *testing.T, offSite bool) (w *world, archive string) {
+	archive = t.TempDir()
+	return start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = archive, offSite }), archive
+}
+
+// fill returns once the archive has a checkpoint that follows a whole span, and a call after that.
+func (w *world) fill(archive string) {
+	w.Helper()
+	f := w.flow("port", "bank", 1)
+	w.Until("a span is archived", func() bool {
+		return w.height() > 70 && w.Metric("port.node0", "ferry_history_unarchived_blocks") < 64
+	})
+	// Without its first checkpoint, the archive needs another.
+	w.Must(errors.Join(w.each(archive, "port.recovery/*/c*", os.Remove), w.each(archive, "port.recovery/*/b*/h*0003.*",
+		os.Remove)))
+	for _, node := range []string{"port.node0", "port.node1", "port.node2", "port.node3"} {
+		w.Revive(node)
+	}
+	w.Until("there is a later checkpoint", func() bool {
+		return w.Metric("port.node3", "ferry_offsite_checkpoint_height") > 70
+	})
+	f.stop()
+	w.Eventually("call port/echo bank/echo --key last", "executed")
+}
+
+func (w *world) each(dir, pattern string, do func(path string) error) error {
+	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+	if len(paths) == 0 {
+		w.Fatalf("nothing in the archive is named %s", pattern)
+	}
+	for _, path := range paths {
+		err = errors.Join(err, do(path))
+	}
+	return err
+}
+
+func flipAByte(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[len(content)/4] ^= 1
+	return os.WriteFile(path, content, 0o600)
+}
+
+// refuses checks that a restore names a cause, and leaves no file in the nodes' data directories.
+func (w *world) refuses(causes ...string) {
+	w.Helper()
+	w.Expect("restore port", 1, causes...)
+	w.Must(filepath.WalkDir(w.Layout.Data, func(path string, entry fs.DirEntry, err error) error {
+		if strings.Contains(path, "port.node") && !entry.IsDir() {
+			w.Errorf("a refusal has left %s", path)
+		}
+		return err
+	}))
+}
+
+func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	other, foreign := inDirectory(t, true)
+	other.Eventually("call port/echo bank/echo", "executed")
+	other.Must(other.Group.Stop())
+	w, archive := inDirectory(t, true)
+	w.fill(archive)
+	stale, sound := filepath.Join(t.TempDir(), "stale"), filepath.Join(t.TempDir(), "sound")
+	w.copy(archive, stale)
+	w.Eventually("call port/echo bank/echo --key later", "executed")
+	w.destroy(false)
+	w.copy(archive, sound)
+	use := func(dir string) {
+		w.Must(os.RemoveAll(archive))
+		w.copy(dir, archive)
+	}
+
+	use(t.TempDir())
+	w.refuses("no checkpoint and no copy of a block of ledger port")
+	use(foreign)
+	w.refuses("written with another key", "is this ledger's")
+	use(stale)
+	w.refuses("bank.node0 holds an attestation of block")
+	for pattern, cause := range map[string]string{
+		"port.recovery/*/s*/p*": "/p000000.", "port.recovery/*/c*": "/c0000", "port/00000000/*.blocks": ".blocks",
+		"port.recovery/*/b*/h*": "/h0000",
+	} {
+		use(sound)
+		w.Must(w.each(archive, pattern, flipAByte))
+		w.refuses(cause, "damaged")
+	}
+
+	// One validator's copies are all wrong, and the others' make up for them.
+	use(sound)
+	copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
+	w.Must(w.each(archive, "port.recovery/*/b*/h*"+filepath.Ext(copies[0]), flipAByte))
+	w.Expect("restore port", 0, "Restored port")
+	w.Start()
+	w.Eventually("calls port/echo", "last", "later")
+	w.Eventually("call port/echo bank/echo --key restored", "executed", "index 3")
+}
+
+func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, false)
+	w.fill(archive)
+	w.Until("the archive has the last block", func() bool {
+		last := w.height()
+		copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
+		return strings.Contains(copies[len(copies)-1], "0"+strconv.FormatUint(last, 10)+".")
+	})
+	w.destroy(false)
+	w.refuses("later ones may be missing", "--accept-loss")
+	w.Expect("restore port --accept-loss", 0, "Restored port", "You have accepted")
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key restored", "executed", "index 2")
+	w.Eventually("doctor", "Found 0 problems")
+}
+
+func TestNoCallIsSavedWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Expect("call port/echo bank/echo --detach --key held --wait 2s", 1)
+	w.Revive("port.node1")
+	w.Eventually("doctor", "to copy block")
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("call port/echo bank/echo --key held", "executed", "index 2")
+	w.Eventually("doctor", "Found 0 problems")
+}

@@ -1,0 +1,160 @@
+// Package sites_test runs CometBFT ledgers of real processes that lose a site, all their disks, their keys or a peer.
+package sites_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+const bucketUser = "ferry"
+
+func TestMain(m *testing.M) {
+	// The processes that a test starts inherit these.
+	if os.Getenv("AWS_ACCESS_KEY_ID") != bucketUser {
+		_ = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", bucketUser), os.Setenv("AWS_SECRET_ACCESS_KEY", rand.Text()),
+			os.Unsetenv("AWS_SESSION_TOKEN"), os.Unsetenv("AWS_REGION"))
+	}
+	testnet.Main(m, map[string]contract.Contract{"books": books()})
+}
+
+// books counts each handler's runs, and refuses every seventh call.
+func books() contract.Contract {
+	count := func(ctx contract.Context, what string) error {
+		runs, _ := strconv.Atoi(string(ctx.Get(what))) // There is none at first.
+		ctx.Set(what, []byte(strconv.Itoa(runs+1)))
+		return nil
+	}
+	return contract.Contract{
+		Send: func(ctx contract.Context, _ contract.Call) error { return count(ctx, "sent") },
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Index%7 == 0 {
+				return nil, errors.New("refused")
+			}
+			return []byte("done"), count(ctx, "executed")
+		},
+		Callback: func(ctx contract.Context, _ contract.Outcome) error { return count(ctx, "paid") },
+		Rollback: func(ctx contract.Context, _ contract.Outcome) error { return count(ctx, "refunded") },
+		Query:    func(state contract.Reader, what []byte) ([]byte, error) { return state.Get(string(what)), nil },
+	}
+}
+
+// startMinIO runs a server with one bucket until the test ends, and returns the bucket's URL.
+func startMinIO(t *testing.T) string {
+	if _, err := exec.LookPath("minio"); err != nil {
+		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, password := listener.Addr().String(), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
+	server.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + bucketUser, "MINIO_ROOT_PASSWORD=" + password,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off",
+	}
+	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucketUser, password, "")})
+	if err := errors.Join(err, listener.Close(), server.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for ; s3.MakeBucket(ctx, "ferry", minio.MakeBucketOptions{}) != nil; time.Sleep(20 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatal("MinIO has not started")
+		}
+	}
+	return "http://" + address + "/ferry/archive"
+}
+
+// world is port on four validators and a simulated bank, each with the service books.
+type world struct {
+	*testnet.Net
+	// saved has port's keys as they were before its first start.
+	saved string
+}
+
+func start(t *testing.T, change func(port *netfile.LedgerPlan)) *world {
+	books := [2]string{"books", "books"}
+	port, bank := testnet.Ledger("port", books), testnet.Ledger("bank", books)
+	port.Engine, port.BlockMS = netfile.Comet, 100
+	change(&port)
+	ctx, cancel := context.WithTimeout(context.Background(), *lifetime)
+	w := &world{Net: &testnet.Net{Operator: testnet.New(t), Ctx: ctx}, saved: filepath.Join(t.TempDir(), "keys")}
+	t.Cleanup(cancel)
+	t.Cleanup(w.LogOnFailure)
+	var err error
+	w.Network, err = netfile.Generate(w.Layout,
+		netfile.Plan{Name: "test", Ledgers: []netfile.LedgerPlan{port, bank}, Relays: 2})
+	w.Must(err)
+	w.copy(w.Layout.Keys, w.saved)
+	w.Start()
+	return w
+}
+
+func (w *world) copy(from, to string) {
+	w.Helper()
+	w.Must(exec.CommandContext(w.Ctx, "cp", "-a", from, to).Run())
+}
+
+// processes lists a ledger's nodes and gateways.
+func (w *world) processes(ledger string) []netfile.Process {
+	return slices.DeleteFunc(w.Network.Processes(), func(p netfile.Process) bool {
+		return !strings.HasPrefix(p.Name, ledger+".")
+	})
+}
+
+// kill ends processes all at once.
+func (w *world) kill(processes []netfile.Process) {
+	var killing sync.WaitGroup
+	for _, p := range processes {
+		killing.Go(w.Process(p.Name).Kill)
+	}
+	killing.Wait()
+}
+
+// destroy kills port and deletes its data. Unless the machines are kept, their memory, watermarks and decryption keys
+// go too, and the keys come from the backup.
+func (w *world) destroy(keepMachines bool) {
+	w.Helper()
+	w.kill(w.processes("port"))
+	for _, p := range w.processes("port") {
+		w.Must(os.RemoveAll(w.Layout.NodeData(p.Name)))
+		if keepMachines {
+			continue
+		}
+		traces, _ := filepath.Glob(filepath.Join(memoryDir(), "ferry-*", p.Key.String()+"-*"))
+		for _, path := range append(traces, w.Layout.ProcessKeys(p.Name), w.Layout.AnchorFile("port")) {
+			w.Must(os.RemoveAll(path))
+		}
+		w.copy(netfile.Layout{Keys: w.saved}.ProcessKeys(p.Name), w.Layout.ProcessKeys(p.Name))
+	}
+}
+
+func memoryDir() string {
+	if dir := os.Getenv("FERRY_MEMORY"); dir != "" {
+		return dir
+	}
+	return "/dev/shm"
+}
+
+func (w *world) height() uint64 { return uint64(w.Metric("port.node0", "ferry_ledger_height")) }

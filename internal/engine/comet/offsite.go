@@ -1,0 +1,138 @@
+package comet
+
+import (
+	"context"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/offsite"
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// lateCopyWithin is how long a copy goes on once others have attested its block. To end it costs its connection.
+const lateCopyWithin = time.Second
+
+// offSite joins the driver to the archive. Its keeper is nil if the ledger has none.
+type offSite struct {
+	keeper *offsite.Keeper
+	// ctx ends when the node gives up the blocks that it is copying.
+	ctx  context.Context
+	stop context.CancelFunc
+}
+
+// Site is the ledger's place in its archive, which it must have.
+func (c *Config) Site() offsite.Site {
+	return offsite.Site{
+		Recovery: c.History.Archive.Recovery(), Network: c.Network, Ledger: c.Ledger,
+		GenesisMs: c.GenesisTime.UnixMilli(), Versioned: c.History.Versioned,
+	}
+}
+
+// openOffSite returns what must be called once the driver and the workers have ended.
+func (n *node) openOffSite() (closeIt func()) {
+	cfg, metrics := n.cfg, offsite.NewMetrics(n.cfg.Metrics)
+	if cfg.History.Archive == nil {
+		return func() {}
+	}
+	keeper := offsite.NewKeeper(offsite.Config{
+		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
+		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
+		Trouble: func(reason string) {
+			if reason == "" || !cfg.History.OffSite {
+				n.host.SetTrouble(nil)
+				return
+			}
+			n.host.SetTrouble(&ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_FEW_COPIES, Detail: reason})
+		},
+	})
+	n.offSite = offSite{keeper: keeper, stop: func() {}}
+	n.workers.Go(func() { keeper.Run(n.ctx) })
+	return keeper.Close
+}
+
+// seatOffSite reports false unless the node is to copy a block that a root attests. The archive takes no span under
+// earlier rules, so no copy could ever be deleted.
+func (n *node) seatOffSite(root route.TrustRoot) (offsite.Seat, bool) {
+	if n.offSite.keeper != nil && (n.cfg.History.OffSite || n.chain.rules >= catalog.Rules) {
+		for _, public := range quorum.Validators(root.Data) {
+			if key := n.keys.find(public); key != nil {
+				return offsite.Seat{Root: root, Key: key}, true
+			}
+		}
+	}
+	return offsite.Seat{}, false
+}
+
+// keepDecided follows the commit of a block that the node has run. The store ends at the one before.
+func (n *node) keepDecided(before *ledgerv1.Block, block *unattested, run *executed) {
+	if seat, seated := n.seatOffSite(block.root); seated {
+		noted := offsite.Block{Record: n.disk.store.owed, Writes: run.draft.Writes()}
+		n.keepOffSite(seat, block, noted)
+		if before != nil && !rotates(before) {
+			n.offSite.keeper.Decided(seat, before, noted)
+		}
+	}
+}
+
+// keepResumed is keepDecided for the blocks that the store has without their attestations.
+func (n *node) keepResumed() error {
+	if n.offSite.keeper == nil {
+		return nil
+	}
+	n.offSite.stop()
+	n.offSite.ctx, n.offSite.stop = context.WithCancel(n.ctx)
+	for _, block := range n.chain.unattested {
+		if seat, seated := n.seatOffSite(block.root); seated {
+			logged, err := n.disk.store.Changes(block.header.Height, 1, 1)
+			if err != nil {
+				return err
+			}
+			n.keepOffSite(seat, block, offsite.Block{Record: logged[0].Record, Writes: [][]byte{logged[0].Writes}})
+		}
+	}
+	return nil
+}
+
+// keepOffSite copies a block to the archive: before the node signs it if it is withheld, and else once it is attested.
+func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.Block) {
+	keeper := n.offSite.keeper
+	if !block.withheld {
+		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
+		return
+	}
+	ctx, cancel := context.WithCancel(n.offSite.ctx)
+	block.published = func() {
+		time.AfterFunc(lateCopyWithin, func() {
+			// The next block's copies would have this one's attestation, which a proof of its calls needs.
+			if cancel(); n.disk.store.signed.Load() == block.header.Height {
+				keeper.Copy(seat, offsite.Block{Record: block.record})
+			}
+		})
+	}
+	n.workers.Go(func() {
+		if keeper.Secure(ctx, seat, noted) {
+			n.post(ctx, func() error { return n.signSecured(block) })
+		}
+	})
+}
+
+func (n *node) signSecured(block *unattested) error {
+	if n.ballot == nil || n.chain.waiting(block.height()) != block {
+		return nil
+	}
+	block.secured = true
+	if err := n.chain.mark(block); err != nil {
+		return err
+	}
+	n.signAndSend(block)
+	return nil
+}
+
+func (n *node) signAndSend(block *unattested) {
+	if block.sign(n.keys); block.own != nil {
+		n.courier.Count(signatureParcel(block.height(), block.own))
+		n.dispatch(signatureParcel(block.height(), block.own))
+	}
+}

@@ -1,0 +1,148 @@
+package offsite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// unprotectedAfter is how long attempts may leave the archive without a whole checkpoint before that is a trouble.
+const unprotectedAfter = time.Minute
+
+var errUnvouched = errors.New("too few validators have signed one: give them all the same `archive`")
+
+// An attempt at a checkpoint has the state after a block.
+type attempt struct {
+	Seat
+	record *ledgerv1.Block
+	state  *store.Export
+}
+
+// attempt writes a checkpoint, unless the archive proves to need none.
+func (k *Keeper) attempt(ctx context.Context, a attempt) {
+	began, height := time.Now(), a.record.GetHeight()
+	seen, due, err := k.survey(ctx, a)
+	if turn := k.schedule.turn(a.Seat); due && turn > 0 {
+		wake.Sleep(ctx, turn)
+		seen, due, err = k.survey(ctx, a)
+	}
+	var took time.Duration
+	if due {
+		if err = k.putCheckpoint(ctx, a.Key, a.record, a.state); err == nil {
+			took = time.Since(began)
+			seen, _, err = k.survey(ctx, a)
+		}
+	}
+	a.state.Release()
+	if took > 0 && seen.height == height {
+		k.config.Logger.Info("the archive has a checkpoint", "height", height, "bytes", seen.size, "took", took)
+		if err := k.prune(ctx, seen.earlier); err != nil && ctx.Err() == nil {
+			k.warn("cannot delete what later checkpoints have replaced", err)
+		}
+	}
+	k.schedule.end(took)
+	if ctx.Err() == nil {
+		k.judge(seen, err)
+	}
+}
+
+func (k *Keeper) judge(seen standing, err error) {
+	if err != nil {
+		k.warn("cannot write a checkpoint to the archive", err)
+	} else if !seen.whole {
+		err = errUnvouched
+	}
+	switch {
+	case err == nil:
+		k.failingSince = time.Time{}
+		k.tell(&k.unprotected, "")
+	case k.failingSince.IsZero():
+		k.failingSince = time.Now()
+	case time.Since(k.failingSince) > unprotectedAfter:
+		k.tell(&k.unprotected, fmt.Sprint("the archive lacks a checkpoint from which the ledger could go on: ", err))
+	}
+}
+
+// survey finds the last two checkpoints that the present validators have signed for the present nodes.
+func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, _ error) {
+	stored := a.record.GetHeight()
+	seen = standing{root: a.Root, readers: k.Readers(), at: time.Now(), checked: stored - min(stored, unwritten)}
+	manifests, heights, err := k.manifests(ctx)
+	for _, height := range heights {
+		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
+			return !strings.Contains(o.Name, "."+seen.readers+".")
+		})
+		c, _, err := k.vouchedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{a.Root})
+		if archive.IsLoss(err) {
+			continue
+		} else if err != nil {
+			return seen, false, err
+		} else if seen.height > 0 {
+			seen.earlier = height
+			break
+		}
+		seen.height, seen.size = height, c.size
+		if seen.whole, err = k.isWhole(ctx, c, seen.checked); err != nil {
+			return seen, false, err
+		}
+	}
+	if err != nil {
+		return seen, false, err
+	}
+	k.config.Metrics.latest.Set(float64(seen.height))
+	return seen, k.schedule.learn(seen, stored), nil
+}
+
+// isWhole goes by the objects' names.
+func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool, error) {
+	height := c.record.GetHeight()
+	chunks, err := k.numbered(ctx, k.chunksPrefix(height))
+	if err != nil || len(chunks) < len(c.keys) {
+		return false, err
+	}
+	lacking, err := k.firstLacking(ctx, height+1, upTo)
+	return lacking == 0, err
+}
+
+// prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.
+func (k *Keeper) prune(ctx context.Context, kept uint64) error {
+	below := func(prefix string, end uint64, do func(number uint64, objects []archive.Object) error) error {
+		listed, err := k.numbered(ctx, prefix)
+		for _, number := range slices.Sorted(maps.Keys(listed)) {
+			if err == nil && number < end {
+				err = do(number, listed[number])
+			}
+		}
+		return err
+	}
+	remove := func(_ uint64, objects []archive.Object) (err error) {
+		for _, o := range objects {
+			if err == nil {
+				err = k.Remove(ctx, o.Name)
+			}
+		}
+		return err
+	}
+	if err := below(k.name("c"), kept, remove); err != nil {
+		return err
+	}
+	if err := below(k.name("s"), kept, func(height uint64, _ []archive.Object) error {
+		return below(k.chunksPrefix(height), 1<<63, remove)
+	}); err != nil {
+		return err
+	}
+	end := min(kept, k.config.Archived()+1)
+	return below(k.name("b"), end/folderBlocks+1, func(number uint64, _ []archive.Object) error {
+		return below(k.blocksPrefix(number), end, remove)
+	})
+}

@@ -1,0 +1,104 @@
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// folderBlocks keeps a listing of every validator's copies short.
+const folderBlocks = 256
+
+// Block is a decided block, none of which may change any more.
+type Block struct {
+	// Record has its attestation, or else a catchup.Note.
+	Record *ledgerv1.Block
+	// Writes are nil if the archive has them, and lacks only the attestation.
+	Writes [][]byte
+}
+
+func (b Block) size() int {
+	size := proto.Size(b.Record)
+	for _, piece := range b.Writes {
+		size += len(piece)
+	}
+	return size
+}
+
+func commitmentOf(record *ledgerv1.Block) route.Hash {
+	return route.Commit(record.GetStatements()).Root()
+}
+
+func (f folder) blocksPrefix(number uint64) string { return f.name("b%010d/h", number) }
+
+// putBlock writes a voucher for the block's commitment, the record with its length, and the writes.
+func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
+	const headBytes = 128
+	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, commitmentOf(b.Record))...)
+	content = codec.AppendUints(content, uint64(proto.Size(b.Record)))
+	content, err := proto.MarshalOptions{}.MarshalAppend(content, b.Record)
+	if err != nil {
+		return err
+	}
+	for _, piece := range b.Writes {
+		content = append(content, piece...)
+	}
+	height := b.Record.GetHeight()
+	name := fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tagOf(key))
+	if b.Writes == nil {
+		name += ".attested"
+	}
+	return f.Put(ctx, name, content)
+}
+
+// A blockCopy is signed by its voucher's key, which may be anybody's.
+type blockCopy struct {
+	voucher
+	name       string
+	record     *ledgerv1.Block
+	commitment route.Hash
+	writes     []byte
+}
+
+func (f folder) getBlock(ctx context.Context, o archive.Object, height uint64) (*blockCopy, error) {
+	content, err := f.Get(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(content)
+	c := &blockCopy{voucher: readVoucher(&r), name: o.Name, record: new(ledgerv1.Block)}
+	err = proto.Unmarshal(r.Bytes(), c.record)
+	c.commitment, c.writes = commitmentOf(c.record), r.Rest()
+	if err != nil || r.Done() != nil || c.record.GetHeight() != height ||
+		!f.isSigned(c.voucher, blockDomain, c.commitment) {
+		return nil, notOurs(o.Name)
+	}
+	return c, nil
+}
+
+func notOurs(name string) error {
+	return fmt.Errorf("the archive's object %s is not signed as this ledger's, so %w", name, archive.ErrDamaged)
+}
+
+// firstLacking returns the first height in a range of which the folder has no copy, or zero.
+func (f folder) firstLacking(ctx context.Context, first, last uint64) (_ uint64, err error) {
+	var listed map[uint64][]archive.Object
+	for height := first; height <= last; height++ {
+		if listed == nil || height%folderBlocks == 0 {
+			if listed, err = f.numbered(ctx, f.blocksPrefix(height/folderBlocks)); err != nil {
+				return 0, err
+			}
+		}
+		if listed[height] == nil {
+			return height, nil
+		}
+	}
+	return 0, nil
+}

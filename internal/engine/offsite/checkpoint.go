@@ -1,0 +1,209 @@
+package offsite
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// chunkBytes is part of the format, since validators must cut a state alike.
+	chunkBytes = 4 << 20
+	// putsAtOnce bounds what a node that writes a checkpoint holds of it.
+	putsAtOnce  = 2
+	chunkDomain = "ferry/off-site/chunk/v1"
+)
+
+// A checkpoint is the state after a block.
+type checkpoint struct {
+	folder
+	// record has its attestation.
+	record *ledgerv1.Block
+	size   uint64
+	// keys has each chunk's hash, which encrypts and names it.
+	keys []route.Hash
+}
+
+// keyOf salts a chunk's hash with the block's leaf, which only the ledger's nodes know.
+func keyOf(leaf route.Hash, chunk []byte) route.Hash {
+	hash := sha256.New()
+	hash.Write(append([]byte(chunkDomain), leaf[:]...))
+	hash.Write(chunk)
+	return route.Hash(hash.Sum(nil))
+}
+
+func (f folder) chunksPrefix(height uint64) string { return f.name("s%012d/p", height) }
+
+func (c *checkpoint) chunkName(index int) string {
+	id := sha256.Sum256(c.keys[index][:])
+	return fmt.Sprintf("%s%06d.%x", c.chunksPrefix(c.record.GetHeight()), index, id[:16])
+}
+
+func (c *checkpoint) appendList(out []byte) []byte {
+	out = codec.AppendUints(out, c.size)
+	for _, key := range c.keys {
+		out = append(out, key[:]...)
+	}
+	return out
+}
+
+// digest leaves out what differs between sound nodes, such as the attestation.
+func (c *checkpoint) digest() route.Hash {
+	leaf := catalog.Leaf(c.record)
+	return sha256.Sum256(c.appendList(leaf[:]))
+}
+
+// putCheckpoint writes the chunks that the archive lacks, and then a manifest: a voucher, the record with its length,
+// the state's size and the keys. So a validator vouches only for chunks that it has written or read there.
+func (f folder) putCheckpoint(
+	ctx context.Context, key ed25519.PrivateKey, record *ledgerv1.Block, state *store.Export,
+) error {
+	c, leaf := &checkpoint{folder: f, record: record}, catalog.Leaf(record)
+	puts, putting := errgroup.WithContext(ctx)
+	puts.SetLimit(putsAtOnce)
+	for from := []byte(nil); putting.Err() == nil && (from != nil || c.keys == nil); {
+		chunk, next, err := state.Chunk(from, chunkBytes)
+		if err != nil {
+			return cmp.Or(puts.Wait(), err)
+		}
+		hash := keyOf(leaf, chunk)
+		from, c.keys, c.size = next, append(c.keys, hash), c.size+uint64(len(chunk))
+		name := c.chunkName(len(c.keys) - 1)
+		puts.Go(func() error {
+			found, err := f.GetUnder(putting, archive.Object{Name: name}, hash)
+			if archive.IsLoss(err) || err == nil && !bytes.Equal(found, chunk) {
+				return f.PutUnder(putting, name, hash, chunk)
+			}
+			return err
+		})
+	}
+	encoded, err := proto.Marshal(record)
+	if err := cmp.Or(puts.Wait(), ctx.Err(), err); err != nil {
+		return err
+	}
+	manifest := c.appendList(codec.AppendBytes(f.vouch(key, checkpointDomain, c.digest()), encoded))
+	return f.Put(ctx, f.name("c%012d.%s.%s", record.GetHeight(), f.Readers(), tagOf(key)), manifest)
+}
+
+// manifests lists them by height, and gives the heights from the latest down.
+func (f folder) manifests(ctx context.Context) (byHeight map[uint64][]archive.Object, heights []uint64, err error) {
+	byHeight, err = f.numbered(ctx, f.name("c"))
+	heights = slices.Sorted(maps.Keys(byHeight))
+	slices.Reverse(heights)
+	return byHeight, heights, err
+}
+
+// vouchedCheckpoint returns the one that enough validators of one of the roots have signed among some manifests, and
+// that root. Otherwise it fails with a loss, unless the archive does not answer.
+func (f folder) vouchedCheckpoint(
+	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
+) (*checkpoint, route.TrustRoot, error) {
+	var damage error
+	signers := map[route.Hash][]identity.PublicKey{}
+	for _, o := range manifests {
+		c, signer, err := f.getManifest(ctx, o, height)
+		if archive.IsLoss(err) {
+			damage = err
+			continue
+		} else if err != nil {
+			return nil, route.TrustRoot{}, err
+		}
+		digest := c.digest()
+		signers[digest] = append(signers[digest], signer)
+		for _, root := range roots {
+			if vouched(root, signers[digest]) && attests(verifiers, root, c.record.GetAttestation(), c.record) {
+				return c, root, nil
+			}
+		}
+	}
+	return nil, route.TrustRoot{}, cmp.Or(damage, fmt.Errorf("too few of the validators that this machine knows have "+
+		"signed the checkpoint of block %d, so %w", height, archive.ErrMissing))
+}
+
+func (f folder) getManifest(
+	ctx context.Context, o archive.Object, height uint64,
+) (_ *checkpoint, signer identity.PublicKey, _ error) {
+	content, err := f.Get(ctx, o)
+	if err != nil {
+		return nil, signer, err
+	}
+	r := codec.NewReader(content)
+	v, c := readVoucher(&r), &checkpoint{folder: f, record: new(ledgerv1.Block)}
+	err = proto.Unmarshal(r.Bytes(), c.record)
+	for c.size = r.Uint(); r.Len() > 0; {
+		c.keys = append(c.keys, r.Hash())
+	}
+	if err != nil || r.Done() != nil || c.record.GetHeight() != height || !f.isSigned(v, checkpointDomain, c.digest()) {
+		return nil, signer, notOurs(o.Name)
+	}
+	return c, v.validator, nil
+}
+
+func attests(verifiers *route.Verifiers, root route.TrustRoot, untrusted []byte, record *ledgerv1.Block) bool {
+	attested, err := verifiers.Attested(root, untrusted)
+	return err == nil && attested.Height == record.GetHeight() && attested.Commitment == commitmentOf(record)
+}
+
+// importInto gives an empty store the state.
+func (c *checkpoint) importInto(ctx context.Context, blocks *store.Store) error {
+	state, err := blocks.BeginImport(c.record)
+	if err != nil {
+		return err
+	}
+	defer state.Abandon()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leaf := catalog.Leaf(c.record)
+	chunks := readAhead(func(index uint64) ([]byte, error) {
+		if index >= uint64(len(c.keys)) {
+			return nil, nil
+		}
+		return c.getChunk(ctx, leaf, int(index))
+	})
+	for index := range uint64(len(c.keys)) {
+		chunk, err := chunks.at(index)
+		if err == nil {
+			err = state.Add(chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return state.Install()
+}
+
+func (c *checkpoint) getChunk(ctx context.Context, leaf route.Hash, index int) (chunk []byte, err error) {
+	name, key := c.chunkName(index), c.keys[index]
+	try := func(o archive.Object) bool {
+		if chunk, err = c.GetUnder(ctx, o, key); err == nil && keyOf(leaf, chunk) != key {
+			err = notOurs(name)
+		}
+		return !archive.IsLoss(err)
+	}
+	if try(archive.Object{Name: name}) || !c.Versioned {
+		return chunk, err
+	}
+	versions, errList := c.List(ctx, name, true)
+	for _, version := range versions {
+		if try(version) {
+			break
+		}
+	}
+	return chunk, cmp.Or(errList, err)
+}

@@ -1,0 +1,204 @@
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// A block that finds so many others, or so many bytes, waiting for the archive gets no copy. A checkpoint follows.
+	mostQueued, mostQueuedBytes = 1024, 256 << 20
+	retryAfter                  = 250 * time.Millisecond
+	// overdueAfter is when a block that waits for its copy becomes a trouble.
+	overdueAfter = 3 * time.Second
+	warnEvery    = time.Minute
+)
+
+// Seat is a validator's place in the set that attests a block.
+type Seat struct {
+	Root route.TrustRoot
+	Key  ed25519.PrivateKey
+}
+
+func (s Seat) position() int {
+	return slices.IndexFunc(quorum.Validators(s.Root.Data), func(key ed25519.PublicKey) bool {
+		return key.Equal(s.Key.Public())
+	})
+}
+
+// isFirst reports whether the seat is among the fewest of which one is sound.
+func (s Seat) isFirst() bool {
+	return s.position() <= quorum.Faulty(len(quorum.Validators(s.Root.Data)))
+}
+
+// Config describes a running node.
+type Config struct {
+	Site
+	Generation generation.Generation
+	Store      *store.Store
+	Verifiers  *route.Verifiers
+	// Archived is the height up to which the archive has every span.
+	Archived func() uint64
+	// Trouble is told why the ledger waits for the archive, or could not be rebuilt from it, and "" once that is over.
+	Trouble func(reason string)
+	Logger  *slog.Logger
+	Metrics Metrics
+}
+
+// Keeper writes one validator's copies and checkpoints. It is safe for concurrent use.
+type Keeper struct {
+	config Config
+	folder
+
+	queue       chan queued
+	queuedBytes atomic.Int64
+	schedule    schedule
+	due         chan attempt
+	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
+	failingSince time.Time
+
+	mu     sync.Mutex
+	warned time.Time
+	// waiting and unprotected are the two troubles, or "".
+	waiting, unprotected string
+}
+
+type queued struct {
+	Seat
+	Block
+}
+
+// NewKeeper does no I/O. The caller owes a Run.
+func NewKeeper(config Config) *Keeper {
+	config.Versioned = false // What has been deleted does not count as kept.
+	return &Keeper{
+		config: config, folder: folder{&config.Site, config.Generation},
+		queue: make(chan queued, mostQueued), due: make(chan attempt, 1),
+	}
+}
+
+// Secure returns true once the archive has this validator's copy of a block, and false if the context ends first.
+func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
+	began, height := time.Now(), b.Record.GetHeight()
+	var failure atomic.Pointer[error]
+	done := make(chan struct{})
+	overdue := time.AfterFunc(overdueAfter, func() {
+		defer close(done)
+		reason := fmt.Sprintf("it has waited since %s to copy block %d to the archive",
+			began.UTC().Format(time.TimeOnly), height)
+		if err := failure.Load(); err != nil {
+			reason += ": " + (*err).Error()
+		}
+		k.tell(&k.waiting, reason)
+	})
+	defer func() {
+		if !overdue.Stop() {
+			<-done
+			k.tell(&k.waiting, "")
+		}
+	}()
+	for ctx.Err() == nil {
+		err := k.putBlock(ctx, seat.Key, b)
+		if err == nil {
+			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
+			return true
+		} else if failure.Store(&err); ctx.Err() == nil {
+			k.warn("cannot copy a block to the archive", err)
+		}
+		wake.Sleep(ctx, retryAfter)
+	}
+	return false
+}
+
+// Copy has an attested block written in the background. It proves itself, so only the first validators write it.
+func (k *Keeper) Copy(seat Seat, b Block) {
+	if !seat.isFirst() {
+		return
+	}
+	if k.queuedBytes.Add(int64(b.size())) <= mostQueuedBytes {
+		select {
+		case k.queue <- queued{seat, b}:
+			return
+		default:
+		}
+	}
+	k.queuedBytes.Add(-int64(b.size()))
+	k.schedule.distrustUpTo(b.Record.GetHeight())
+}
+
+// Decided takes each block that the node has run, and the one before it, which must be attested and the store's last.
+// If a checkpoint of that one is due, it pins the state.
+func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
+	if !k.schedule.begin(seat.Root, k.Readers(), stored, next) {
+		return
+	}
+	state, err := k.config.Store.Export(stored.GetHeight())
+	if err != nil {
+		k.schedule.end(0) // The store has just begun an epoch, and the next block will do.
+		return
+	}
+	k.due <- attempt{seat, stored, state}
+}
+
+// Run works in the background until the context ends. The caller then owes a Close, after its last call of Decided.
+func (k *Keeper) Run(ctx context.Context) {
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	copying.Go(func() {
+		for ctx.Err() == nil {
+			select {
+			case next := <-k.queue:
+				k.Secure(ctx, next.Seat, next.Block)
+				k.queuedBytes.Add(-int64(next.size()))
+			case <-ctx.Done():
+			}
+		}
+	})
+	for ctx.Err() == nil {
+		select {
+		case due := <-k.due:
+			k.attempt(ctx, due)
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Close lets go of a state that was pinned and never written.
+func (k *Keeper) Close() {
+	if len(k.due) > 0 {
+		(<-k.due).state.Release()
+	}
+}
+
+func (k *Keeper) tell(trouble *string, reason string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	*trouble = reason
+	if k.waiting != "" {
+		k.config.Trouble(k.waiting)
+	} else {
+		k.config.Trouble(k.unprotected)
+	}
+}
+
+func (k *Keeper) warn(message string, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if time.Since(k.warned) > warnEvery {
+		k.warned = time.Now()
+		k.config.Logger.Warn(message, "reason", err)
+	}
+}

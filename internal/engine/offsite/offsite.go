@@ -1,0 +1,115 @@
+// Package offsite keeps what it takes to rebuild a CometBFT ledger in its archive, and rebuilds it from there.
+//
+// That is a recent checkpoint of the state, in the chunks in which nodes copy it from each other, and a copy of each
+// later block with its writes. Nothing is executed again. Each generation has a folder of its own:
+//
+//	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
+//	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
+//	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if that is all that it adds
+//
+// Invariants:
+//   - A checkpoint counts only on the signatures of over a third of the validators, so one is honest.
+//   - A block counts only on its attestation, or as the last one on as many signatures. Its writes and events must
+//     match its state statement.
+//   - With off-site blocks, a validator has written its copy before it signs. So an attested block has a copy from over
+//     a third of the validators, whatever the faulty ones did.
+//   - A signature here is of another kind than an attestation's, and can be no part of one.
+//   - A copy is deleted only behind the last two checkpoints, and once the archive has its span.
+//
+// Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md.
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	blockDomain      = "ferry/off-site/block/v1"
+	checkpointDomain = "ferry/off-site/checkpoint/v1"
+)
+
+// Site is one ledger's place in its archive.
+type Site struct {
+	archive.Recovery
+	Network, Ledger string
+	GenesisMs       int64
+	// Versioned has a reader look among the objects that have been overwritten or deleted too.
+	Versioned bool
+}
+
+// folder is one generation's part of a site.
+type folder struct {
+	*Site
+	generation generation.Generation
+}
+
+func (f folder) name(format string, arguments ...any) string {
+	return "g" + f.generation.String() + "/" + fmt.Sprintf(format, arguments...)
+}
+
+// numbered lists what a folder has under a prefix, by the number that follows that.
+func (s *Site) numbered(ctx context.Context, prefix string) (map[uint64][]archive.Object, error) {
+	objects, err := s.List(ctx, prefix, s.Versioned)
+	found := map[uint64][]archive.Object{}
+	for _, o := range objects {
+		digits, _, _ := strings.Cut(strings.TrimPrefix(path.Base(o.Name), path.Base(prefix)), ".")
+		if number, err := strconv.ParseUint(digits, 10, 63); err == nil {
+			found[number] = append(found[number], o)
+		}
+	}
+	return found, err
+}
+
+// A voucher is one validator's word that a block or a state is the ledger's.
+type voucher struct {
+	validator identity.PublicKey
+	signature []byte
+}
+
+func (f folder) signedBytes(domain string, digest route.Hash) []byte {
+	signed := codec.AppendBytes(codec.AppendBytes([]byte(domain), f.Network), f.Ledger)
+	signed = codec.AppendBytes(codec.AppendUints(signed, uint64(f.GenesisMs)), f.generation.String())
+	return append(signed, digest[:]...)
+}
+
+func (f folder) vouch(key ed25519.PrivateKey, domain string, digest route.Hash) []byte {
+	public := identity.Public(key)
+	return append(public[:], ed25519.Sign(key, f.signedBytes(domain, digest))...)
+}
+
+func readVoucher(r *codec.Reader) voucher { return voucher{r.Hash(), r.Take(ed25519.SignatureSize)} }
+
+func (f folder) isSigned(v voucher, domain string, digest route.Hash) bool {
+	return ed25519.Verify(v.validator[:], f.signedBytes(domain, digest), v.signature)
+}
+
+func tagOf(key ed25519.PrivateKey) string { return fmt.Sprintf("%.8x", key.Public()) }
+
+// seated counts the validators of a root that are among some keys, and says how many must include an honest one.
+func seated(root route.TrustRoot, keys []identity.PublicKey) (count, enough int) {
+	validators := quorum.Validators(root.Data)
+	for _, validator := range validators {
+		if slices.Contains(keys, identity.PublicKey(validator)) {
+			count++
+		}
+	}
+	return count, quorum.Faulty(len(validators)) + 1
+}
+
+func vouched(root route.TrustRoot, keys []identity.PublicKey) bool {
+	count, enough := seated(root, keys)
+	return count >= enough
+}

@@ -1,0 +1,210 @@
+package offsite
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// history is one node's chain, with the keys of all four validators.
+type history struct {
+	*testing.T
+	folder
+	dir    string
+	keys   []ed25519.PrivateKey
+	root   route.TrustRoot
+	blocks *store.Store
+	last   *ledgerv1.Block
+}
+
+func (h *history) must(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func newHistory(t *testing.T) *history {
+	h, node := &history{T: t, dir: t.TempDir()}, identity.NewKey()
+	a, err := archive.Open(archive.Config{
+		Dir: h.dir, Network: "test", Ledger: "port", Key: node, Nodes: []identity.PublicKey{identity.Public(node)},
+	})
+	h.must(err)
+	h.Site = &Site{Recovery: a.Recovery(), Network: "test", Ledger: "port"}
+	var public []ed25519.PublicKey
+	for range 4 {
+		h.keys = append(h.keys, identity.NewKey())
+		public = append(public, h.keys[len(h.keys)-1].Public().(ed25519.PublicKey))
+	}
+	h.root = quorum.Root(public)
+	return h.rival()
+}
+
+// rival is an empty node of the same ledger.
+func (h *history) rival() *history {
+	other := *h
+	var err error
+	other.last = nil
+	other.blocks, err = store.Open(h.TempDir(), store.Options{})
+	h.must(err)
+	h.Cleanup(func() { h.must(other.blocks.Close()) })
+	return &other
+}
+
+// add makes a block that sets the state's one key, and has so many validators copy it before it is attested.
+func (h *history) add(value string, copies int) {
+	draft := h.blocks.Begin()
+	draft.Set([]byte("key"), []byte(value))
+	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: int64(draft.Height()) << 12}
+	var previous route.Hash
+	if h.last != nil {
+		previous = commitmentOf(h.last)
+	}
+	if h.generation.BeginsAt(record.Height) {
+		record.Statements = [][]byte{h.generation.Statement("test", "port")}
+	}
+	record.Statements = append(record.Statements,
+		catchup.StateStatement("test", "port", previous, record, draft.Digest(), route.Seed{}))
+	record.Attestation = catchup.Note(h.root, h.last)
+	for _, key := range h.keys[:copies] {
+		h.must(h.putBlock(h.Context(), key, Block{record, draft.Writes()}))
+	}
+	draft.Seal()
+	h.must(h.blocks.Commit(record))
+	var err error
+	record.Attestation, err = quorum.Attest(h.root, h.keys,
+		quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: commitmentOf(record)})
+	h.must(errors.Join(err, h.blocks.Attest(record)))
+	h.last = record
+}
+
+func (h *history) export() *store.Export {
+	state, err := h.blocks.Export(h.last.Height)
+	h.must(err)
+	return state
+}
+
+func (h *history) checkpoint(signers int) {
+	state := h.export()
+	defer state.Release()
+	for _, key := range h.keys[:signers] {
+		h.must(h.putCheckpoint(h.Context(), key, h.last, state))
+	}
+}
+
+func (h *history) wantRebuilt(signed, checkpoint uint64, value string) {
+	h.Helper()
+	reader, err := Read(h.Context(), *h.Site, attest.NewVerifiers(), []route.TrustRoot{h.root})
+	h.must(err)
+	path := h.TempDir()
+	done, err := reader.Rebuild(path, signed)
+	h.must(errors.Join(err, done.Doubt))
+	blocks, err := store.Open(path, store.Options{})
+	h.must(err)
+	defer blocks.Close()
+	state := blocks.Final()
+	defer state.Release()
+	if got := string(state.Get([]byte("key"))); got != value || done.Checkpoint != checkpoint {
+		h.Fatalf("rebuilt %q from checkpoint %d, want %q from %d", got, done.Checkpoint, value, checkpoint)
+	}
+}
+
+func TestTheLastBlockNeedsAnHonestValidatorOrAWatermark(t *testing.T) {
+	h := newHistory(t)
+	h.add("first", 3)
+	h.add("second", 2)
+	h.wantRebuilt(0, 0, "second")
+	h.add("third", 1)
+	h.wantRebuilt(2, 0, "second")
+	h.wantRebuilt(3, 0, "third")
+}
+
+func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
+	h := newHistory(t)
+	liar := h.rival()
+	for _, value := range []string{"first", "second"} {
+		h.add(value, 4)
+		liar.add(value, 0)
+	}
+	h.checkpoint(2)
+	h.add("third", 4)
+	h.add("fourth", 4)
+	// Its copy replaces its true one, under the true statements.
+	liar.add("third", 0)
+	draft := liar.blocks.Begin()
+	draft.Set([]byte("key"), []byte("forged"))
+	forged := catchup.Alias(h.last)
+	h.must(h.putBlock(t.Context(), h.keys[0], Block{forged, draft.Writes()}))
+	draft.Abandon()
+	liar.add("forged", 0)
+	liar.checkpoint(1)
+	liar.generation = generation.Generation{Number: 1, Height: 4, Commitment: commitmentOf(liar.last)}
+	liar.add("forged again", 1)
+	liar.checkpoint(1)
+	h.wantRebuilt(0, 2, "fourth")
+}
+
+func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
+	h := newHistory(t)
+	left := h.rival()
+	for _, value := range []string{"first", "second"} {
+		h.add(value, 3)
+		left.add(value, 0)
+	}
+	for range 4 {
+		left.add("false", 3)
+	}
+	left.checkpoint(3)
+	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: commitmentOf(h.last), VouchedMs: 1}
+	h.add("true", 3)
+	h.wantRebuilt(0, 0, "true")
+}
+
+func TestOnlyTwoCheckpointsAndTheBlocksOfUnarchivedSpansAreKept(t *testing.T) {
+	h := newHistory(t)
+	const archived = 3
+	var keepers []*Keeper
+	for range 2 {
+		keepers = append(keepers, NewKeeper(Config{
+			Site: *h.Site, Store: h.blocks, Verifiers: attest.NewVerifiers(), Archived: func() uint64 { return archived },
+			Trouble: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+			Metrics: NewMetrics(prometheus.NewRegistry()),
+		}))
+	}
+	for height := 1; height <= 9; height++ {
+		h.add(fmt.Sprint(height), 3)
+		for i, k := range keepers {
+			// Blocks that weigh enough make a checkpoint due, and others do not.
+			if k.schedule.blocks, k.schedule.weight = 1, blockWeight; height%3 == 0 {
+				k.schedule.weight = leastWeight
+			}
+			if height >= 3 {
+				k.attempt(t.Context(), attempt{Seat{h.root, h.keys[i]}, h.last, h.export()})
+			}
+		}
+	}
+	manifests, heights, err := h.manifests(t.Context())
+	h.must(err)
+	chunks, _ := filepath.Glob(filepath.Join(h.dir, "*/*/s*/*"))
+	copies, _ := filepath.Glob(filepath.Join(h.dir, "*/*/b*/*"))
+	if !slices.Equal(heights, []uint64{9, 6}) || len(chunks) != 2 || len(copies) != 3*(9-archived) {
+		t.Errorf("the archive has the manifests %v, %d chunks and %d copies", manifests, len(chunks), len(copies))
+	}
+	h.wantRebuilt(0, 9, "9")
+}

@@ -1,0 +1,114 @@
+package offsite
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Validators must choose the same block for a checkpoint, and exchange nothing about it. Each looks only at the blocks
+// at which the ledger's time passes a multiple of its period. Periods are powers of two, so any two validators share
+// all the moments of the slower. Each then goes by what the archive has, and stays due until that has a checkpoint.
+
+const (
+	leastPeriod = time.Second
+	// A checkpoint is due once the later blocks weigh half as much as the last one, and at least leastWeight. A block
+	// weighs its bytes, and blockWeight for the requests and the sync that it costs a restore.
+	leastWeight, blockWeight = 32 << 20, 64 << 10
+	// surveyEvery is how long a validator goes by what it last saw in the archive.
+	surveyEvery = 10 * time.Minute
+	// unwritten is how many of the last blocks may be on their way to the archive.
+	unwritten = 2
+)
+
+// standing is what a validator has seen in the archive.
+type standing struct {
+	// height and size are those of the last checkpoint, and earlier is the height of the one before. Each may be zero.
+	height, size, earlier uint64
+	// whole says that there is a checkpoint, and a copy of each later block up to checked.
+	whole   bool
+	checked uint64
+	// The checkpoint counts for these validators and readers.
+	root    route.TrustRoot
+	readers string
+	at      time.Time
+}
+
+// schedule is safe for concurrent use.
+type schedule struct {
+	mu   sync.Mutex
+	seen standing
+	// distrusted is the last block that may have got no copy, as before this node started.
+	distrusted uint64
+	// blocks counts those that the node has run since it learned of the checkpoint, and weight is theirs.
+	blocks, weight uint64
+	busy           bool
+	took           time.Duration
+}
+
+func (s *schedule) distrustUpTo(height uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.distrusted = height
+}
+
+// begin reports whether to look at the archive for a checkpoint of a stored block. If so, the caller owes an end.
+func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.Block, next Block) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blocks, s.weight = s.blocks+1, s.weight+blockWeight+uint64(next.size())
+	if s.distrusted == 0 {
+		s.distrusted = stored.GetHeight()
+	}
+	period := bits.Len64(uint64(max(leastPeriod, 2*s.took).Milliseconds()))
+	if s.busy || stored.GetHeight() < 2 || stored.GetTimeUnixMs()>>period == next.Record.GetTimeUnixMs()>>period {
+		return false
+	}
+	stale := s.seen.checked < s.distrusted || time.Since(s.seen.at) > surveyEvery || !s.seen.root.Equal(root) ||
+		s.seen.readers != readers
+	s.busy = stale || s.isDue(stored.GetHeight())
+	return s.busy
+}
+
+// end is told how long it took to write a checkpoint, or zero.
+func (s *schedule) end(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy = false; took > 0 {
+		s.took = took
+	}
+}
+
+// isDue needs the lock. It takes the blocks that the node has not run for as heavy as the rest.
+func (s *schedule) isDue(height uint64) bool {
+	later := height - min(height, s.seen.height)
+	return !s.seen.whole || later*(s.weight/max(s.blocks, 1)) >= max(leastWeight, s.seen.size/2)
+}
+
+// learn reports whether a checkpoint of a height is due, given what the archive has.
+func (s *schedule) learn(seen standing, height uint64) (due bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seen.height != s.seen.height && s.blocks > 0 {
+		s.blocks, s.weight = 1, s.weight/s.blocks
+	}
+	s.seen = seen
+	return seen.height < height && s.isDue(height)
+}
+
+// turn is how long a validator leaves a checkpoint to those before it. The first few all vouch for it, and read back
+// what the very first writes. The others step in if those fail.
+func (s *schedule) turn(seat Seat) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seat.isFirst() {
+		return time.Duration(seat.position()) * leastPeriod / 8
+	}
+	return max(leastPeriod, time.Duration(s.seen.size/slowestCheckpoint)*time.Second)
+}
+
+// slowestCheckpoint is in bytes a second.
+const slowestCheckpoint = 32 << 20

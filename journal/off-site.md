@@ -1,0 +1,52 @@
+# Off-site blocks, and coming back from the bucket
+
+## The problem
+
+A member that lost its site lost its ledger. A model that had written none of Ferry showed this on real processes, with the keys, the network file, the bucket and a backup from ten seconds before.
+The bucket had records of old blocks, but no state and no writes. `restore` rightly refused the backup, and forcing it split an outcome.
+
+## What a copy holds
+
+| Option | Why, or why not |
+|---|---|
+| The transactions and the decision, to be executed again | One copy would prove itself by its precommits, and could be uploaded while the votes travel. But a restore would need every old contract, would take as long as the handlers did, and could not list calls without them. |
+| **The record and the writes** | Chosen. It is what a node that is behind takes from its siblings, so the same code checks it against the state statement. |
+
+## Who writes it
+
+A validator must *know* that a block is off-site before it signs. Only the first of these was built.
+
+| Option | Uploads, of four validators | Delay |
+|---|---|---|
+| **Each writes its own copy** | 4 | The third fastest upload. A hung one costs nothing. |
+| One writes, and the others read it back | 1, and 3 downloads | Two round trips in a row, and a timeout when the writer is down. |
+| *f* + 1 write, and the rest sign on seeing their signatures | 2 | One more hop, and a timeout whenever one of the two is down. |
+
+Each writing its own has a second use. The last block has no attestation in the bucket, since that comes with the next block. But if it was attested, at least *f* + 1 honest validators have written it. So
+*f* + 1 signed copies prove it, and with fewer it was never shown to anyone. A ledger without off-site blocks copies a block after its attestation, so there only *f* + 1 validators write.
+
+The watermark moved with the signature. At first sight it could stay before the upload, but a machine that lost only its data disk would then show a block that the bucket never got, and `restore` would refuse for ever.
+Now a watermark means that this node's copy is there, and `restore` takes a lone copy of a height that a watermark shows.
+
+## Proving a checkpoint
+
+No block commits to the whole state, so a node that catches up believes *f* + 1 validators. A checkpoint is the same chunks under the same rule, with signatures in place of links. A chunk's hash is its key and
+gives its name, so the validators share one copy. Each signs only chunks that it has written or read back.
+
+They must choose one block without talking.
+
+| Option | Why not |
+|---|---|
+| Every so many blocks | A block weighs from 1 kB to 96 MiB. |
+| A counter of bytes in the state | It is exact, but changes every ledger's blocks for the sake of those with an archive. |
+| Blocks whose hash is low | Gaps are exponential, so one restore in twenty would replay three times the usual. |
+| **Powers of two of block time, and what the bucket has** | Chosen. Validators with different periods still meet, and one that is early only wastes a checkpoint. |
+
+A checkpoint is due when the later blocks weigh half the state. So the bucket gets at most twice their weight again, and a restore reads at most one and a half times the state, plus one period of blocks.
+
+## What remains
+
+- Four validators upload a block four times, and a hundred would upload it a hundred times.
+- The upload begins only once the block is decided.
+- A bucket from which all but one copy of the last block have vanished looks like one whose last block was never attested. Only the peers can tell then.
+- A simulated ledger has no copies, since it has no generations to restore it into.
