@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -52,7 +53,7 @@ func newHistory(t *testing.T) *history {
 		h.keys = append(h.keys, identity.NewKey())
 		public = append(public, h.keys[len(h.keys)-1].Public().(ed25519.PublicKey))
 	}
-	h.root = quorum.Root(public)
+	h.root = comet.Root(public)
 	return h.rival()
 }
 
@@ -87,10 +88,13 @@ func (h *history) add(value string, copies int) {
 	}
 	draft.Seal()
 	h.must(h.blocks.Commit(record))
-	var err error
-	record.Attestation, err = quorum.Attest(h.root, h.keys,
-		quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: commitmentOf(record)})
-	h.must(errors.Join(err, h.blocks.Attest(record)))
+	header := quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: commitmentOf(record)}
+	signatures := map[int][]byte{}
+	for _, key := range h.keys {
+		signatures[Seat{h.root, key}.position()] = header.Sign(h.root, key)
+	}
+	record.Attestation = comet.Attest(h.root, header, signatures)
+	h.must(h.blocks.Attest(record))
 	h.last = record
 }
 
@@ -182,8 +186,8 @@ func TestOnlyTwoCheckpointsAndTheBlocksOfUnarchivedSpansAreKept(t *testing.T) {
 	var keepers []*Keeper
 	for range 2 {
 		keepers = append(keepers, NewKeeper(Config{
-			Site: *h.Site, Store: h.blocks, Verifiers: attest.NewVerifiers(), Archived: func() uint64 { return archived },
-			Trouble: func(string) {}, Logger: slog.New(slog.DiscardHandler),
+			Site: *h.Site, Store: h.blocks, Verifiers: attest.NewVerifiers(), Trouble: func(string) {},
+			Archived: func() uint64 { return archived }, Logger: slog.New(slog.DiscardHandler),
 			Metrics: NewMetrics(prometheus.NewRegistry()),
 		}))
 	}
