@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -71,7 +72,7 @@ func (p *part) run(ctx context.Context) (result *report.Report, err error) {
 	}
 	defer func() { err = errors.Join(err, forget()) }()
 	p.bed.UseMemory(memory)
-	if p.injector, err = fault.New(p.bed, p.team.leads(), p.logf); err != nil {
+	if p.injector, err = fault.New(p.bed, p.team.leads(), p.team.pool, p.logf); err != nil {
 		return nil, err
 	}
 	defer p.injector.Close()
@@ -293,7 +294,7 @@ func (p *part) awaitQuiet(ctx context.Context, ready *atomic.Int64) error {
 // drain returns once every part's clients have heard all that they will, or time is up.
 func (p *part) drain(ctx context.Context, start time.Time) error {
 	loadEnd := start.Add(scenario.Seconds(p.plan.LoadS))
-	if err := sleepUntil(ctx, loadEnd); err != nil {
+	if err := cmp.Or(sleepUntil(ctx, loadEnd), p.injector.AwaitPools(ctx, start)); err != nil {
 		return err
 	}
 	draining, cancel := context.WithDeadline(ctx, loadEnd.Add(scenario.Seconds(p.plan.DrainS)))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ const (
 type team struct {
 	leader    *peer
 	followers []*peer
+	// meeting is held while the parts meet, since two faults may draw their targets at once.
+	meeting sync.Mutex
 }
 
 type peer struct {
@@ -141,25 +144,37 @@ func (t *team) close() {
 	}
 }
 
-// meet is a barrier. Once every part has come, the leader calls decide, and all get its answer.
-func (t *team) meet(decide func() time.Time) (answer time.Time, err error) {
+// confer is a barrier. Once every part has brought its word, the leader calls decide, and all get its answer.
+func confer[Word, Answer any](t *team, own Word, decide func([]Word) Answer) (answer Answer, err error) {
+	t.meeting.Lock()
+	defer t.meeting.Unlock()
 	if !t.leads() {
-		if err := t.leader.send(true); err != nil {
+		if err := t.leader.send(own); err != nil {
 			return answer, err
 		}
 		err = t.leader.receive(&answer)
 		return answer, err
 	}
-	for _, follower := range t.followers {
-		if err := follower.receive(new(bool)); err != nil {
+	words := append(make([]Word, len(t.followers)), own)
+	for i, follower := range t.followers {
+		if err := follower.receive(&words[i]); err != nil {
 			return answer, err
 		}
 	}
-	answer = decide()
+	answer = decide(words)
 	for _, follower := range t.followers {
 		err = errors.Join(err, follower.send(answer))
 	}
 	return answer, err
+}
+
+func (t *team) meet(decide func() time.Time) (time.Time, error) {
+	return confer(t, true, func([]bool) time.Time { return decide() })
+}
+
+// pool is a fault.Pool.
+func (t *team) pool(own []string) ([]string, error) {
+	return confer(t, own, func(all [][]string) []string { return slices.Concat(all...) })
 }
 
 // start returns when the load starts, once every part is ready.

@@ -26,10 +26,10 @@ func (in *Injector) resolve(ctx context.Context, e *episode) error {
 		}
 		d.once.Do(func() {
 			if d.target.Scope == scenario.ServingValidators {
-				nodes := in.serving(ctx)
+				nodes, err := in.serving(ctx)
 				in.mu.Lock()
 				defer in.mu.Unlock()
-				d.units = singly(nodes)
+				d.units, d.err = singly(nodes), err
 				return
 			}
 			carriers := in.survey(ctx, d.target)
@@ -37,6 +37,9 @@ func (in *Injector) resolve(ctx context.Context, e *episode) error {
 			defer in.mu.Unlock()
 			d.units = singly(in.carrying(d.target, carriers))
 		})
+		if d.err != nil {
+			return d.err
+		}
 	}
 	return ctx.Err()
 }

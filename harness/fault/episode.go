@@ -39,8 +39,9 @@ type side struct {
 type draw struct {
 	target scenario.Target
 	// units are single processes, the nodes of whole ledgers, or all that hosts run.
-	// Those of a live draw are set by once.
+	// Those of a live draw are set by once, as is err.
 	units [][]netfile.Process
+	err   error
 	once  sync.Once
 }
 

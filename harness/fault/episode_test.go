@@ -32,7 +32,7 @@ faults = [`+faults+`]`))
 	if err != nil {
 		t.Fatal(err)
 	}
-	in, err := New(bed, true, t.Logf)
+	in, err := New(bed, true, nil, t.Logf)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -53,6 +53,7 @@ type Event struct {
 type Injector struct {
 	bed      *testbed.Testbed
 	leads    bool
+	pool     Pool
 	logf     func(format string, args ...any)
 	episodes []*episode
 	// locks serialize what is done to each process. The map never changes.
@@ -71,9 +72,9 @@ type Injector struct {
 
 // New plans the faults, and routes the links that they concern through proxies. It comes before the
 // testbed's processes start. One machine of a run leads: it does what belongs to no single process.
-func New(bed *testbed.Testbed, leads bool, logf func(format string, args ...any)) (*Injector, error) {
+func New(bed *testbed.Testbed, leads bool, pool Pool, logf func(format string, args ...any)) (*Injector, error) {
 	in := &Injector{
-		bed: bed, leads: leads, logf: logf, episodes: planEpisodes(bed), joined: bed.Plan.Relays.Count,
+		bed: bed, leads: leads, pool: pool, logf: logf, episodes: planEpisodes(bed), joined: bed.Plan.Relays.Count,
 		locks: map[string]*sync.Mutex{}, numbers: map[string]int{}, gone: map[string]bool{},
 		validators: map[string][]identity.PublicKey{},
 	}

@@ -1,11 +1,9 @@
 package fault
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater.example/ferry/harness/liar"
@@ -22,35 +20,6 @@ func (e *episode) needsLiars() bool { return e.Kind == scenario.Lie || e.Target 
 
 func (in *Injector) liarIn(node netfile.Process) liar.Remote {
 	return liar.Remote{Link: in.bed.Node(node.Name).Client}
-}
-
-// serving finds the node of each ledger that its first gateway reads from. If that gateway is down it is the first.
-func (in *Injector) serving(ctx context.Context) (nodes []netfile.Process) {
-	ctx, cancel := context.WithTimeout(ctx, controlPatience)
-	defer cancel()
-	processes := in.bed.Network.Processes()
-	followed := make([]int64, len(processes))
-	var asking sync.WaitGroup
-	for i, p := range processes {
-		if p.Role == netfile.RoleLedger {
-			asking.Go(func() {
-				// A node that does not answer serves nobody.
-				followed[i], _ = in.liarIn(p).FollowedBytes(ctx, p.Ledger.Gateways[0].Key)
-			})
-		}
-	}
-	asking.Wait()
-	for _, l := range in.bed.Network.Ledgers {
-		var places []int
-		for i, p := range processes {
-			if p.Role == netfile.RoleLedger && p.Ledger.Name == l.Name {
-				places = append(places, i)
-			}
-		}
-		most := slices.MaxFunc(places, func(a, b int) int { return cmp.Compare(followed[a], followed[b]) })
-		nodes = append(nodes, processes[most])
-	}
-	return nodes
 }
 
 // lie keeps an episode's nodes lying until its end.
