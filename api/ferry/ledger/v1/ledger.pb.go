@@ -3292,6 +3292,121 @@ func (x *QueryResponse) GetOutputs() [][]byte {
 	return nil
 }
 
+type AdminLogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the first entry.
+	From          uint64 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminLogRequest) Reset() {
+	*x = AdminLogRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminLogRequest) ProtoMessage() {}
+
+func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
+func (*AdminLogRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *AdminLogRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *AdminLogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type AdminLogResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Each is a registry.LogEntry as JSON. There may be fewer than were asked for.
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The number of the log's last entry.
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminLogResponse) Reset() {
+	*x = AdminLogResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminLogResponse) ProtoMessage() {}
+
+func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
+func (*AdminLogResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *AdminLogResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *AdminLogResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AdminLogResponse) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type EvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -3301,7 +3416,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3428,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3441,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3349,7 +3464,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3476,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3489,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3645,7 +3760,14 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\"A\n" +
 	"\rQueryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
-	"\aoutputs\x18\x02 \x03(\fR\aoutputs\"%\n" +
+	"\aoutputs\x18\x02 \x03(\fR\aoutputs\";\n" +
+	"\x0fAdminLogRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"X\n" +
+	"\x10AdminLogResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentries\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"%\n" +
 	"\x0fEvidenceRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\"|\n" +
 	"\x10EvidenceResponse\x12\x16\n" +
@@ -3686,7 +3808,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12TROUBLE_LOST_BLOCK\x10\t\x12\x1f\n" +
 	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
 	"\x12\x1b\n" +
-	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\xbf\t\n" +
+	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\x90\n" +
+	"\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12I\n" +
@@ -3703,7 +3826,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
 	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponse\x12O\n" +
-	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
+	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponse\x12O\n" +
+	"\bAdminLog\x12 .ferry.ledger.v1.AdminLogRequest\x1a!.ferry.ledger.v1.AdminLogResponseB6Z4tidewater.example/ferry/api/ferry/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_ferry_ledger_v1_ledger_proto_rawDescOnce sync.Once
@@ -3718,7 +3842,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -3766,14 +3890,16 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*RegistryResponse)(nil),  // 43: ferry.ledger.v1.RegistryResponse
 	(*QueryRequest)(nil),      // 44: ferry.ledger.v1.QueryRequest
 	(*QueryResponse)(nil),     // 45: ferry.ledger.v1.QueryResponse
-	(*EvidenceRequest)(nil),   // 46: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 47: ferry.ledger.v1.EvidenceResponse
-	(*v1.Pair)(nil),           // 48: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 49: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 50: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 51: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 52: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 53: ferry.v1.WaitingCall
+	(*AdminLogRequest)(nil),   // 46: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),  // 47: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),   // 48: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 49: ferry.ledger.v1.EvidenceResponse
+	(*v1.Pair)(nil),           // 50: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 51: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 52: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 53: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 54: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 55: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -3789,24 +3915,24 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	1,  // 10: ferry.ledger.v1.SubmitResponse.admission:type_name -> ferry.ledger.v1.Admission
 	2,  // 11: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	20, // 12: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
-	48, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	50, // 13: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	23, // 14: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	49, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	48, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	50, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	51, // 18: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	50, // 19: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	51, // 15: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	50, // 16: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	52, // 17: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	53, // 18: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	52, // 19: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
 	33, // 20: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
 	32, // 21: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	52, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	54, // 22: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
 	37, // 23: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
 	36, // 24: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
 	3,  // 25: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
 	39, // 26: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	48, // 27: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	50, // 27: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
 	41, // 28: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	50, // 29: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	53, // 30: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	52, // 29: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	55, // 30: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
 	5,  // 31: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
 	9,  // 32: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
 	11, // 33: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
@@ -3822,25 +3948,27 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	38, // 43: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
 	42, // 44: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
 	44, // 45: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	46, // 46: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	6,  // 47: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 48: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 49: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	22, // 50: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	15, // 51: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	17, // 52: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	19, // 53: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	25, // 54: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	27, // 55: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	31, // 56: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	29, // 57: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	35, // 58: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	40, // 59: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	43, // 60: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	45, // 61: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	47, // 62: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	47, // [47:63] is the sub-list for method output_type
-	31, // [31:47] is the sub-list for method input_type
+	48, // 46: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	46, // 47: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	6,  // 48: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 49: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 50: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	22, // 51: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	15, // 52: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	17, // 53: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	19, // 54: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	25, // 55: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	27, // 56: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	31, // 57: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	29, // 58: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	35, // 59: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	40, // 60: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	43, // 61: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	45, // 62: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	49, // 63: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	47, // 64: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	48, // [48:65] is the sub-list for method output_type
+	31, // [31:48] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -3857,7 +3985,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
