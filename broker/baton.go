@@ -15,6 +15,7 @@ type workerRecord struct {
 	// swampedMs is when a gateway last said that calls queue for it.
 	swampedMs int64
 	books     books
+	roll      roll
 
 	// The rest lasts for one block. A dirty record is written with one of its pairs.
 	dirty, outdated bool
@@ -46,6 +47,7 @@ func (w *workerRecord) read(r *codec.Reader) {
 		for lot := range w.Crew {
 			w.Crew[lot] = txn.Shift(r.Uint())
 		}
+		w.roll = readRoll(r, w.Baton)
 	}
 }
 
@@ -57,6 +59,7 @@ func (b *Block) saveWorker(w *workerRecord) {
 		for _, shift := range w.Crew {
 			out = codec.AppendUints(out, uint64(shift))
 		}
+		out = w.roll.append(out, w.Baton)
 	}
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
 }
@@ -82,6 +85,9 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 	switch name := txn.NameOf(op.Round); {
 	case w.InCrew(name) == (op.Kind == txn.Join):
 		return event.Result{Code: event.Done}
+	case op.Kind == txn.Leave && op.Index > 0:
+		b.summonses = append(b.summonses, summons{w, name, op.Index})
+		return event.Result{Code: event.Done}
 	case op.Kind == txn.Leave:
 		if left := w.Left(name); len(left.Crew) > 0 || !op.Accept {
 			w.Baton = left
@@ -92,6 +98,7 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 			return refuse(event.Rejected, "%d copies already share service %s", txn.Lots, w.name)
 		}
 		w.Baton = joined
+		w.roll.note(name, b.env.Height+settlingBlocks)
 	}
 	b.saveWorker(w)
 	return event.Result{Code: event.Done}

@@ -43,6 +43,28 @@ func TestOfCopiesThatAllSeemToHangTheLastStaysW5(t *testing.T) {
 	f.equal([]bool{baton.InCrew(1), baton.InCrew(2)}, []bool{false, true})
 }
 
+func TestALeaveThatNamesABlockSparesACopyThatIsHeardOfAfterItW5(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 2, 0)...)
+	f.b.Receive(f.a)
+	f.b.Do(crewOp(txn.Join, 1), crewOp(txn.Join, 2))
+	name, votes := f.shiftOn(0).Name(), f.yeses(f.shiftOn(0), 0, 0)
+	stays := func(blocksAgo uint64, later ...txn.Op) bool {
+		leave := crewOp(txn.Leave, name)
+		leave.Index = f.b.Env.Height - blocksAgo
+		f.b.Do(append([]txn.Op{leave}, later...)...)
+		return f.b.View().Baton("worker").InCrew(name)
+	}
+	justJoined := stays(0)
+	for range 4 {
+		f.b.Step()
+	}
+	votesInTheBlock, votedBefore, votesInVain := stays(0, votes[0]), stays(1), stays(0, votes[0])
+	f.equal([]bool{justJoined, votesInTheBlock, votedBefore, votesInVain}, []bool{true, true, true, true})
+	f.equal(stays(0), false)
+	f.codes(f.b.Do(votes[1]), event.TooLate)
+}
+
 func TestACrewAndALoneShiftTakeTheBatonFromEachOtherW5(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.jobs(0, 4, 0)...)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -18,10 +19,9 @@ type crew struct {
 	name uint32
 	// lots has each lot's shift. It is empty until the first read.
 	lots []uint64
-	// heard has the last block that showed each copy at work, since the lots last changed in block dealt.
-	heard map[uint32]uint64
-	dealt uint64
-	bench bench
+	// awaited has the copies that blocks must soon show at work.
+	awaited map[uint32]awaited
+	bench   bench
 }
 
 func (c *crew) hasOthers() bool {
@@ -60,7 +60,7 @@ func (s *stream) crewOp(kind txn.Kind, name uint32) txn.Op {
 // join returns once the copy has its lots. It never bids, and never stands by.
 func (s *stream) join(ctx context.Context) error {
 	s.shift = shift{Shift: txn.Baton{}.Begin(rand.Uint32()), begun: true, held: true}
-	s.crew = &crew{name: s.shift.Name(), heard: map[uint32]uint64{}}
+	s.crew = &crew{name: s.shift.Name(), awaited: map[uint32]awaited{}}
 	var before []submit.Entry
 	if s.replaces != 0 {
 		before = append(before, submit.Entry{Op: s.crewOp(txn.Leave, s.replaces)})
@@ -95,8 +95,8 @@ func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
 		return true, nil
 	}
 	// The list tells which of the pairs that it gains have calls whose stall limit runs.
-	c.lots, c.dealt, s.relist = res.Crew, res.Height, true
-	if clear(c.heard); c.isIn(c.lots) {
+	c.lots, s.relist = res.Crew, true
+	if c.isIn(c.lots) {
 		c.bench = bench{} // It may have stayed only as the last.
 	}
 	if len(before) == 0 {
@@ -109,25 +109,6 @@ func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
 		}
 		return moved || len(before) == 0
 	})
+	s.callRoll(res.Height, time.Now())
 	return false, nil
-}
-
-// callRoll returns the operations that follow a block. While pairs wait, their copy must be heard of.
-func (s *stream) callRoll(height uint64) (ops []txn.Op) {
-	c := s.crew
-	for _, o := range s.pairs {
-		name := c.holder(o)
-		quiet := s.feed.Intervals(max(c.heard[name], c.dealt, o.firstSince), height)
-		switch {
-		case name == c.name && quiet > 0:
-			ops = append(ops, o.from.op(txn.Sign, s.service, s.roundOf(o)))
-		case name != c.name && quiet >= patience(s.limits) && !s.offering.watches(s.service, name):
-			s.logLoss("blocks show nothing of it")
-			ops = append(ops, s.crewOp(txn.Leave, name))
-		default:
-			continue
-		}
-		c.heard[name] = height
-	}
-	return ops
 }

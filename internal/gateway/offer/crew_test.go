@@ -11,18 +11,55 @@ import (
 
 // A gateway that is short of CPU is late with all of its copies' votes, and moving their pairs only adds work.
 func TestBlocksTakeOutOnlyACopyThatThisGatewayDoesNotWatchW5(t *testing.T) {
-	const other = 7
-	s, _ := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Shared: true}, 1)
-	s.crew = &crew{name: 1, lots: slices.Repeat([]uint64{other << 32}, txn.Lots), heard: map[uint32]uint64{}}
-	neighbour := &stream{service: s.service}
-	defer s.offering.add(neighbour)()
-	neighbour.watched.Store(other)
-	if ops := s.callRoll(100); len(ops) > 0 {
+	s, neighbour := besideCopy(t, otherCopy)
+	neighbour.watched.Store(otherCopy)
+	if ops := s.opsAfter(time.Minute); len(ops) > 0 {
 		t.Errorf("while the gateway hears from the copy, it submits %v", ops)
 	}
 	neighbour.watched.Store(0)
-	if ops := s.callRoll(200); len(ops) != 1 || ops[0].Kind != txn.Leave {
+	if ops := s.opsAfter(time.Minute); len(ops) != 1 || ops[0].Kind != txn.Leave {
 		t.Errorf("once it no longer does, it submits %v", ops)
+	}
+}
+
+const ownCopy, otherCopy = 1, 7
+
+// besideCopy returns the stream of a crew's copy, whose one waiting pair has a holder, and another at its gateway.
+func besideCopy(t *testing.T, holder uint64) (s, neighbour *stream) {
+	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Shared: true}, 1)
+	s.crew = &crew{name: ownCopy, awaited: map[uint32]awaited{}}
+	s.crew.lots = slices.Repeat([]uint64{otherCopy << 32}, txn.Lots)
+	s.crew.lots[o.lot] = holder << 32
+	s.watched.Store(ownCopy)
+	neighbour = &stream{service: s.service}
+	t.Cleanup(s.offering.add(s))
+	t.Cleanup(s.offering.add(neighbour))
+	return s, neighbour
+}
+
+// opsAfter returns what the stream submits for its crew within a time of a block.
+func (s *stream) opsAfter(wait time.Duration) []txn.Op {
+	now := time.Now()
+	s.callRoll(streamHeight, now)
+	ops, _ := s.overdue(now.Add(wait))
+	return ops
+}
+
+func TestALeaveIsSentInTimeForTheFirstBlockThatMayShowNothingOfACopyW5(t *testing.T) {
+	s, _ := besideCopy(t, otherCopy)
+	if ops := s.opsAfter(s.limits.Interval / 2); len(ops) > 0 {
+		t.Errorf("half a block later it submits %v", ops)
+	}
+	ops := s.opsAfter(s.limits.Interval * 4 / 5)
+	if len(ops) != 1 || ops[0].Kind != txn.Leave || ops[0].Index != streamHeight {
+		t.Errorf("shortly before the next block it submits %v", ops)
+	}
+}
+
+func TestACopyThatHasNotVotedGivesASignLongBeforeOthersGiveUpOnItW5(t *testing.T) {
+	s, _ := besideCopy(t, ownCopy)
+	if ops := s.opsAfter(s.limits.Interval / 4); len(ops) != 1 || ops[0].Kind != txn.Sign {
+		t.Errorf("it submits %v", ops)
 	}
 }
 

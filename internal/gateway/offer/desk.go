@@ -40,6 +40,7 @@ type desk struct {
 
 	runs         []*handed
 	ahead, bytes int
+	ration       ration
 	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.
 	carrying  time.Duration
 	carriedTo time.Time
@@ -60,6 +61,7 @@ type handed struct {
 	carrying    time.Duration
 	// told is the last round and index that the ledger was told are in hand.
 	told [2]uint64
+	mark mark
 }
 
 // runs is what a desk knows of one pair.
@@ -109,6 +111,7 @@ func (d *desk) carried(bytes int, began, now time.Time) {
 func (d *desk) hand(h *handed, now time.Time) {
 	h.sent, h.offers, h.pair.current = now, len(h.open), h
 	d.runs, d.bytes = append(d.runs, h), d.bytes+h.bytes
+	d.ration.hand(h)
 	if len(d.runs) == 1 {
 		d.owedSince, d.heardAt = now, now
 	}
@@ -125,6 +128,7 @@ func (d *desk) remove(h *handed, now time.Time) {
 	if h.pair.current == h {
 		h.pair.current = nil
 	}
+	d.ration.release(h, h.offers)
 	at := slices.Index(d.runs, h)
 	d.runs, d.bytes = slices.Delete(d.runs, at, at+1), d.bytes-h.bytes
 	d.beginLast(now)
@@ -149,6 +153,7 @@ func (d *desk) find(ballot *ferryv1.Ballot) (found *handed, index uint64) {
 func (d *desk) answer(h *handed, index uint64, now time.Time) {
 	d.owedSince, d.heardAt = now, now
 	answered, _ := slices.BinarySearch(h.open, index+1)
+	d.ration.answer(h, answered, d.runs, now)
 	if h.open = h.open[answered:]; len(h.open) > 0 {
 		h.begun, h.carrying = now, d.carrying
 		return

@@ -54,6 +54,7 @@ func (s *stream) look(now time.Time) (busy bool, _ error) {
 	if len(d.runs) == 0 {
 		return false, nil
 	}
+	d.ration.review(d.runs, now)
 	if s.crew.hasOthers() && s.isSilent(now) {
 		return false, cause.Error(cause.Unavailable("this copy gave no vote or sign of life, so others have its pairs"))
 	}

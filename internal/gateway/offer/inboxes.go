@@ -101,6 +101,9 @@ func (s *stream) list(ctx context.Context) error {
 			s.rota.advance(o)
 		}
 	}
+	if s.crew != nil {
+		s.callRoll(res.Height, time.Now())
+	}
 	// The rest come into view with a longer list, or as the worker clears these.
 	s.unlisted = uint64(len(res.Pairs)) == limit
 	if s.listStride.learn(uint64(len(res.Pairs)), time.Since(began)) && s.unlisted && limit < heldPairs {
@@ -243,6 +246,7 @@ func (s *stream) runOf(o *offered, pair *ferryv1.Pair, calls []*ferryv1.WaitingC
 	o.restarted, o.sent = true, max(o.sent, calls[len(calls)-1].Index)
 	if s.desk != nil {
 		run.SpareBlocks = excess(o.height, max(o.decidedAt, s.known))
+		h.mark.slack = time.Duration(calls[0].DeadlineUnixMs+s.aheadMs-s.notedMs) * time.Millisecond
 		s.desk.hand(h, time.Now())
 		wake.Raise(s.handing)
 	}

@@ -89,8 +89,10 @@ func (s *stream) answered(ballot *ferryv1.Ballot) {
 		h, index := s.desk.find(ballot)
 		if s.crew != nil && last > 0 && !ballot.Dropped {
 			s.noteVote(h, now)
+			delete(s.crew.awaited, s.crew.name)
 		}
 		if h != nil && ballot.Dropped {
+			s.desk.ration.fails(h, now)
 			s.desk.remove(h, now)
 		} else if h != nil {
 			s.desk.answer(h, index, now)

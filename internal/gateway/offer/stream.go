@@ -38,8 +38,9 @@ type stream struct {
 	// request is the stream's own context, and fail ends it.
 	request context.Context
 	fail    context.CancelCauseFunc
-	// wake has a value when there may be something to offer, and handing when there is something on the desk.
-	wake, handing wake.Signal
+	// wake has a value when there may be something to offer, handing when there is something on the desk, and calling
+	// when another copy of a crew is awaited.
+	wake, handing, calling wake.Signal
 	// watched is the name of a crew's copy, for as long as this gateway would take it out if it fell silent.
 	watched atomic.Uint32
 	// height is the latest one read. Reads never go back behind it.
@@ -83,7 +84,8 @@ func (srv *Server) newStream(
 ) *stream {
 	s := &stream{
 		Server: srv, service: service.Name, encoding: req.Encoding, shared: req.Shared, height: req.MinHeight,
-		wake: wake.NewSignal(), handing: wake.NewSignal(), pairs: map[caller]*offered{}, idle: map[caller]*offered{},
+		wake: wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
+		pairs: map[caller]*offered{}, idle: map[caller]*offered{},
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),
 	}
@@ -124,6 +126,7 @@ func (s *stream) run() error {
 			return err
 		}
 		s.watched.Store(s.crew.name)
+		group.Go(func() error { return s.keepRoll(ctx) })
 	}
 	defer s.offering.add(s)()
 	if s.desk != nil {
@@ -185,7 +188,7 @@ func (s *stream) room(o *offered, planned uint64) uint64 {
 	}
 	switch {
 	case s.desk != nil:
-		return min(room, s.desk.length(o))
+		return min(room, s.desk.length(o), s.desk.ration.length(min(len(s.pairs), s.desk.concurrency), planned))
 	case s.shift.paced():
 		return min(room, s.window.room(o, len(s.pairs), planned))
 	}
@@ -253,7 +256,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 		if err := s.checkPlace(s.crew.lots); err != nil && len(s.crew.lots) > 0 {
 			return err
 		}
-		s.post(s.callRoll(block.Height)...)
+		s.callRoll(block.Height, time.Now())
 	}
 	if block.Height%idleBlocks == 0 {
 		before := block.Height - idleBlocks
@@ -272,7 +275,7 @@ func (s *stream) noteOffers(block *ledgerv1.Block) error {
 			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
 			s.review(o)
 		case s.crew != nil:
-			s.crew.heard[txn.NameOf(offer.Round)] = block.Height
+			delete(s.crew.awaited, txn.NameOf(offer.Round))
 		}
 		return nil
 	})
@@ -303,7 +306,7 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		}
 		if s.crew != nil {
 			if s.crew.bench.decided(o, verdict.Index, voted); voted {
-				s.crew.heard[s.crew.holder(o)] = block.Height
+				delete(s.crew.awaited, s.crew.holder(o))
 			}
 		}
 		if s.desk != nil {

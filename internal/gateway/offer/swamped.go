@@ -9,11 +9,14 @@ import (
 // A ledger cannot tell calls that queue for a worker from calls that it takes long over, but the worker's gateway can.
 // It says so, and the ledger then states those calls as a backlog (R8).
 
-// isSwamped reports whether the worker is at work with all its hands, on runs as long as it takes. With shorter runs,
-// a longer queue would only make it quicker.
+// isSwamped reports whether the worker is at work on its ration, or with all its hands on runs as long as it takes.
+// With shorter runs, a longer queue would only make it quicker.
 func (d *desk) isSwamped(now time.Time) bool {
-	if len(d.runs) < d.concurrency || now.Sub(d.owedSince) > txn.SwampedFor {
+	if now.Sub(d.owedSince) > txn.SwampedFor {
 		return false
+	}
+	if len(d.runs) < d.concurrency || d.ration.binds() {
+		return d.ration.binds()
 	}
 	last := d.runs[len(d.runs)-1]
 	return uint64(last.offers) >= d.length(last.pair)

@@ -71,8 +71,8 @@ func runtimeEnv(role netfile.Role, count, cores int) (env []string) {
 		threads = max(1, min(4, cores/count))
 	}
 	if role == netfile.RoleGateway {
-		// With a single thread a gateway need not even watch whether it should use more.
-		threads = max(1, cores/count)
+		// A hub's gateway may have more work than all others together. Each keeps to one thread until it needs more.
+		threads = min(cores, max(4, cores/count))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		env = append(env, "GOMAXPROCS="+strconv.Itoa(threads))

@@ -26,6 +26,16 @@ func (f Baton) InCrew(name uint32) bool {
 	return slices.ContainsFunc(f.Crew, func(s Shift) bool { return s.Name() == name })
 }
 
+// Copies names the crew, in the order of each copy's first lot.
+func (f Baton) Copies() (names []uint32) {
+	for _, s := range f.Crew {
+		if !slices.Contains(names, s.Name()) {
+			names = append(names, s.Name())
+		}
+	}
+	return names
+}
+
 // Joined returns the baton with an equal part of the lots given to a copy, from those that have the most. A crew that
 // is full stays as it is.
 func (f Baton) Joined(name uint32) Baton {

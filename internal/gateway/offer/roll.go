@@ -1,0 +1,108 @@
+package offer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// While a copy's pairs wait, blocks must show that it is at work. Its own gateway sees to that with a sign, unless the
+// copy votes first. Other gateways send a Leave for the block in which they would give up on it, and the ledger drops
+// that if it has heard of the copy by then (W5). See journal/crews.md.
+
+const (
+	// answerWithin is how long a copy's gateway waits for a vote before it sends a sign.
+	answerWithin = 200 * time.Millisecond
+	// movedWithin is the time from a copy's death to the block that moves its pairs, if that is two intervals or more.
+	movedWithin = 1750 * time.Millisecond
+)
+
+// awaited is a copy whose pairs have waited since a block, which was the last to show anything of it.
+type awaited struct {
+	pair  *offered
+	after uint64
+	due   time.Time
+}
+
+// callRoll notes which copies a block leaves with waiting pairs.
+func (s *stream) callRoll(height uint64, now time.Time) {
+	c, waiting := s.crew, map[uint32]*offered{}
+	for _, o := range s.pairs {
+		waiting[c.holder(o)] = o
+	}
+	maps.DeleteFunc(c.awaited, func(name uint32, _ awaited) bool { return waiting[name] == nil })
+	for name, o := range waiting {
+		if a, known := c.awaited[name]; known {
+			c.awaited[name] = awaited{o, a.after, a.due} // The earlier pair may have changed hands.
+		} else if name == c.name || s.summons(name) {
+			c.awaited[name] = awaited{o, height, now.Add(s.allowed(name))}
+			wake.Raise(s.calling)
+		}
+	}
+}
+
+// summons reports whether it falls to this stream to give up on another copy. One stream of a gateway does that for all
+// the copies whose streams are elsewhere.
+func (s *stream) summons(name uint32) bool {
+	streams := s.offering.of(s.service)
+	first := slices.IndexFunc(streams, func(other *stream) bool { return other.watched.Load() != 0 })
+	return first >= 0 && streams[first] == s && !s.offering.watches(s.service, name)
+}
+
+// allowed is how long after a block the stream waits for a copy.
+func (s *stream) allowed(name uint32) time.Duration {
+	interval := s.limits.Interval
+	elsewhere := func(shift uint64) bool { return !s.offering.watches(s.service, txn.NameOf(shift)) }
+	switch {
+	case name != s.crew.name:
+		// What the copy sent last may take an interval to its block. A Leave needs a quarter of one to make its own.
+		return max(movedWithin/interval-1, 1)*interval - interval/4
+	case slices.ContainsFunc(s.crew.lots, elsewhere):
+		return answerWithin
+	}
+	// Only a standby could be waiting for this sign.
+	return max(interval, answerWithin)
+}
+
+// overdue returns the operations for the copies whose time is up, and when the next one's is.
+func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
+	for name, a := range s.crew.awaited {
+		if now.Before(a.due) {
+			if next.IsZero() || a.due.Before(next) {
+				next = a.due
+			}
+			continue
+		}
+		op := a.pair.from.op(txn.Sign, s.service, s.roundOf(a.pair))
+		if name != s.crew.name {
+			op = s.crewOp(txn.Leave, name)
+			op.Index = a.after
+		}
+		ops = append(ops, op)
+		delete(s.crew.awaited, name)
+	}
+	return ops, next
+}
+
+func (s *stream) keepRoll(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		ops, next := s.overdue(time.Now())
+		s.mu.Unlock()
+		s.post(ops...)
+		var due <-chan time.Time
+		if !next.IsZero() {
+			due = time.After(time.Until(next))
+		}
+		select {
+		case <-due:
+		case <-s.calling:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
