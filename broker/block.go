@@ -101,6 +101,8 @@ type Block struct {
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	// summonses are settled at the block's end.
+	summonses []summons
 
 	stats     Stats
 	rotation  *route.TrustRoot
@@ -253,6 +255,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 // nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
 	b.workQueued()
+	b.dismissUnheard()
 	if b.env.AfterHandlers != nil {
 		b.env.AfterHandlers()
 	}

@@ -74,6 +74,7 @@ func (b *Block) work(op *txn.Op) event.Result {
 		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
 	}
 	p, w := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane}), b.worker(op.Service)
+	b.hear(w, txn.NameOf(op.Round))
 	switch {
 	case op.Kind == txn.Sign:
 		return b.takeSign(w, p, op)

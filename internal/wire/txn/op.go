@@ -41,7 +41,7 @@ const (
 	// that it hands over. An Index names one that was handed over Timeout ago.
 	Sign
 	// Join adds a copy to a worker's crew, and Leave takes one out: Service, and a Round that has the copy's name.
-	// With Accept, the last copy stays.
+	// With Accept, the last copy stays. With an Index, so does one that is heard of after that block.
 	Join
 	Leave
 	// Applied says that a worker has applied the verdicts of the blocks before Index: Service. Without Accept, it says

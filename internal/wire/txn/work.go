@@ -99,7 +99,7 @@ func (op *Op) appendWork(out []byte) []byte {
 	}
 	out = codec.AppendUints(out, op.Round)
 	if op.Kind == Leave {
-		return codec.AppendBool(out, op.Accept)
+		return codec.AppendUints(codec.AppendBool(out, op.Accept), op.Index)
 	}
 	if op.Kind == Sign {
 		out = codec.AppendBool(appendPeer(out, op.Peer, op.Lane), op.Accept)
@@ -124,7 +124,9 @@ func (op *Op) readWork(r *codec.Reader) {
 		return
 	}
 	if op.Round = r.Uint(); op.Kind == Join || op.Kind == Leave {
-		op.Accept = op.Kind == Leave && r.Bool()
+		if op.Kind == Leave {
+			op.Accept, op.Index = r.Bool(), r.Uint()
+		}
 		return
 	}
 	op.Peer, op.Lane = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte()
