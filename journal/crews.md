@@ -20,10 +20,27 @@ With blocks of a second, in four trials each:
 |---|---|
 | closes its stream | 0.6 to 1.0 |
 | falls silent | 0.9 to 1.8 |
-| loses its gateway | 4.5 to 4.9, since only blocks can show that. A copy that lives on now [says so itself](hung-gateways.md#workers). |
+| loses its gateway | 4.5 to 4.9 at first, and now 1.5 to 1.9, as [below](#a-copy-that-dies-with-its-gateway). A copy that lives on [says so itself](hung-gateways.md#workers). |
 
 With 2 ms of work for each call and two cores for each copy, one copy served 1,002 calls a second, and four served 3,832.
 `experiments/gateways/copies.toml` later gave 770 and 2,858, in one run of each on a busy machine. The lone copy had not cleared its backlog when its run ended.
+
+## A copy that dies with its gateway
+
+Only blocks can show that, since gateways do not talk to each other. A copy gave a sign after one silent block, the others waited for three, and their `Leave` took a fourth.
+The floor is the first block that has no word of the copy: one to two intervals after its death.
+
+| Option | Judgement |
+|---|---|
+| A sign for every block, and a `Leave` after one silent block | On paper, two to three intervals. |
+| Gateways probe each other | It needs a new kind of link, and a firewall would look like a death. |
+| The heir works ahead, and sends its votes with the `Leave` | It would save a further block. But the heir must foretell its lots, and offer calls that are not its own. |
+| **The `Leave` is sent ahead, and the ledger drops it if the copy has been heard** | Chosen. It reaches the floor for a step in each block, and only where copies use different gateways. |
+
+`BenchmarkCopyDiesWithItsGateway` in `client` gave 1.50, 1.89 and 1.92 s with blocks of a second, and 0.95 to 1.12 s with blocks of 750 ms, on simulated ledgers at a load average of 500.
+
+The price is that a copy whose gateway misses one block, with calls waiting, loses its pairs and must join again. It then counts as heard for four blocks, so a late gateway cannot move pairs with every block.
+And a call that takes over 200 ms now brings a sign in each block, which uses up the saved slots of a quiet ledger. Copies at one gateway pay neither price.
 
 ## Wrong guesses
 

@@ -30,7 +30,7 @@ So an app that has lately been refused for load waits 2 s. Those runs were not r
 
 A copy whose gateway was lost kept its pairs for 4.5 to 4.9 s, until blocks had shown nothing of it. But the copy knows that it has moved, so its new stream now names the old one.
 For a crew that is a `Leave` and a `Join` in one batch, and a lone copy no longer stands by for its own signs of life. No rule changed. This was tested, but not timed alone.
-A copy that dies with its gateway still takes the old time.
+A copy that dies with its gateway is [found by the next block](crews.md#a-copy-that-dies-with-its-gateway).
 
 Standbys and crews counted blocks as their clock, which a burst of blocks on demand would run a hundred times too fast. They now count no more blocks than intervals have passed.
 

@@ -63,7 +63,7 @@ They were short of CPU: the scenario needs 5.5 cores during the payroll, and in 
 - Once calls expired, the [margin for passes](passes.md#a-margin-that-never-learnt) could stay too short for any vote to count.
 
 A third suspect was that a read of over 300 ms is put to every node. With a patience of 1.5 s, three pairs of starved runs read no fewer bytes and executed no more calls, so that was taken back.
-The two fixes do not cure a starved network. In the last run above, no call of the payroll window was executed. The likely reason is that calls are offered oldest first, so with one timeout for all, a late gateway works only on calls that are about to expire.
+The two fixes do not cure a starved network. In the last run above, no call of the payroll window was executed. [Rations](rations.md) came of that.
 
 The payroll's one pair has a ceiling too: 3 MiB for each trip of 110 ms is 13,000 calls a second.
 

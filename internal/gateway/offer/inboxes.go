@@ -131,6 +131,9 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	now, planned := time.Now(), uint64(0)
 	s.window.answers.age(now, s.window.period)
 	for len(reading) < most && uint64(len(reading))+planned < uint64(s.readStride) {
+		if s.desk != nil && s.desk.ration.isSpent(planned, now) {
+			break
+		}
 		o := s.rota.pop()
 		if o == nil {
 			break

@@ -6,7 +6,7 @@ import (
 )
 
 // A worker that is short of CPU, or whose gateway is, takes the longer over each run the more it has in all. Given a
-// whole backlog, it answers every run too late. So once its runs come near their deadlines, they are cut to what it
+// whole backlog, it answers every run too late. So once its runs come near their deadlines, it gets only what it
 // answers in rationSpan. The rest wait on the ledger, where giving one up wastes no work. See journal/rations.md.
 
 const (
@@ -26,6 +26,8 @@ type ration struct {
 	// out counts the unanswered offers, and earlier those among them that were sent before it began.
 	out, earlier uint64
 	answered     uint64
+	// movedAt is when a run was last sent or answered.
+	movedAt time.Time
 	// helps says that the worker has answered a run within slowTrip, since it last failed a trial.
 	helps bool
 }
@@ -42,18 +44,24 @@ type mark struct {
 
 func (r *ration) binds() bool { return r.size > 0 && 2*r.out >= r.size }
 
-// length is the most offers in a run, if so many pairs can be served at once, and some offers are planned for others.
-// Each pair always gets one, since only its own verdicts show how late its votes come.
-func (r *ration) length(pairs int, planned uint64) uint64 {
+// isSpent reports whether no further run may be sent, beside some offers that are planned. The runs that are out may
+// hang, so one more goes once nothing has moved for two spans.
+func (r *ration) isSpent(planned uint64, now time.Time) bool {
+	return r.size > 0 && r.out+planned >= r.size && (planned > 0 || now.Sub(r.movedAt) <= 2*rationSpan)
+}
+
+// length is the most offers in a run, if so many pairs can be served at once. It is better that pairs take turns than
+// that each gets a few offers, since those would always be the ones that are about to expire.
+func (r *ration) length(pairs int) uint64 {
 	if r.size == 0 {
 		return math.MaxUint64
 	}
-	return fairRoom(r.size, pairs, 0, r.out+planned)
+	return max(r.size/uint64(max(pairs, 1)), leastRation)
 }
 
 func (r *ration) hand(h *handed) {
 	h.mark.out, h.mark.answered, h.mark.trial = uint64(h.offers), r.answered, r.size == leastRation && r.earlier == 0
-	if r.out += h.mark.out; r.binds() {
+	if r.out, r.movedAt = r.out+h.mark.out, h.sent; r.binds() {
 		r.neededAt = h.sent
 	}
 }
@@ -70,7 +78,8 @@ func (r *ration) release(h *handed, offers int) {
 func (r *ration) answer(h *handed, votes int, runs []*handed, now time.Time) {
 	r.release(h, votes)
 	took := max(now.Sub(h.sent), 1)
-	if r.answered, r.helps = r.answered+uint64(votes), r.helps || took <= slowTrip; r.size == 0 {
+	r.answered, r.movedAt, r.helps = r.answered+uint64(votes), now, r.helps || took <= slowTrip
+	if r.size == 0 {
 		return
 	}
 	for _, other := range runs {

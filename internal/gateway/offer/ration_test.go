@@ -34,8 +34,8 @@ func (b *bureau) serve(span time.Duration) (answers int, longest time.Duration) 
 		}
 		b.ration.review(b.runs, b.now)
 		for i := range b.pairs {
-			if o := &b.pairs[i]; o.current == nil {
-				h := &handed{pair: o, open: make([]uint64, min(b.length(o), b.ration.length(len(b.pairs), 0)))}
+			if o := &b.pairs[i]; o.current == nil && !b.ration.isSpent(0, b.now) {
+				h := &handed{pair: o, open: make([]uint64, min(b.length(o), b.ration.length(len(b.pairs))))}
 				h.mark.slack = 8 * time.Second
 				b.hand(h, b.now)
 				b.dueAt[h] = b.ends(h.offers)
@@ -65,7 +65,7 @@ func TestAWorkerThatIsShortOfCPUStaysBusyWithRunsThatItAnswersSoon(t *testing.T)
 
 func TestAWorkerThatWaitsLongForItsDatabaseGetsItsLongRunsBack(t *testing.T) {
 	b := bureauOf(func(b *bureau, _ int) time.Time { return b.now.Add(5 * time.Second) })
-	b.serve(14 * time.Second)
+	b.serve(21 * time.Second) // The trial and its turns take three trips more.
 	if answers, _ := b.serve(15 * time.Second); answers < 3*len(b.pairs)*maxRunOffers {
 		t.Errorf("it answers %d calls in three trips", answers)
 	}
@@ -79,7 +79,7 @@ func TestRunsThatHangUseUpNoRation(t *testing.T) {
 		}
 		return b.now.Add(50 * time.Millisecond)
 	})
-	b.serve(5 * time.Second)
+	b.serve(8 * time.Second)
 	if answers, _ := b.serve(time.Second); b.ration.size == 0 || answers < 19*maxRunOffers {
 		t.Errorf("with a ration of %d, the one sound pair has %d answers a second", b.ration.size, answers)
 	}

@@ -188,7 +188,7 @@ func (s *stream) room(o *offered, planned uint64) uint64 {
 	}
 	switch {
 	case s.desk != nil:
-		return min(room, s.desk.length(o), s.desk.ration.length(min(len(s.pairs), s.desk.concurrency), planned))
+		return min(room, s.desk.length(o), s.desk.ration.length(min(len(s.pairs), s.desk.concurrency)))
 	case s.shift.paced():
 		return min(room, s.window.room(o, len(s.pairs), planned))
 	}
