@@ -125,6 +125,9 @@ type Block struct {
 	// settledChild means that an outcome that is not hashed yet has a parent.
 	settledChild bool
 
+	// origin is what the calls of the operation being run record in the place of a parent.
+	origin []byte
+
 	lastService *service
 	handler     handlerContext
 	intake      intake
@@ -195,7 +198,7 @@ func (b *Block) Apply(tx *txn.Tx) (err error) {
 }
 
 func (b *Block) runBatch(batch *txn.Batch) error {
-	if signer := batch.Session.Signer; signer != b.settings.Admin && !b.settings.gateways[signer] {
+	if signer := batch.Session.Signer; !b.settings.gateways[signer] && !b.settings.IsAdmin(signer) {
 		return ErrUnknownSigner
 	}
 	next := b.nextSequence(batch.Session)
@@ -214,6 +217,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	for run := range slices.Chunk(batch.Ops, runSteps) {
 		b.runOps(batch, run)
 	}
+	b.origin = nil
 	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
 	b.events.Results = answer.AppendTo(b.events.Results)
 	return nil
@@ -237,10 +241,12 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 			result = b.cancel(op, &targets[i].key)
 		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped:
 			result = b.work(op)
+		case txn.Report:
+			result = b.takeReport(op)
 		case txn.Complete:
 			result = b.complete(op)
 		case txn.Invoke:
-			result = b.invoke(op, b.tokenOf(batch))
+			result = b.invoke(op)
 		case txn.Admin:
 			result = b.administer(batch.Session.Signer, op.Body)
 		}
