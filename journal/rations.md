@@ -5,7 +5,7 @@
 On a starved machine `back-office.toml` executed almost nothing. There were two suspects: that one gateway offers on one thread, and that calls are offered oldest first.
 
 A profile cleared the first in part. At 9,200 calls a second the hub's gateway took 0.44 of a core, as each of its nodes did, and offering was 7% of that. But gateways that share a machine were held to
-one thread, so under a load average of 500 this one got a quarter of a core. They may now take four, and still keep to one until they need more. That was not measured alone.
+one thread, and under a load average of 500 this one fell behind. They may now take four, and still keep to one until they need more. That was not measured alone.
 
 The second needs no starved machine. `experiments/gateways/behind.toml` sends 1,500 calls a second, with timeouts of 10 s, to a worker that can serve 1,000 and takes runs of up to 4,096.
 On 8 pairs it executed 150 a second, and was still giving up calls 20 s after the surge. Each run had its pair's whole backlog, so it took 4 to 8 s, and its first call expired meanwhile. That voided the rest, and doubled the ledger's margin.
@@ -26,7 +26,7 @@ A *ration* bounds the unanswered offers to what the worker answers in a second. 
 | From half of the calls' time, with short runs for all, and a trial | 46,244 and 44,670 | 45,499 and 41,918 | 50,027 | 7,336 |
 | **The same, with pairs taking turns** | 46,076 | 46,846 | 44,541 | 7,203 |
 
-The totals hide the difference on 500 pairs. With no ration, calls expire for as long as the surge lasts, and about a fifth of the worker's votes are void. With the chosen one, the gateway reports the worker as swamped,
+The totals hide the difference on 500 pairs. With no ration, calls expire for as long as the surge lasts, and 13 to 18% of the offers that the worker sees are in vain. With the chosen one, the gateway reports the worker as swamped,
 callers are refused, and 15 s after the first expiry it executes 900 to 1,000 calls a second and loses almost none. It executes fewer after the surge, since no backlog is left.
 
 ## Wrong guesses
