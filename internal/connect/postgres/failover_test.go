@@ -39,7 +39,8 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.becomes("SELECT key FROM ferry.strays ORDER BY index", "lost, changed")
 	b.Eventually("doctor", "stray: call changed was executed", "its reservation is lost")
 
-	b.exec(insert("lost") + "INSERT INTO ferry.calls (key, destination, payload) VALUES ('changed', 'north/echo', '1');" +
+	b.exec(insert("lost") +
+		"INSERT INTO ferry.calls (key, destination, payload) VALUES ('changed', 'north/echo', '1');" +
 		insert("new") + "UPDATE bank.accounts SET cents = 1000 WHERE name = 'bob'")
 	b.becomes("SELECT key, index, outcome FROM ferry.calls WHERE length(key) < 10 ORDER BY key",
 		"changed <nil> not_saved, lost 2 executed, new 4 executed")

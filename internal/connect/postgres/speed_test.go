@@ -91,7 +91,8 @@ func BenchmarkBothWays(t *testing.B) {
 	p := banks[0].Process("north.copy0")
 	audit(banks, 2*n)
 	banks[0].Must(p.Stop())
-	t.ReportMetric(float64((p.State().UserTime()+p.State().SystemTime()).Microseconds())/float64(2*n), "connector-us/call")
+	cpu := p.State().UserTime() + p.State().SystemTime()
+	t.ReportMetric(float64(cpu.Microseconds())/float64(2*n), "connector-us/call")
 }
 
 // BenchmarkDatabaseAlone runs only the app's own statements of BenchmarkBothWays, with no connector and no ledger: it
