@@ -29,6 +29,10 @@ func TestARowBecomesACallAndItsOutcomeIsAnnounced(t *testing.T) {
 		('json', 'north/echo', '{"n": 12345678901234567890.10}', NULL), ('zero', 'north/echo', NULL, '\x00ff'),
 		('escape', 'north/echo', NULL, convert_to('"\u0000"', 'UTF8')), ('nobody', 'north/absent', NULL, NULL)`,
 	).Commit(b.Ctx))
+	_, err = b.db.Exec(b.Ctx, "SET LOCAL ROLE app; SELECT ferry.complete('', ferry.accept())")
+	if !hasCode(err, "42501") {
+		t.Errorf("completing a call with no right to gave %v", err)
+	}
 	heard := map[string]bool{}
 	for len(heard) < 4 {
 		note, err := listener.WaitForNotification(b.Ctx)

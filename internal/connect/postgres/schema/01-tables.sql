@@ -4,7 +4,7 @@ CREATE TABLE ferry.services (name text COLLATE "C" PRIMARY KEY);
 
 -- The default source of a call is the database's only service.
 CREATE FUNCTION ferry.only_service() RETURNS text LANGUAGE plpgsql STABLE
-SECURITY DEFINER SET search_path = pg_catalog AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
   RETURN (SELECT min(name) FROM ferry.services HAVING count(*) = 1);
 END $$;

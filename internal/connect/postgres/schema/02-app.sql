@@ -15,7 +15,7 @@ CREATE FUNCTION ferry.commit_durably() RETURNS text LANGUAGE sql AS $$
 $$;
 
 CREATE FUNCTION ferry.check_call() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   fault text := CASE
     WHEN NEW.destination !~ '^[a-z0-9][a-z0-9._-]*/[a-z0-9][a-z0-9._-]*$' OR length(NEW.destination) > 129
@@ -40,7 +40,8 @@ END $$;
 CREATE TRIGGER check_call BEFORE INSERT ON ferry.calls FOR EACH ROW EXECUTE FUNCTION ferry.check_call();
 
 -- This runs as the transaction commits, after all its waits for locks. So ordinals follow the order of commits.
-CREATE FUNCTION ferry.post() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+CREATE FUNCTION ferry.post() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   durable text := ferry.commit_durably();
 BEGIN
@@ -78,7 +79,7 @@ CREATE FUNCTION ferry.post_completion(c ferry.incoming) RETURNS void LANGUAGE sq
 $$;
 
 CREATE FUNCTION ferry.complete(id text, vote ferry.vote) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog AS $$
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   c ferry.incoming;
 BEGIN
@@ -91,3 +92,6 @@ BEGIN
   PERFORM ferry.post_completion(c);
   RETURN c.id IS NOT NULL;
 END $$;
+
+-- These act with the connector's rights, so the use of the schema must not be enough to run them.
+REVOKE EXECUTE ON FUNCTION ferry.post, ferry.complete FROM PUBLIC;
