@@ -2,16 +2,9 @@
 
 CREATE TABLE ferry.services (name text COLLATE "C" PRIMARY KEY);
 
--- The default source of a call is the database's only service.
-CREATE FUNCTION ferry.only_service() RETURNS text LANGUAGE plpgsql STABLE
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN (SELECT min(name) FROM ferry.services HAVING count(*) = 1);
-END $$;
-
 -- The app inserts a row for each call. The room that is left in each page takes the connector's two updates.
 CREATE TABLE ferry.calls (
-  source text COLLATE "C" NOT NULL DEFAULT ferry.only_service(),
+  source text COLLATE "C" NOT NULL,
   -- No sequence will do here, since a database that is put back gives its numbers again. The time keeps the index warm.
   key text COLLATE "C" NOT NULL
     DEFAULT to_hex((extract(epoch FROM now()) * 1000)::bigint) || '-' || replace(gen_random_uuid()::text, '-', ''),

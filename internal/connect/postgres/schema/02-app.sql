@@ -29,7 +29,9 @@ DECLARE
     WHEN NEW.cancel OR num_nonnulls(NEW.index, NEW.outcome, NEW.reason) > 0 THEN 'it has not been made yet'
   END;
 BEGIN
-  IF fault IS NULL AND NOT EXISTS (SELECT FROM ferry.services WHERE name = NEW.source) THEN
+  -- The default is the database's only service.
+  SELECT min(name) INTO NEW.source FROM ferry.services WHERE name = coalesce(NEW.source, name) HAVING count(*) = 1;
+  IF fault IS NULL AND NEW.source IS NULL THEN
     fault := 'its source must be one of ferry.services';
   END IF;
   IF fault IS NOT NULL THEN
