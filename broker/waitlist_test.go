@@ -117,11 +117,39 @@ func TestR8CallsThatMultiplyForGenerationsAllSettle(t *testing.T) {
 			break
 		}
 	}
-	ends := map[string]bool{}
-	for _, outcome := range append(f.a.Outcomes(), f.b.Outcomes()...) {
-		ends[fmt.Sprintf("%v %s", outcome.Reason, outcome.Result)] = true
+	ofA, ofB := f.generations(f.a, "b"), f.generations(f.b, "a")
+	for _, both := range [][2][4]generation{{ofA, ofB}, {ofB, ofA}} {
+		own, peers := both[0], both[1]
+		f.equal([]int{own[0].executed + own[0].busy, own[3].busy}, []int{150, 0})
+		// A run that was executed made all of its calls, and one that was told busy made none.
+		for i := range 3 {
+			f.equal(peers[i+1].executed+peers[i+1].busy, 4*own[i].executed)
+		}
+		f.equal(own[2].busy > 0, true)
 	}
-	f.equal(ends, map[string]bool{"executed ": true, "refused busy": true})
+}
+
+// generation counts how a brood's calls of one generation ended.
+type generation struct{ executed, busy int }
+
+// generations checks that each call which a ledger has saved has one outcome, in order, and counts those.
+func (f *fixture) generations(l *brokertest.Ledger, peer string) (ends [4]generation) {
+	f.Helper()
+	outcomes := l.Outcomes()
+	f.equal(uint64(len(outcomes)), l.View().Routes()[0].Saved)
+	for i, outcome := range outcomes {
+		f.equal(outcome.Index, uint64(i+1))
+		number := slices.IndexFunc([]byte{0, 1, 2, 3}, func(number byte) bool {
+			return outcome.Digest == txn.ContentDigest(contract.Address{Ledger: peer, Service: "app"}, 0, []byte{number})
+		})
+		if end := fmt.Sprintf("%v %s", outcome.Reason, outcome.Result); end == "executed " {
+			ends[number].executed++
+		} else {
+			f.equal(end, "refused busy")
+			ends[number].busy++
+		}
+	}
+	return ends
 }
 
 func TestR8PastItsQuotaAnExecuteWaitsForASlowCallee(t *testing.T) {
