@@ -45,6 +45,7 @@ func (s *source) tally(spans []span) {
 		}
 		for _, w := range t.waits {
 			slices.Sort(w.latency)
+			slices.Sort(w.heardExcess)
 		}
 		for _, times := range append(t.excess, t.heardExcess, t.distantExcess) {
 			slices.Sort(times)
@@ -93,7 +94,7 @@ func (s *source) count(t *tally, number uint32, call *record.Call) {
 		Clear:      one(s.clear(number)),
 	}
 	t.add(counts)
-	s.waitsOf(t, call).count(call, counts)
+	s.waitsOf(t, call).count(call, counts, floor.endUs)
 	if call.HeardUs != 0 {
 		t.heardExcess = append(t.heardExcess, call.HeardUs-floor.endUs)
 	}

@@ -22,15 +22,17 @@ type Promptness struct {
 type Traffic struct {
 	Name string `json:"name"`
 	Promptness
-	Pairs []Traffic `json:"pairs,omitempty"`
+	// HeardExcessMS covers every call that was heard, clear or not.
+	HeardExcessMS Quantiles `json:"heard_excess_ms"`
+	Pairs         []Traffic `json:"pairs,omitempty"`
 }
 
 // waits is what Promptness needs of one source's calls.
 type waits struct {
 	Counts
 	within [len(withinMS)]uint64
-	// latency has the clear calls' times, in sorted microseconds.
-	latency []int64
+	// latency has the clear calls' times, and heardExcess those of all that were heard, in sorted microseconds.
+	latency, heardExcess []int64
 }
 
 // waitsOf returns where a call counts: with its class, by that class's first pair, or else with its own hot pair.
@@ -48,8 +50,11 @@ func (s *source) waitsOf(t *tally, call *record.Call) *waits {
 	return t.waits[pair]
 }
 
-func (w *waits) count(call *record.Call, counts Counts) {
+func (w *waits) count(call *record.Call, counts Counts, floorEndUs int64) {
 	w.add(counts)
+	if call.HeardUs != 0 {
+		w.heardExcess = append(w.heardExcess, call.HeardUs-floorEndUs)
+	}
 	latency := int64(never)
 	if served(call) {
 		latency = call.HeardUs - call.ScheduledUs
@@ -79,6 +84,14 @@ func promptness(all []*waits) Promptness {
 	return p
 }
 
+func trafficOf(name string, all []*waits, pairs []Traffic) Traffic {
+	var excess [][]int64
+	for _, w := range all {
+		excess = append(excess, w.heardExcess)
+	}
+	return Traffic{name, promptness(all), quantiles(excess), pairs}
+}
+
 // traffic returns the figures of all a section's calls, and those of each class and hot entry.
 func (run *Run) traffic(sources []*source, section int) (Promptness, []Traffic) {
 	var all []*waits
@@ -90,15 +103,15 @@ func (run *Run) traffic(sources []*source, section int) (Promptness, []Traffic) 
 	}
 	flows := []Traffic{}
 	for _, flow := range run.Plan.ClassFlows {
-		flows = append(flows, Traffic{Name: flow.Name, Promptness: promptness(byPair[flow.First])})
+		flows = append(flows, trafficOf(flow.Name, byPair[flow.First], nil))
 	}
 	for _, flow := range run.Plan.HotFlows {
 		pairs, parts := make([]Traffic, flow.Count), make([][]*waits, flow.Count)
 		for i := range pairs {
 			parts[i] = byPair[flow.First+i]
-			pairs[i] = Traffic{Name: fmt.Sprint(flow.Name, "/", i), Promptness: promptness(parts[i])}
+			pairs[i] = trafficOf(fmt.Sprint(flow.Name, "/", i), parts[i], nil)
 		}
-		flows = append(flows, Traffic{flow.Name, promptness(slices.Concat(parts...)), pairs})
+		flows = append(flows, trafficOf(flow.Name, slices.Concat(parts...), pairs))
 	}
 	return promptness(all), flows
 }

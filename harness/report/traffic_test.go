@@ -23,7 +23,7 @@ func TestEachFlowAndHotPairHasItsShareHeardInTime(t *testing.T) {
 	if a, b := gates.Pairs[0].HeardWithinMS, gates.Pairs[1].HeardWithinMS; a[5000] != 0.5 || b[5000] != 0 {
 		t.Errorf("its pairs have %v and %v", a, b)
 	}
-	if others.Offered != 1 || others.LatencyMS.Max != 3002 {
+	if others.Offered != 1 || others.LatencyMS.Max != 3002 || others.HeardExcessMS.Max != 2 {
 		t.Errorf("the second flow has %+v", others)
 	}
 	if late := r.Windows[0]; late.HeardWithinMS[5000] != 0.5 || late.Traffic[0].Expired != 1 {
