@@ -57,6 +57,8 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
+	// Effects, if set, is filled in as handlers run.
+	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
 }

@@ -59,6 +59,8 @@ func execute(ctx contract.Context, call contract.Call) ([]byte, error) {
 	case order == "linger":
 		time.Sleep(time.Second)
 	case order == "behave":
+	case order == "jumble":
+		return jumble(ctx, call)
 	case os.Getenv(corrected) != "":
 		return nil, fmt.Errorf("will not %s", order)
 	case order == "panic":

@@ -64,6 +64,8 @@ type Config struct {
 	// Generation is this node's. Kin, if set, is false for a peer that is not known to share it.
 	Generation generation.Generation
 	Kin        func(peer identity.PublicKey) bool
+	// Effects returns the checksums of what each service's handlers did in a block, or nil if those are not kept.
+	Effects func(height uint64) map[string]uint32
 	// RegistryOf reads the registry in the state after a block.
 	RegistryOf func(kv.Reader) *registry.Registry
 	// Past, if set, proves and mends old blocks of which too few peers have a copy.

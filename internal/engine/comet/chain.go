@@ -46,6 +46,7 @@ type chain struct {
 	services int
 	// started says that the host has a state.
 	started bool
+	effects recentEffects
 }
 
 func (c *chain) height() int64   { return int64(c.last.GetHeight()) }
@@ -152,6 +153,7 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 	c.host.Took(block.record, block.took)
 	block.record.Attestation = catchup.Note(c.epoch.Root, c.last)
 	c.disk.store.owe(block.record)
+	c.effects.add(block.record.GetHeight(), block.effects)
 	stored := newUnattested(block.record, c.epoch.Root)
 	stored.segments = block.out.Segments
 	c.last, c.unattested, c.backlog = block.record, append(c.unattested, stored), block.out.Stats.Backlog

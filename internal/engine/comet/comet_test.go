@@ -304,7 +304,8 @@ func TestNodeThatExecutesDifferentlyStops(t *testing.T) {
 		}
 		return err != nil && c.ended[3].Load()
 	})
-	if err := c.tryStop(3); err == nil || !strings.Contains(err.Error(), "executed it differently") {
+	if err := c.tryStop(3); err == nil || !strings.Contains(err.Error(), "executed it differently") ||
+		!strings.HasSuffix(err.Error(), "differ in the handlers of service pay") {
 		t.Fatalf("the odd node ended with: %v", err)
 	}
 	c.save(1)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
 )
@@ -28,10 +29,18 @@ func TestValidatorsThatSplitKeepTheirDataAndComeBack(t *testing.T) {
 	call.Body = []byte("odd")
 	s.submitAs(s.gatewayKey(), 0, call)
 	for _, node := range s.all() {
-		s.until("a node stops", s.ended[node].Load)
-		if err := s.tryStop(node); err == nil || !strings.Contains(err.Error(), "keep every node's data") {
-			t.Fatalf("node %d ended with: %v", node, err)
+		var err error
+		link := s.gateway(node)
+		s.until("a node stops answering", func() bool {
+			_, err = link.Info(s.ctx, &ledgerv1.InfoRequest{})
+			return err != nil && strings.Contains(err.Error(), "keep every node's data")
+		})
+		if !strings.HasSuffix(err.Error(), "differ in the handlers of service pay") {
+			t.Fatalf("node %d says: %v", node, err)
 		}
+	}
+	for _, node := range s.all() {
+		s.stop(node)
 	}
 
 	differ.Store(false)

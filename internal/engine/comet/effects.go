@@ -113,16 +113,23 @@ func (n *node) sendDraft(c *content) {
 	}
 }
 
-func (s *shared) serve(e decide.Serve) {
-	s.host.SetServing(e.On)
+func (s *shared) setServing(on bool) {
+	s.host.SetServing(on)
 	if s.cfg.Answering != nil {
-		s.cfg.Answering(e.On)
+		s.cfg.Answering(on)
 	}
-	if e.On {
+	if on {
 		s.metrics.answering.Set(1)
-		s.cfg.Logger.Info("caught up, and answering", "height", s.chain.attested())
 	} else {
 		s.metrics.answering.Set(0)
+	}
+}
+
+func (s *shared) serve(e decide.Serve) {
+	s.setServing(e.On)
+	if e.On {
+		s.cfg.Logger.Info("caught up, and answering", "height", s.chain.attested())
+	} else {
 		s.cfg.Logger.Warn("behind or cut off, and not answering", "height", s.chain.attested(),
 			"validators_reached", e.Reached)
 	}

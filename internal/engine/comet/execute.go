@@ -43,9 +43,10 @@ func newExecutor(cfg *Config) executor {
 
 // executed is a block that has run on a draft, which is still open.
 type executed struct {
-	draft  *store.Draft
-	record *ledgerv1.Block
-	out    broker.Output
+	draft   *store.Draft
+	record  *ledgerv1.Block
+	out     broker.Output
+	effects broker.Effects
 	// skipped counts the transactions that changed nothing.
 	skipped int
 	took    time.Duration
@@ -59,10 +60,11 @@ type execution struct {
 	// last is the block before, or nil for the first.
 	last *ledgerv1.Block
 
-	block  *broker.Block
-	time   time.Time
-	pace   registry.Pace
-	riders riders
+	block   *broker.Block
+	time    time.Time
+	pace    registry.Pace
+	riders  riders
+	effects broker.Effects
 	// So many parts and transactions have been run, and the batches among them have so many operations.
 	parts, txs, operations int
 	skipped                int
@@ -111,7 +113,8 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 	record.Statements = append(record.Statements, catchup.StateStatementOf(x.cfg.Network, x.cfg.Ledger,
 		record.GetHeight(), x.draft.Digest(), report, c.choices.Seed))
 	return &executed{
-		draft: x.draft, record: record, out: out, skipped: x.skipped, took: x.took + time.Since(began),
+		draft: x.draft, record: record, out: out, effects: x.effects, skipped: x.skipped,
+		took: x.took + time.Since(began),
 	}, nil
 }
 
@@ -129,11 +132,12 @@ func (x *execution) begin(c *content) error {
 	before := x.broker.View(x.draft)
 	x.riders = c.riders.decode(len(before.Registry().Services))
 	x.pace = x.cfg.paceAt(before.Registry(), height)
-	x.time = x.blockTime(c.stamp)
+	x.time, x.effects = x.blockTime(c.stamp), broker.Effects{}
 	x.block = x.broker.Begin(x.draft, broker.Env{
 		Height: height, Time: x.time, Clock: c.stamp, Interval: x.pace.Interval(), Steps: x.pace.BlockSteps,
 		Bytes: x.pace.BlockBytes, Proposal: c.choices, Limits: x.riders.limits, Orders: x.riders.orders,
 		PassedOver: x.riders.passedOver, AfterRun: x.afterRun, AfterHandlers: x.afterHandlers, FollowsPace: true,
+		Effects: x.effects,
 	})
 	return nil
 }

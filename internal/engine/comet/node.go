@@ -135,7 +135,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	}
 	group.Go(n.serveClients)
 	group.Go(n.servePeers)
-	group.Go(n.drive)
+	group.Go(n.driveToEnd)
 	group.Go(n.guard)
 	group.Go(n.keepAnchor)
 	if cfg.Later != nil {
@@ -212,7 +212,7 @@ func (n *node) openCatchup() (err error) {
 		GenesisRoot: cfg.Genesis.Root, Trust: n.anchoring.trust, Proofs: n.proofsOf,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
-		Past: n.host.History(),
+		Past: n.host.History(), Effects: n.chain.effects.at,
 	}
 	config.Peers, config.Generation, config.Kin = n.copiers, cfg.generation, n.isKin
 	n.catchup, err = catchup.New(config)

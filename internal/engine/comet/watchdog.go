@@ -17,7 +17,7 @@ const stuckBeats = int(2 * time.Minute / wake.Beat)
 type watchdog struct {
 	// turned is set at each turn of the driver, which has one at each beat even while the ledger is idle.
 	turned atomic.Bool
-	// executing is set while the driver runs a block, and handlerStuck while the host reports a handler.
+	// executing is set while the driver runs a block, and handlerStuck while a handler has stopped the node.
 	executing, handlerStuck atomic.Bool
 }
 

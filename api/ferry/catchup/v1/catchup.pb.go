@@ -218,6 +218,95 @@ func (x *CommitmentResponse) GetCommitment() []byte {
 	return nil
 }
 
+type EffectsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EffectsRequest) Reset() {
+	*x = EffectsRequest{}
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EffectsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EffectsRequest) ProtoMessage() {}
+
+func (x *EffectsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EffectsRequest.ProtoReflect.Descriptor instead.
+func (*EffectsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EffectsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type EffectsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By service.
+	Checksums     map[string]uint32 `protobuf:"bytes,1,rep,name=checksums,proto3" json:"checksums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EffectsResponse) Reset() {
+	*x = EffectsResponse{}
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EffectsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EffectsResponse) ProtoMessage() {}
+
+func (x *EffectsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EffectsResponse.ProtoReflect.Descriptor instead.
+func (*EffectsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EffectsResponse) GetChecksums() map[string]uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
 type ReadChangesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
@@ -227,7 +316,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[4]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +328,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[4]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +341,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{4}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadChangesRequest) GetFirst() uint64 {
@@ -274,7 +363,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[5]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +375,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[5]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +388,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{5}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadChangesResponse) GetChanges() []*Change {
@@ -327,7 +416,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[6]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +428,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[6]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +441,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{6}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetRecord() *v1.Block {
@@ -381,7 +470,7 @@ type ReadHistoryRequest struct {
 
 func (x *ReadHistoryRequest) Reset() {
 	*x = ReadHistoryRequest{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[7]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +482,7 @@ func (x *ReadHistoryRequest) String() string {
 func (*ReadHistoryRequest) ProtoMessage() {}
 
 func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[7]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +495,7 @@ func (x *ReadHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ReadHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{7}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadHistoryRequest) GetFirst() uint64 {
@@ -442,7 +531,7 @@ type ReadHistoryResponse struct {
 
 func (x *ReadHistoryResponse) Reset() {
 	*x = ReadHistoryResponse{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[8]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +543,7 @@ func (x *ReadHistoryResponse) String() string {
 func (*ReadHistoryResponse) ProtoMessage() {}
 
 func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[8]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +556,7 @@ func (x *ReadHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ReadHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{8}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadHistoryResponse) GetRecords() []*v1.Block {
@@ -501,7 +590,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[9]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +602,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[9]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +615,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{9}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PinRequest) GetHeight() uint64 {
@@ -544,7 +633,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[10]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +645,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[10]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +658,7 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{10}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{12}
 }
 
 type ReadStateRequest struct {
@@ -584,7 +673,7 @@ type ReadStateRequest struct {
 
 func (x *ReadStateRequest) Reset() {
 	*x = ReadStateRequest{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[11]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +685,7 @@ func (x *ReadStateRequest) String() string {
 func (*ReadStateRequest) ProtoMessage() {}
 
 func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[11]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +698,7 @@ func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{11}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadStateRequest) GetHeight() uint64 {
@@ -645,7 +734,7 @@ type ReadStateResponse struct {
 
 func (x *ReadStateResponse) Reset() {
 	*x = ReadStateResponse{}
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[12]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +746,7 @@ func (x *ReadStateResponse) String() string {
 func (*ReadStateResponse) ProtoMessage() {}
 
 func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[12]
+	mi := &file_ferry_catchup_v1_catchup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +759,7 @@ func (x *ReadStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateResponse.ProtoReflect.Descriptor instead.
 func (*ReadStateResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{12}
+	return file_ferry_catchup_v1_catchup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadStateResponse) GetChunk() []byte {
@@ -711,7 +800,14 @@ const file_ferry_catchup_v1_catchup_proto_rawDesc = "" +
 	"\x12CommitmentResponse\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x01 \x01(\fR\n" +
-	"commitment\"*\n" +
+	"commitment\"(\n" +
+	"\x0eEffectsRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"\x9f\x01\n" +
+	"\x0fEffectsResponse\x12N\n" +
+	"\tchecksums\x18\x01 \x03(\v20.ferry.catchup.v1.EffectsResponse.ChecksumsEntryR\tchecksums\x1a<\n" +
+	"\x0eChecksumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"*\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\"g\n" +
 	"\x13ReadChangesResponse\x122\n" +
@@ -741,11 +837,12 @@ const file_ferry_catchup_v1_catchup_proto_rawDesc = "" +
 	"\x11ReadStateResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest2\xff\x03\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest2\xcf\x04\n" +
 	"\x0eCatchUpService\x12B\n" +
 	"\x03Tip\x12\x1c.ferry.catchup.v1.TipRequest\x1a\x1d.ferry.catchup.v1.TipResponse\x12W\n" +
 	"\n" +
-	"Commitment\x12#.ferry.catchup.v1.CommitmentRequest\x1a$.ferry.catchup.v1.CommitmentResponse\x12Z\n" +
+	"Commitment\x12#.ferry.catchup.v1.CommitmentRequest\x1a$.ferry.catchup.v1.CommitmentResponse\x12N\n" +
+	"\aEffects\x12 .ferry.catchup.v1.EffectsRequest\x1a!.ferry.catchup.v1.EffectsResponse\x12Z\n" +
 	"\vReadChanges\x12$.ferry.catchup.v1.ReadChangesRequest\x1a%.ferry.catchup.v1.ReadChangesResponse\x12Z\n" +
 	"\vReadHistory\x12$.ferry.catchup.v1.ReadHistoryRequest\x1a%.ferry.catchup.v1.ReadHistoryResponse\x12B\n" +
 	"\x03Pin\x12\x1c.ferry.catchup.v1.PinRequest\x1a\x1d.ferry.catchup.v1.PinResponse\x12T\n" +
@@ -763,44 +860,50 @@ func file_ferry_catchup_v1_catchup_proto_rawDescGZIP() []byte {
 	return file_ferry_catchup_v1_catchup_proto_rawDescData
 }
 
-var file_ferry_catchup_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ferry_catchup_v1_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ferry_catchup_v1_catchup_proto_goTypes = []any{
 	(*TipRequest)(nil),          // 0: ferry.catchup.v1.TipRequest
 	(*TipResponse)(nil),         // 1: ferry.catchup.v1.TipResponse
 	(*CommitmentRequest)(nil),   // 2: ferry.catchup.v1.CommitmentRequest
 	(*CommitmentResponse)(nil),  // 3: ferry.catchup.v1.CommitmentResponse
-	(*ReadChangesRequest)(nil),  // 4: ferry.catchup.v1.ReadChangesRequest
-	(*ReadChangesResponse)(nil), // 5: ferry.catchup.v1.ReadChangesResponse
-	(*Change)(nil),              // 6: ferry.catchup.v1.Change
-	(*ReadHistoryRequest)(nil),  // 7: ferry.catchup.v1.ReadHistoryRequest
-	(*ReadHistoryResponse)(nil), // 8: ferry.catchup.v1.ReadHistoryResponse
-	(*PinRequest)(nil),          // 9: ferry.catchup.v1.PinRequest
-	(*PinResponse)(nil),         // 10: ferry.catchup.v1.PinResponse
-	(*ReadStateRequest)(nil),    // 11: ferry.catchup.v1.ReadStateRequest
-	(*ReadStateResponse)(nil),   // 12: ferry.catchup.v1.ReadStateResponse
-	(*v1.Block)(nil),            // 13: ferry.ledger.v1.Block
+	(*EffectsRequest)(nil),      // 4: ferry.catchup.v1.EffectsRequest
+	(*EffectsResponse)(nil),     // 5: ferry.catchup.v1.EffectsResponse
+	(*ReadChangesRequest)(nil),  // 6: ferry.catchup.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil), // 7: ferry.catchup.v1.ReadChangesResponse
+	(*Change)(nil),              // 8: ferry.catchup.v1.Change
+	(*ReadHistoryRequest)(nil),  // 9: ferry.catchup.v1.ReadHistoryRequest
+	(*ReadHistoryResponse)(nil), // 10: ferry.catchup.v1.ReadHistoryResponse
+	(*PinRequest)(nil),          // 11: ferry.catchup.v1.PinRequest
+	(*PinResponse)(nil),         // 12: ferry.catchup.v1.PinResponse
+	(*ReadStateRequest)(nil),    // 13: ferry.catchup.v1.ReadStateRequest
+	(*ReadStateResponse)(nil),   // 14: ferry.catchup.v1.ReadStateResponse
+	nil,                         // 15: ferry.catchup.v1.EffectsResponse.ChecksumsEntry
+	(*v1.Block)(nil),            // 16: ferry.ledger.v1.Block
 }
 var file_ferry_catchup_v1_catchup_proto_depIdxs = []int32{
-	6,  // 0: ferry.catchup.v1.ReadChangesResponse.changes:type_name -> ferry.catchup.v1.Change
-	13, // 1: ferry.catchup.v1.Change.record:type_name -> ferry.ledger.v1.Block
-	13, // 2: ferry.catchup.v1.ReadHistoryResponse.records:type_name -> ferry.ledger.v1.Block
-	0,  // 3: ferry.catchup.v1.CatchUpService.Tip:input_type -> ferry.catchup.v1.TipRequest
-	2,  // 4: ferry.catchup.v1.CatchUpService.Commitment:input_type -> ferry.catchup.v1.CommitmentRequest
-	4,  // 5: ferry.catchup.v1.CatchUpService.ReadChanges:input_type -> ferry.catchup.v1.ReadChangesRequest
-	7,  // 6: ferry.catchup.v1.CatchUpService.ReadHistory:input_type -> ferry.catchup.v1.ReadHistoryRequest
-	9,  // 7: ferry.catchup.v1.CatchUpService.Pin:input_type -> ferry.catchup.v1.PinRequest
-	11, // 8: ferry.catchup.v1.CatchUpService.ReadState:input_type -> ferry.catchup.v1.ReadStateRequest
-	1,  // 9: ferry.catchup.v1.CatchUpService.Tip:output_type -> ferry.catchup.v1.TipResponse
-	3,  // 10: ferry.catchup.v1.CatchUpService.Commitment:output_type -> ferry.catchup.v1.CommitmentResponse
-	5,  // 11: ferry.catchup.v1.CatchUpService.ReadChanges:output_type -> ferry.catchup.v1.ReadChangesResponse
-	8,  // 12: ferry.catchup.v1.CatchUpService.ReadHistory:output_type -> ferry.catchup.v1.ReadHistoryResponse
-	10, // 13: ferry.catchup.v1.CatchUpService.Pin:output_type -> ferry.catchup.v1.PinResponse
-	12, // 14: ferry.catchup.v1.CatchUpService.ReadState:output_type -> ferry.catchup.v1.ReadStateResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	15, // 0: ferry.catchup.v1.EffectsResponse.checksums:type_name -> ferry.catchup.v1.EffectsResponse.ChecksumsEntry
+	8,  // 1: ferry.catchup.v1.ReadChangesResponse.changes:type_name -> ferry.catchup.v1.Change
+	16, // 2: ferry.catchup.v1.Change.record:type_name -> ferry.ledger.v1.Block
+	16, // 3: ferry.catchup.v1.ReadHistoryResponse.records:type_name -> ferry.ledger.v1.Block
+	0,  // 4: ferry.catchup.v1.CatchUpService.Tip:input_type -> ferry.catchup.v1.TipRequest
+	2,  // 5: ferry.catchup.v1.CatchUpService.Commitment:input_type -> ferry.catchup.v1.CommitmentRequest
+	4,  // 6: ferry.catchup.v1.CatchUpService.Effects:input_type -> ferry.catchup.v1.EffectsRequest
+	6,  // 7: ferry.catchup.v1.CatchUpService.ReadChanges:input_type -> ferry.catchup.v1.ReadChangesRequest
+	9,  // 8: ferry.catchup.v1.CatchUpService.ReadHistory:input_type -> ferry.catchup.v1.ReadHistoryRequest
+	11, // 9: ferry.catchup.v1.CatchUpService.Pin:input_type -> ferry.catchup.v1.PinRequest
+	13, // 10: ferry.catchup.v1.CatchUpService.ReadState:input_type -> ferry.catchup.v1.ReadStateRequest
+	1,  // 11: ferry.catchup.v1.CatchUpService.Tip:output_type -> ferry.catchup.v1.TipResponse
+	3,  // 12: ferry.catchup.v1.CatchUpService.Commitment:output_type -> ferry.catchup.v1.CommitmentResponse
+	5,  // 13: ferry.catchup.v1.CatchUpService.Effects:output_type -> ferry.catchup.v1.EffectsResponse
+	7,  // 14: ferry.catchup.v1.CatchUpService.ReadChanges:output_type -> ferry.catchup.v1.ReadChangesResponse
+	10, // 15: ferry.catchup.v1.CatchUpService.ReadHistory:output_type -> ferry.catchup.v1.ReadHistoryResponse
+	12, // 16: ferry.catchup.v1.CatchUpService.Pin:output_type -> ferry.catchup.v1.PinResponse
+	14, // 17: ferry.catchup.v1.CatchUpService.ReadState:output_type -> ferry.catchup.v1.ReadStateResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ferry_catchup_v1_catchup_proto_init() }
@@ -814,7 +917,7 @@ func file_ferry_catchup_v1_catchup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_catchup_v1_catchup_proto_rawDesc), len(file_ferry_catchup_v1_catchup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,8 @@ const (
 	CatchUpServiceTipProcedure = "/ferry.catchup.v1.CatchUpService/Tip"
 	// CatchUpServiceCommitmentProcedure is the procedure name of the CatchUpService's Commitment RPC.
 	CatchUpServiceCommitmentProcedure = "/ferry.catchup.v1.CatchUpService/Commitment"
+	// CatchUpServiceEffectsProcedure is the procedure name of the CatchUpService's Effects RPC.
+	CatchUpServiceEffectsProcedure = "/ferry.catchup.v1.CatchUpService/Effects"
 	// CatchUpServiceReadChangesProcedure is the procedure name of the CatchUpService's ReadChanges RPC.
 	CatchUpServiceReadChangesProcedure = "/ferry.catchup.v1.CatchUpService/ReadChanges"
 	// CatchUpServiceReadHistoryProcedure is the procedure name of the CatchUpService's ReadHistory RPC.
@@ -52,6 +54,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_catchup_v1_catchup_proto.Services().ByName("CatchUpService").Methods().ByName("Commitment"),
 			Procedure:  CatchUpServiceCommitmentProcedure,
+		}
+	})
+	catchUpServiceEffectsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_catchup_v1_catchup_proto.Services().ByName("CatchUpService").Methods().ByName("Effects"),
+			Procedure:  CatchUpServiceEffectsProcedure,
 		}
 	})
 	catchUpServiceReadChangesSpec = sync.OnceValue(func() connect.Spec {
@@ -89,6 +98,8 @@ type CatchUpServiceClient interface {
 	Tip(context.Context, *v1.TipRequest) (*v1.TipResponse, error)
 	// Commitment returns that of a committed block, attested or not.
 	Commitment(context.Context, *v1.CommitmentRequest) (*v1.CommitmentResponse, error)
+	// Effects returns what handlers did in one of the last blocks that the node's process has run.
+	Effects(context.Context, *v1.EffectsRequest) (*v1.EffectsResponse, error)
 	// ReadChanges returns recent blocks with their writes.
 	ReadChanges(context.Context, *v1.ReadChangesRequest) (*v1.ReadChangesResponse, error)
 	// ReadHistory returns attested records.
@@ -110,6 +121,8 @@ type CatchUpServiceHandler interface {
 	Tip(context.Context, *v1.TipRequest) (*v1.TipResponse, error)
 	// Commitment returns that of a committed block, attested or not.
 	Commitment(context.Context, *v1.CommitmentRequest) (*v1.CommitmentResponse, error)
+	// Effects returns what handlers did in one of the last blocks that the node's process has run.
+	Effects(context.Context, *v1.EffectsRequest) (*v1.EffectsResponse, error)
 	// ReadChanges returns recent blocks with their writes.
 	ReadChanges(context.Context, *v1.ReadChangesRequest) (*v1.ReadChangesResponse, error)
 	// ReadHistory returns attested records.
@@ -127,6 +140,7 @@ func RegisterCatchUpServiceHandler(server *connect.Server, svc CatchUpServiceHan
 	server.Register(
 		connect.Method{Spec: catchUpServiceTipSpec(), Handler: adapter.tip},
 		connect.Method{Spec: catchUpServiceCommitmentSpec(), Handler: adapter.commitment},
+		connect.Method{Spec: catchUpServiceEffectsSpec(), Handler: adapter.effects},
 		connect.Method{Spec: catchUpServiceReadChangesSpec(), Handler: adapter.readChanges},
 		connect.Method{Spec: catchUpServiceReadHistorySpec(), Handler: adapter.readHistory},
 		connect.Method{Spec: catchUpServicePinSpec(), Handler: adapter.pin},
@@ -143,6 +157,10 @@ func (UnimplementedCatchUpServiceHandler) Tip(context.Context, *v1.TipRequest) (
 
 func (UnimplementedCatchUpServiceHandler) Commitment(context.Context, *v1.CommitmentRequest) (*v1.CommitmentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.catchup.v1.CatchUpService.Commitment is not implemented")
+}
+
+func (UnimplementedCatchUpServiceHandler) Effects(context.Context, *v1.EffectsRequest) (*v1.EffectsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.catchup.v1.CatchUpService.Effects is not implemented")
 }
 
 func (UnimplementedCatchUpServiceHandler) ReadChanges(context.Context, *v1.ReadChangesRequest) (*v1.ReadChangesResponse, error) {
@@ -176,6 +194,14 @@ func (c *catchUpServiceClient) Tip(ctx context.Context, req *v1.TipRequest) (*v1
 func (c *catchUpServiceClient) Commitment(ctx context.Context, req *v1.CommitmentRequest) (*v1.CommitmentResponse, error) {
 	var res v1.CommitmentResponse
 	if err := c.client.CallUnary(ctx, catchUpServiceCommitmentSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *catchUpServiceClient) Effects(ctx context.Context, req *v1.EffectsRequest) (*v1.EffectsResponse, error) {
+	var res v1.EffectsResponse
+	if err := c.client.CallUnary(ctx, catchUpServiceEffectsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -233,6 +259,18 @@ func (h catchUpServiceHandler) commitment(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	res, err := h.svc.Commitment(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h catchUpServiceHandler) effects(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.EffectsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Effects(ctx, &req)
 	if err != nil {
 		return err
 	}

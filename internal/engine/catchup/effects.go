@@ -1,0 +1,49 @@
+package catchup
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
+	"tidewater.example/ferry/internal/storage/store"
+)
+
+func (s service) Effects(_ context.Context, request *catchupv1.EffectsRequest) (*catchupv1.EffectsResponse, error) {
+	effects := s.config.Effects(request.GetHeight())
+	if effects == nil {
+		return nil, coded(store.ErrNoBlock)
+	}
+	return &catchupv1.EffectsResponse{Checksums: effects}, nil
+}
+
+// Differing names the services whose handlers, in a recent block, did otherwise here than on over a third of the nodes.
+// So no faulty node can have one blamed. It fails if too few nodes, or not this one, still know what they did.
+func (n *Node) Differing(ctx context.Context, height uint64) (services []string, err error) {
+	own := n.config.Effects(height)
+	if own == nil {
+		return nil, store.ErrNoBlock
+	}
+	s, err := n.dial()
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	enough := min((len(s.all)+1)/3+1, len(s.all))
+	answers, err := askAll(ctx, s.all, enough, func(ctx context.Context, peer *link) (map[string]uint32, error) {
+		response, err := peer.Effects(ctx, &catchupv1.EffectsRequest{Height: height})
+		return response.GetChecksums(), err
+	})
+	for _, service := range slices.Sorted(maps.Keys(own)) {
+		differing := 0
+		for _, theirs := range answers {
+			if sum, ran := theirs[service]; !ran || sum != own[service] {
+				differing++
+			}
+		}
+		if differing >= enough {
+			services = append(services, service)
+		}
+	}
+	return services, err
+}
