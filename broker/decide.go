@@ -123,6 +123,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	case failed == nil && h.defers:
 		return ruling{reason: contract.Pending}
 	case failed == nil:
+		h.noteResult(result)
 		return ruling{result: b.arena.clone(result)}
 	case failed.notReady:
 		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}

@@ -141,6 +141,7 @@ func (h *handlerContext) run(handler func() error) *failure {
 	} else {
 		h.commit()
 	}
+	h.noteEffects(failed)
 	if afterRun := h.block.env.AfterRun; afterRun != nil {
 		afterRun(failed == nil)
 	}

@@ -98,7 +98,10 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 	if waiting > 0 {
 		f.Problem += fmt.Sprintf("; calls to it that stay open until it is back: %d", waiting)
 	}
-	cold := slices.IndexFunc(l.Down, func(down Down) bool { return strings.Contains(down.Cause, "its start is cold") })
+	saying := func(words string) int {
+		return slices.IndexFunc(l.Down, func(down Down) bool { return strings.Contains(down.Cause, words) })
+	}
+	cold, disputed := saying("its start is cold"), saying("no quorum has attested it")
 	switch silent := l.silentNodes(); {
 	case l.Refused:
 		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every "+
@@ -109,6 +112,9 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[cold].Name, l.Down[cold].Cause)
 		f.Next = fmt.Sprintf("start or reconnect those members; if its data is the latest, its operator can name the "+
 			"absent ones with `ferry proceed %s --without MEMBER,...`", l.Name)
+	case disputed >= 0:
+		f.Problem = fmt.Sprintf("%s says: %q", l.Down[disputed].Name, l.Down[disputed].Cause)
+		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/cometbft.md"
 	case len(silent) > 0:
 		f.Next = startAdvice(silent)
 	case l.Own:
