@@ -135,12 +135,12 @@ type generation struct{ executed, busy int }
 // generations checks that each call which a ledger has saved has one outcome, in order, and counts those.
 func (f *fixture) generations(l *brokertest.Ledger, peer string) (ends [4]generation) {
 	f.Helper()
-	outcomes := l.Outcomes()
+	outcomes, to := l.Outcomes(), contract.Address{Ledger: peer, Service: "app"}
 	f.equal(uint64(len(outcomes)), l.View().Routes()[0].Saved)
 	for i, outcome := range outcomes {
 		f.equal(outcome.Index, uint64(i+1))
 		number := slices.IndexFunc([]byte{0, 1, 2, 3}, func(number byte) bool {
-			return outcome.Digest == txn.ContentDigest(contract.Address{Ledger: peer, Service: "app"}, 0, []byte{number})
+			return outcome.Digest == txn.ContentDigest(to, 0, []byte{number})
 		})
 		if end := fmt.Sprintf("%v %s", outcome.Reason, outcome.Result); end == "executed " {
 			ends[number].executed++
