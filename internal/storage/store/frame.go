@@ -76,13 +76,21 @@ func (s salt) torn(tail []byte) bool {
 	if _, length, ok := s.header(tail); ok {
 		return length >= uint64(len(tail)-frameHeaderBytes)
 	}
-	for at := range tail {
+	return !s.hasHeader(tail)
+}
+
+// hasHeader reports whether an intact header starts anywhere in data.
+func (s salt) hasHeader(data []byte) bool {
+	for ; len(data) >= frameHeaderBytes; data = data[1:] {
 		// The checksum has only 32 bits, so in a long tail it could match by chance.
-		if height, length, ok := s.header(tail[at:]); ok && height>>40 == 0 && length>>40 == 0 {
-			return false
+		if height := binary.BigEndian.Uint64(data); height == 0 || height>>40 != 0 {
+			continue
+		}
+		if _, length, ok := s.header(data); ok && length>>40 == 0 {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // encoder encodes records without copying their large sections.

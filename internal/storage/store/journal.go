@@ -15,7 +15,8 @@ const journalPrefix = "journal-"
 // votes on it. The log quotes it, so a payload is written once. See journal/cheaper-block.md.
 //
 // Each entry is a frame, and is synced before the next is begun. A file is named for a height above all that the files
-// before it have. Each start begins a new one, so nothing that was synced is ever changed.
+// before it have. Each start begins a new one, so nothing that is still needed is ever changed. A new file takes the
+// place of an old one where it can, and so may end with that one's frames, which have another salt.
 type journal struct {
 	// writing is held through a sync.
 	writing sync.Mutex
@@ -25,6 +26,8 @@ type journal struct {
 
 	mu    sync.Mutex
 	files []journalFile
+	// spares are no longer needed. Writing over one costs a disk less than freeing its space and finding more.
+	spares []journalFile
 	// entries are those of the last JournalHeights committed blocks, and of later ones up to highest.
 	entries []journalEntry
 	highest uint64
@@ -37,6 +40,8 @@ type journalFile struct {
 	size   int64
 	// quoted is false if the log is known not to need it.
 	quoted bool
+	// reusable is false for a file from before the start. A crash in a rename may have left that with a second name.
+	reusable bool
 }
 
 // passage is some bytes of the journal.
@@ -48,6 +53,9 @@ type journalEntry struct {
 }
 
 func journalName(number uint64) string { return numberedName(journalPrefix, number) }
+
+// saltOf keeps the frames of one file from passing for those of another.
+func (j *journal) saltOf(file uint64) salt { return j.salt + salt(file) }
 
 // Journal adds an entry for a block, which is the parts joined, and has synced it when it returns. The parts must never
 // change. The directory then has a format that 31ec329 cannot open.
@@ -83,7 +91,7 @@ func (s *Store) Journaled(height uint64) (entries [][]byte, err error) {
 		if err := reader.read(frame, e.passage); err != nil {
 			return nil, fmt.Errorf("read block %d from the journal: %w", height, err)
 		}
-		body, _, ok := j.salt.body(frame, height)
+		body, _, ok := j.saltOf(e.file).body(frame, height)
 		if !ok {
 			return nil, fmt.Errorf("%w: block %d in %s is damaged", ErrCorrupt, height, journalName(e.file))
 		}
@@ -95,13 +103,13 @@ func (s *Store) Journaled(height uint64) (entries [][]byte, err error) {
 func (j *journal) append(height uint64, parts [][]byte, fileBytes int64) error {
 	last := j.last()
 	if j.file == nil || last.size >= fileBytes && height > j.highest {
-		last = journalFile{number: max(height, j.highest+1, last.number+1)}
+		last = journalFile{number: max(height, j.highest+1, last.number+1), reusable: true}
 		if err := j.start(last); err != nil {
 			return err
 		}
 	}
 	frame := append([][]byte{make([]byte, frameHeaderBytes)}, parts...)
-	j.salt.putHeader(frame[0], height, 0, parts...)
+	j.saltOf(last.number).putHeader(frame[0], height, 0, parts...)
 	size, err := j.put(journalName(last.number), j.file, last.size, frame)
 	if err != nil {
 		return err
@@ -143,13 +151,35 @@ func (j *journal) start(next journalFile) (err error) {
 			return err
 		}
 	}
-	if j.file, err = j.dir.create(journalName(next.number)); err != nil {
+	if j.file, err = j.open(journalName(next.number)); err != nil {
 		return err
 	}
 	j.mu.Lock()
 	j.files = append(j.files, next)
 	j.mu.Unlock()
 	return j.dir.sync()
+}
+
+// open gives a name to the oldest spare, or else to a new file.
+func (j *journal) open(name string) (vfs.File, error) {
+	j.mu.Lock()
+	spares := j.spares
+	j.spares = spares[min(1, len(spares)):]
+	j.mu.Unlock()
+	if len(spares) == 0 {
+		return j.dir.create(name)
+	}
+	if err := j.dir.fs.Rename(j.dir.join(journalName(spares[0].number)), j.dir.join(name)); err != nil {
+		return nil, err
+	}
+	return j.dir.fs.OpenReadWrite(j.dir.join(name), vfs.WriteCategoryUnspecified)
+}
+
+// has is false for a file that may be gone, or written over.
+func (j *journal) has(file uint64) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.ContainsFunc(j.files, func(f journalFile) bool { return f.number == file })
 }
 
 func (j *journal) close() error {
@@ -192,19 +222,25 @@ func (j *journal) quotedBytes(first, end uint64) (size int64) {
 	return size
 }
 
-// trim deletes the files that are too old for a store at a height, and for a log that has the blocks from first on.
+// trim gives up the files that are too old for a store at a height, and for a log that has the blocks from first on.
+// It keeps as spares no more than there are files in use.
 func (j *journal) trim(height, first uint64) (err error) {
 	var needed, unneeded []journalFile
 	j.mu.Lock()
 	for i, file := range j.files {
 		old := i+1 < len(j.files) && j.files[i+1].number+JournalHeights <= height
-		if old && (!file.quoted || j.files[i+1].number <= first) {
-			unneeded = append(unneeded, file)
-		} else {
+		switch {
+		case !old || file.quoted && j.files[i+1].number > first:
 			needed = append(needed, file)
+		case file.reusable:
+			j.spares = append(j.spares, file)
+		default:
+			unneeded = append(unneeded, file)
 		}
 	}
-	j.files = needed
+	surplus := max(0, len(j.spares)-len(needed))
+	unneeded = append(unneeded, j.spares[:surplus]...)
+	j.files, j.spares = needed, j.spares[surplus:]
 	j.mu.Unlock()
 	for _, file := range unneeded {
 		err = errors.Join(err, j.dir.fs.Remove(j.dir.join(journalName(file.number))))

@@ -36,12 +36,13 @@ func (j *journal) scan(file, size uint64, pending *repairs) error {
 	reader := passageReader{dir: j.dir}
 	defer reader.close()
 	var found []journalEntry
+	salt := j.saltOf(file)
 	header, end := make([]byte, frameHeaderBytes), uint64(0)
 	for size-end >= frameHeaderBytes {
 		if err := reader.read(header, passage{file: file, at: end}); err != nil {
 			return err
 		}
-		height, length, ok := j.salt.header(header)
+		height, length, ok := salt.header(header)
 		if !ok || length > size-end-frameHeaderBytes {
 			break
 		}
@@ -56,13 +57,13 @@ func (j *journal) scan(file, size uint64, pending *repairs) error {
 	if err := reader.read(tail, passage{file: file, at: last.at}); err != nil {
 		return err
 	}
-	if _, rest, whole := j.salt.body(tail, last.height); whole {
+	if _, rest, whole := salt.body(tail, last.height); whole {
 		pending.add(j.dir.join(journalName(file)), tail[:last.size], int64(last.at))
 		tail = rest
 	} else {
 		found = slices.Delete(found, max(0, len(found)-1), len(found))
 	}
-	if !j.salt.torn(tail) {
+	if len(tail) > 0 && salt.hasHeader(tail[1:]) {
 		return fmt.Errorf("%w: %s is damaged", ErrCorrupt, journalName(file))
 	}
 	for _, e := range found {

@@ -125,7 +125,7 @@ func (l *blockLog) close() error {
 }
 
 // trim retires the files that hold nothing after a height. Up to keepBytes of the newest are kept for other nodes.
-// It then deletes the files of the journal that neither they nor a store of so many blocks need.
+// It then gives up the files of the journal that neither they nor a store of so many blocks need.
 func (l *blockLog) trim(height uint64, keepBytes int64, blocks uint64) error {
 	first, err := l.retire(height, keepBytes)
 	if err != nil {

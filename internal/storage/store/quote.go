@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -132,14 +134,20 @@ func (j *journal) quoted(w *writes, sources []source) [][]byte {
 	return parts
 }
 
-// unquoted takes writes that have passed their frame's checksum.
-func (j *journal) unquoted(quoted []byte) ([]byte, error) {
+// unquoted takes writes that have passed their frame's checksum. Its error wraps fs.ErrNotExist if they quote a file
+// that the journal has given up.
+func (j *journal) unquoted(quoted []byte) (_ []byte, err error) {
 	r := codec.NewReader(quoted)
 	quotes, size := make([]quote, r.UpTo(uint64(len(quoted)))), uint64(0)
 	for i := range quotes {
 		quotes[i] = quote{r.Uint(), passage{r.Uint(), r.Uint(), r.Uint()}}
 		size += quotes[i].size
 	}
+	defer func() {
+		if err != nil && slices.ContainsFunc(quotes, func(q quote) bool { return !j.has(q.file) }) {
+			err = fmt.Errorf("%w: %w", err, fs.ErrNotExist)
+		}
+	}()
 	want, sum := r.Uint(), uint32(j.salt)
 	plain, reader := make([]byte, 0, size+uint64(r.Len())), passageReader{dir: j.dir}
 	defer reader.close()
