@@ -23,6 +23,8 @@ type journal struct {
 	writer
 	// file is nil from Open until the first entry.
 	file vfs.File
+	// resting is how many blocks are to be logged with no search for quotes. It belongs to the goroutine that commits.
+	resting int
 
 	mu    sync.Mutex
 	files []journalFile

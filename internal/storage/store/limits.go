@@ -71,10 +71,11 @@ const (
 	leastSourceBytes = 512
 	anchorBytes      = 128
 	leastQuoteBytes  = 128
-	// A quote costs as much CPU as writing worthyQuoteBytes does. A block stops looking once its quotes have fallen
-	// short of that by quoteCreditBytes in all.
+	// A quote costs as much CPU as writing worthyQuoteBytes does. A block stops looking once its search has cost
+	// quoteCreditBytes more than it has saved, and the next restingBlocks do not look.
 	worthyQuoteBytes = 768
 	quoteCreditBytes = 32 << 10
+	restingBlocks    = 3
 
 	// mergeFactor is how many times larger a file of keys becomes when it is merged. A larger one
 	// writes each key fewer times, and leaves more files to look in.

@@ -38,6 +38,8 @@ type concordance struct {
 	// A slot has half of a word's hash above the number of its anchor. A word takes the place of any other.
 	slots []uint64
 	shift int
+	// credit is what the search may still spend, in bytes that would cost as much to write.
+	credit int
 }
 
 func hashWord(at []byte) uint64 { return binary.LittleEndian.Uint64(at) * 0x9e3779b97f4a7c15 }
@@ -45,7 +47,7 @@ func hashWord(at []byte) uint64 { return binary.LittleEndian.Uint64(at) * 0x9e37
 func checkOf(hash uint64) uint64 { return hash>>8&(1<<32-1) | 1 }
 
 func newConcordance(sources []source) *concordance {
-	c, anchors := &concordance{sources: sources}, 0
+	c, anchors := &concordance{sources: sources, credit: quoteCreditBytes}, 0
 	for _, s := range sources {
 		c.starts, anchors = append(c.starts, anchors), anchors+len(s.bytes)/anchorBytes
 	}
@@ -63,7 +65,8 @@ func newConcordance(sources []source) *concordance {
 // find returns the first stretch of a value that it comes upon in the sources. Its steps are odd, so they meet an
 // anchor within anchorBytes of them, and they lengthen in a value that is new.
 func (c *concordance) find(value []byte) (_ quote, found bool) {
-	for at := 0; at+wordBytes <= len(value); at += 3 + 2*(at>>10) {
+	for at := 0; at+wordBytes <= len(value) && c.credit > 0; at += 3 + 2*(at>>10) {
+		c.credit--
 		hash := hashWord(value[at:])
 		slot := c.slots[hash>>c.shift]
 		if slot>>32 != checkOf(hash) {
@@ -74,6 +77,7 @@ func (c *concordance) find(value []byte) (_ quote, found bool) {
 		s, from := c.sources[i], (anchor-c.starts[i])*anchorBytes
 		before, after := sharedEnd(value[:at], s.bytes[:from]), sharedStart(value[at:], s.bytes[from:])
 		if before+after >= leastQuoteBytes {
+			c.credit += before + after - worthyQuoteBytes
 			return quote{uint64(at - before), passage{s.file, s.at + uint64(from-before), uint64(before + after)}}, true
 		}
 	}
@@ -104,23 +108,25 @@ func (j *journal) quoted(w *writes, sources []source) [][]byte {
 	if len(sources) == 0 || len(w.large) == 0 {
 		return nil
 	}
+	if j.resting > 0 {
+		j.resting--
+		return nil
+	}
 	var quotes []quote
-	c, sum, credit := newConcordance(sources), uint32(j.salt), quoteCreditBytes
+	c, sum := newConcordance(sources), uint32(j.salt)
 	parts, literal := [][]byte{nil, w.packed}, len(w.packed)
 	for _, write := range w.large {
 		parts, literal = append(parts, write.head), literal+len(write.head)
 		rest := write.value
-		for credit > 0 {
-			q, found := c.find(rest)
-			if !found {
-				break
-			}
-			credit += int(q.size) - worthyQuoteBytes
+		for q, found := c.find(rest); found; q, found = c.find(rest) {
 			sum = crc32.Update(sum, castagnoli, rest[q.after:][:q.size])
 			parts, rest = append(parts, rest[:q.after]), rest[q.after+q.size:]
 			quotes, literal = append(quotes, quote{q.after + uint64(literal), q.passage}), 0
 		}
 		parts, literal = append(parts, rest), literal+len(rest)
+	}
+	if c.credit <= 0 {
+		j.resting = restingBlocks
 	}
 	if len(quotes) == 0 {
 		return nil
