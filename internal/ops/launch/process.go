@@ -57,7 +57,7 @@ func start(spec Spec, exited func(*Process)) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := spawn(cmd); err != nil {
+	if err := spawn(cmd, spec.Role); err != nil {
 		return nil, err
 	}
 	p := &Process{Spec: spec, cmd: cmd, ready: make(chan struct{}), done: make(chan struct{})}

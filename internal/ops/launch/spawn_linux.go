@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -15,7 +16,6 @@ var spawner = sync.OnceValue(func() chan<- func() {
 	work := make(chan func())
 	go func() {
 		runtime.LockOSThread()
-		wake.SlowChildrensMonitors()
 		for f := range work {
 			f()
 		}
@@ -23,9 +23,15 @@ var spawner = sync.OnceValue(func() chan<- func() {
 	return work
 })
 
-func spawn(cmd *exec.Cmd) error {
+func spawn(cmd *exec.Cmd, role netfile.Role) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	result := make(chan error)
-	spawner() <- func() { result <- cmd.Start() }
+	spawner() <- func() {
+		if role == netfile.RoleLedger || role == netfile.RoleGateway || role == netfile.RoleRelay {
+			wake.SlowChildrensMonitors()
+			defer wake.RestoreChildrensTimers()
+		}
+		result <- cmd.Start()
+	}
 	return <-result
 }

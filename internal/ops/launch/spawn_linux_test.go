@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater.example/ferry/internal/network/netfile"
 )
 
 func init() {
@@ -16,8 +18,15 @@ func init() {
 }
 
 func TestAChildInheritsItsTimerSlack(t *testing.T) {
-	_, child := started(t, spec(t, "slack"))
-	if got, want := child.Telemetry(), strconv.Itoa(int(time.Millisecond)); got != want {
-		t.Errorf("its slack is %s ns, not %s", got, want)
+	for _, c := range []struct {
+		role  netfile.Role
+		slack time.Duration
+	}{{netfile.RoleLedger, 10 * time.Millisecond}, {"worker", 50 * time.Microsecond}} {
+		asked := spec(t, "slack")
+		asked.Role = c.role
+		_, child := started(t, asked)
+		if got, want := child.Telemetry(), strconv.Itoa(int(c.slack)); got != want {
+			t.Errorf("the slack of a %s is %s ns, not %s", c.role, got, want)
+		}
 	}
 }

@@ -6,6 +6,7 @@
 package stall
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -89,12 +90,13 @@ func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *watchedFile) Sync() error {
-	defer f.disk.time(f.path)()
-	return f.File.Sync()
-}
+func (f *watchedFile) Sync() error     { return f.wait(f.File.Sync) }
+func (f *watchedFile) SyncData() error { return f.wait(f.File.SyncData) }
 
-func (f *watchedFile) SyncData() error {
+// wait first lets the goroutines run that are ready, such as those with a vote to send. The runtime would leave them
+// behind this one until its monitor noticed, and that sleeps for as long as a slow sync takes.
+func (f *watchedFile) wait(sync func() error) error {
+	runtime.Gosched()
 	defer f.disk.time(f.path)()
-	return f.File.SyncData()
+	return sync()
 }

@@ -9,11 +9,12 @@ import (
 )
 
 // A thread's slack is how much longer than it asked it may sleep. The runtime's monitor thread naps for 20 µs at
-// a time after any system call, and with the kernel's usual slack those naps are half of a node's wake-ups. More
-// than a millisecond saves little, and goroutines then wait too long behind one that is in a system call.
+// a time after any system call, and with the kernel's usual slack those naps are half of a node's wake-ups. The
+// monitor's slack is the runtime's own time slice. Goroutines can wait twice that behind one that is in a system call,
+// so a node yields before each sync. See journal/cheaper-block.md.
 const (
 	usualSlack   = 50 * time.Microsecond
-	monitorSlack = time.Millisecond
+	monitorSlack = 10 * time.Millisecond
 )
 
 var slackened atomic.Bool
@@ -37,6 +38,9 @@ func KeepTime() {
 		setSlack(usualSlack)
 	}
 }
+
+// RestoreChildrensTimers undoes SlowChildrensMonitors, for a child that will not call KeepTime.
+func RestoreChildrensTimers() { setSlack(usualSlack) }
 
 func setSlack(slack time.Duration) {
 	_, _, _ = syscall.RawSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
