@@ -100,22 +100,29 @@ type encoder struct{ buffer []byte }
 // They last until the next call.
 func (e *encoder) encode(reserved int, record *ledgerv1.Block) (parts [][]byte, err error) {
 	parts = make([][]byte, 1)
-	rest := new(ledgerv1.Block).ProtoReflect()
+	if proto.Size(record) >= uncopiedBytes {
+		record, parts = takeLargeSections(record, parts)
+	}
+	parts[0], err = proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...), record)
+	if cap(parts[0]) <= keptBufferBytes {
+		e.buffer = parts[0]
+	}
+	return parts, err
+}
+
+// takeLargeSections adds those to the parts, encoded, and returns a record of the rest.
+func takeLargeSections(record *ledgerv1.Block, parts [][]byte) (*ledgerv1.Block, [][]byte) {
+	rest := new(ledgerv1.Block)
 	record.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if field.Kind() != protoreflect.BytesKind || field.IsList() || len(value.Bytes()) < uncopiedBytes {
-			rest.Set(field, value)
+			rest.ProtoReflect().Set(field, value)
 			return true
 		}
 		head := protowire.AppendTag(nil, field.Number(), protowire.BytesType)
 		parts = append(parts, protowire.AppendVarint(head, uint64(len(value.Bytes()))), value.Bytes())
 		return true
 	})
-	parts[0], err = proto.MarshalOptions{}.MarshalAppend(append(e.buffer[:0], make([]byte, reserved)...),
-		rest.Interface())
-	if cap(parts[0]) <= keptBufferBytes {
-		e.buffer = parts[0]
-	}
-	return parts, err
+	return rest, parts
 }
 
 func sizeOf(parts [][]byte) (size int) {
