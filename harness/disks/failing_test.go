@@ -64,8 +64,9 @@ func mustFail(t *testing.T, n *testnet.Net, name, reason string) {
 	}
 }
 
-func TestAValidatorExitsWhicheverWriteFails(t *testing.T) {
-	n := start(t)
+func TestAValidatorExitsWhicheverWriteFails(t *testing.T) { atBothPaces(t, failEachWrite) }
+
+func failEachWrite(t *testing.T, n *testnet.Net) {
 	mustExecute(t, n, "first", 1)
 	failing := []string{"port.node0", "port.node1"}
 	for i, file := range []string{"ledger/journal", "ledger/log", "last-signed", "watermark"} {
@@ -105,9 +106,10 @@ func ready(n *testnet.Net, name string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-func TestAValidatorStuckInASyncStopsCountingAndThenRecovers(t *testing.T) {
+func TestAValidatorStuckInASyncStopsCountingAndThenRecovers(t *testing.T) { atBothPaces(t, hangASync) }
+
+func hangASync(t *testing.T, n *testnet.Net) {
 	const stuck = "port.node2"
-	n := start(t)
 	mustExecute(t, n, "before", 1)
 	n.Until("all four sign", func() bool { return signing(t, n, 0) == 4 })
 
@@ -124,8 +126,9 @@ func TestAValidatorStuckInASyncStopsCountingAndThenRecovers(t *testing.T) {
 }
 
 // P1
-func TestNodesWhoseStoresAreDeletedConfirmNothingMore(t *testing.T) {
-	n := start(t)
+func TestNodesWhoseStoresAreDeletedConfirmNothingMore(t *testing.T) { atBothPaces(t, deleteStores) }
+
+func deleteStores(t *testing.T, n *testnet.Net) {
 	mustExecute(t, n, "before", 1)
 	store := func(name string) string { return filepath.Join(n.Layout.NodeData(name), "ledger") }
 	aside := filepath.Join(t.TempDir(), "aside")

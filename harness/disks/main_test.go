@@ -2,15 +2,20 @@
 package disks_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // shortMarker is a file that makes its directory's disk report one MiB free, and fillingMarker one GiB.
@@ -34,9 +39,33 @@ func TestMain(m *testing.M) {
 }
 
 // start runs port on four validators with no archive, and a simulated bank.
-func start(t *testing.T) *testnet.Net {
+func start(t *testing.T) *testnet.Net { return startPaced(t, true) }
+
+func startPaced(t *testing.T, emptyBlocks bool) *testnet.Net {
 	t.Parallel()
 	port := testnet.Ledger("port")
-	port.Engine, port.BlockMS, port.EmptyBlocks = netfile.Comet, 100, new(true)
+	port.Engine, port.BlockMS, port.EmptyBlocks = netfile.Comet, 100, &emptyBlocks
 	return testnet.Start(t, port, testnet.Ledger("bank"))
+}
+
+// atBothPaces runs a test with empty blocks, and again on a ledger that falls idle between the bank's calls.
+func atBothPaces(t *testing.T, test func(*testing.T, *testnet.Net)) {
+	t.Parallel()
+	t.Run("empty blocks", func(t *testing.T) { test(t, start(t)) })
+	t.Run("blocks on demand", func(t *testing.T) {
+		n := startPaced(t, false)
+		bank := n.Client("bank")
+		ctx, stop := context.WithCancel(n.Ctx)
+		var calling sync.WaitGroup
+		defer calling.Wait()
+		defer stop()
+		calling.Go(func() {
+			for ; ctx.Err() == nil; wake.Sleep(ctx, 300*time.Millisecond) {
+				if _, err := bank.Call(ctx, client.Call{From: "echo", To: "port/echo"}); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		})
+		test(t, n)
+	})
 }

@@ -1,7 +1,9 @@
 package stall_test
 
 import (
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,5 +48,26 @@ func TestOnlyAnOperationThatOutlastsTheLimitIsAStall(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAGoroutineThatIsReadyRunsBeforeASync(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var ran atomic.Bool
+	ahead := 0
+	disk := disktest.Before(vfs.NewMem(), func(string) error {
+		if ran.Swap(false) {
+			ahead++
+		}
+		return nil
+	})
+	file, err := stall.Watch(disk, time.Hour, func(string) {}).Create("log", "")
+	const syncs = 100
+	for i := 0; i < syncs && err == nil; i++ {
+		go ran.Store(true)
+		err = file.SyncData()
+	}
+	if err != nil || ahead < syncs/2 { // The scheduler does not always take them in order.
+		t.Errorf("%d of %d did, and the error is %v", ahead, syncs, err)
 	}
 }

@@ -75,6 +75,12 @@ func filesOf(t *testing.T, disk vfs.FS, prefix string) (paths []string, size int
 	return paths, size
 }
 
+func sizeOfFile(t *testing.T, disk vfs.FS, name string) int64 {
+	info, err := disk.Stat("data/" + name)
+	must(t, err)
+	return info.Size()
+}
+
 func TestAPayloadInTheJournalIsNotLoggedAgain(t *testing.T) {
 	disk := vfs.NewMem()
 	s := mustOpen(t, "data", Options{FS: disk})
@@ -96,6 +102,7 @@ func TestPowerCutAtEveryWriteWithAJournal(t *testing.T) {
 		journaled, committed uint64
 	}
 	var cuts []cut
+	reused := 0
 	var journaled, committed atomic.Uint64
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(seed, 0))
 	s := mustOpen(t, "data", journaling.on(disktest.Before(disk, func(string) error {
@@ -104,13 +111,19 @@ func TestPowerCutAtEveryWriteWithAJournal(t *testing.T) {
 		return nil
 	})))
 	s.Share()
-	for height := uint64(1); height <= 50; height++ {
+	for height := uint64(1); height <= 60; height++ {
 		must(t, s.Journal(height, [][]byte{transactionAt(height)}))
 		journaled.Store(height)
+		if last := s.journal.last(); last.size < sizeOfFile(t, disk, journalName(last.number)) {
+			reused++
+		}
 		must(t, commitSegment(s))
 		committed.Store(height)
 	}
 	must(t, s.Close())
+	if reused == 0 {
+		t.Error("no file was written over")
+	}
 	if paths, _ := filesOf(t, disk, journalPrefix); paths[0] < "data/"+journalName(10) {
 		t.Errorf("%s is still there", paths[0])
 	}
@@ -162,6 +175,19 @@ func TestADamagedJournalIsRefused(t *testing.T) {
 		must(t, errors.Join(s.Close(), damage(disk, "data/"+journalName(1))))
 		if _, err := Open("data", Options{FS: disk}); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("without %s: %v", name, err)
+		}
+	}
+}
+
+func TestASearchThatDoesNotPayStopsAndThenRests(t *testing.T) {
+	j, sources := new(journal), []source{{bytes: transactionAt(1)}}
+	known, fruitless := newLargeWrite(segmentAt(1)), newLargeWrite([]byte("key"), noise(2, 2000))
+	if j.quoted(&writes{large: append(slices.Repeat([]largeWrite{fruitless}, 100), known)}, sources) != nil {
+		t.Error("the search went on to the end")
+	}
+	for block := range restingBlocks + 1 {
+		if found := j.quoted(&writes{large: []largeWrite{known}}, sources) != nil; found != (block == restingBlocks) {
+			t.Errorf("block %d after it has quotes: %v", block, found)
 		}
 	}
 }
