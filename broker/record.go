@@ -15,5 +15,6 @@ func (out *Output) Record(height uint64, blockTime, cut time.Time) *ledgerv1.Blo
 		Offers: out.Events.Offers, Logs: out.Events.Logs, Notices: out.Events.Notices,
 		Statements: out.Statements, Seed: out.Events.Seed, Steps: uint64(out.Stats.Steps),
 		TransactionBytes: uint64(out.Stats.TransactionBytes), ProofBytes: uint64(out.Stats.ProofBytes),
+		Timing: out.Timing,
 	}
 }

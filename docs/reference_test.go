@@ -68,7 +68,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 	exported, page, alerts := found("# TYPE "+name, scraped), read(t, "metrics.md"),
 		read(t, "../deploy/prometheus/alerts.yml")
 	for _, metric := range found(name, page+alerts+read(t, "runbook.md")) {
-		if !slices.Contains(exported, metric) {
+		if !slices.Contains(exported, metric) && !strings.Contains(scraped, "\n"+metric+"{") {
 			t.Errorf("no process exports %s", metric)
 		}
 	}
@@ -78,7 +78,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 		}
 	}
 	for _, labelled := range found(`(ferry_[a-z_]+\{[a-z]+)`, page+alerts) {
-		if !strings.Contains(scraped, labelled+"=") {
+		if !regexp.MustCompile(strings.Replace(labelled, "{", `(_count)?\{(.*,)?`, 1) + "=").MatchString(scraped) {
 			t.Errorf("no process exports %s}", labelled)
 		}
 	}

@@ -10,6 +10,36 @@ groups:
         annotations:
           summary: "{{ $labels.process }} does not answer. Its log ends with the reason."
 
+      # Each node counts all of its ledger's calls. A series begins with its first call, and again when its node
+      # restarts, so one that is new or has fallen counts whole.
+      - record: ledger:peer_calls:5m
+        expr: >-
+          max by (ledger, peer, direction, verdict, reason) (
+          ferry_peer_calls_total - ferry_peer_calls_total offset 5m >= 0 or ferry_peer_calls_total)
+
+      - record: ledger:peer_call_seconds_bucket:5m
+        expr: >-
+          max by (ledger, peer, le) (
+          ferry_peer_call_seconds_bucket - ferry_peer_call_seconds_bucket offset 5m >= 0
+          or ferry_peer_call_seconds_bucket)
+
+      # For a target of 10 s, put 10 in the place of the 5 in le.
+      - alert: FerryCallsLate
+        expr: >-
+          ledger:peer_call_seconds_bucket:5m{le="+Inf"} - ignoring (le) ledger:peer_call_seconds_bucket:5m{le=~"5(.0)?"}
+          > ignoring (le) clamp_min(ledger:peer_call_seconds_bucket:5m{le="+Inf"} / 1000, 2)
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} calls from {{ $labels.ledger }} to {{ $labels.peer }} took over 5 s in five minutes."
+
+      - alert: FerryCallsRolledBack
+        expr: >-
+          sum by (ledger, peer, direction) (ledger:peer_calls:5m{verdict="rolled_back", reason!="cancelled"})
+          > clamp_min(sum by (ledger, peer, direction) (ledger:peer_calls:5m) / 2, 9)
+        labels: { severity: page }
+        annotations:
+          summary: "Most calls of {{ $labels.ledger }} with {{ $labels.peer }} ({{ $labels.direction }}) are rolled back."
+
       # An idle CometBFT ledger rests for ten minutes. A simulated one with empty_blocks = false rests for ever, so
       # drop the last line of the expression for that.
       - alert: FerryLedgerHalted

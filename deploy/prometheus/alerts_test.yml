@@ -3,6 +3,39 @@ rule_files:
   - alerts.yml
 
 tests:
+  - name: a burst of rollbacks pages once for a ledger, though its series begins with it, and then clears
+    interval: 1m
+    input_series:
+      - series: 'ferry_peer_calls_total{process="port.node0",ledger="port",peer="bank",direction="out",verdict="rolled_back",reason="refused"}'
+        values: _x9 300x10
+      - series: 'ferry_peer_calls_total{process="port.node1",ledger="port",peer="bank",direction="out",verdict="rolled_back",reason="refused"}'
+        values: _x9 300x10
+      - series: 'ferry_peer_calls_total{process="port.node0",ledger="port",peer="busy",direction="out",verdict="rolled_back",reason="refused"}'
+        values: 0+30x20
+      - series: 'ferry_peer_calls_total{process="port.node0",ledger="port",peer="busy",direction="out",verdict="executed",reason="none"}'
+        values: 0+70x20
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: FerryCallsRolledBack
+        exp_alerts:
+          - exp_labels: { severity: page, ledger: port, peer: bank, direction: out }
+            exp_annotations: { summary: "Most calls of port with bank (out) are rolled back." }
+      - { eval_time: 18m, alertname: FerryCallsRolledBack, exp_alerts: [] }
+
+  - name: only the peer with more than one late call in a thousand misses its target
+    interval: 1m
+    input_series:
+      - { series: 'ferry_peer_call_seconds_bucket{ledger="port",peer="slow",le="5"}', values: 0+998x10 }
+      - { series: 'ferry_peer_call_seconds_bucket{ledger="port",peer="slow",le="+Inf"}', values: 0+1000x10 }
+      - { series: 'ferry_peer_call_seconds_bucket{ledger="port",peer="fine",le="5"}', values: 0+9999x10 }
+      - { series: 'ferry_peer_call_seconds_bucket{ledger="port",peer="fine",le="+Inf"}', values: 0+10000x10 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: FerryCallsLate
+        exp_alerts:
+          - exp_labels: { severity: page, ledger: port, peer: slow }
+            exp_annotations: { summary: "10 calls from port to slow took over 5 s in five minutes." }
+
   - name: an old segment alone is a quiet route, but with open calls it is an unanswered one
     interval: 1m
     input_series:

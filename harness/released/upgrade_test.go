@@ -32,6 +32,7 @@ func TestTheLastRelease(t *testing.T) {
 	released := buildLastRelease(t)
 	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
 	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
+	t.Run("has its gateway named", func(t *testing.T) { nameItsGateway(t, released) })
 	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 }

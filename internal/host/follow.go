@@ -181,6 +181,9 @@ func (wanted *sections) of(block *ledgerv1.Block) *ledgerv1.Block {
 	if wanted[ledgerv1.Section_SECTION_OUTCOMES] || wanted[ledgerv1.Section_SECTION_VERDICTS] {
 		part.Seed = block.GetSeed()
 	}
+	if wanted[ledgerv1.Section_SECTION_NOTICES] {
+		part.Timing = block.GetTiming()
+	}
 	if wanted[ledgerv1.Section_SECTION_PROOF] {
 		part.Statements = block.GetStatements()
 	}

@@ -29,11 +29,13 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
+	"tidewater.example/ferry/api/ferry/tally/v1/tallyv1connect"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/host/tally"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -109,26 +111,28 @@ type Host struct {
 	limits  mempool.Config
 	started time.Time
 	counts  counts
+	tally   *tally.Tally
 	// wasDiskLow is the last answer of diskLow, so that only a change is logged.
 	wasDiskLow    atomic.Bool
 	validators    atomic.Pointer[ledgerv1.Validators]
 	engineTrouble atomic.Pointer[ledgerv1.TroubleReport]
 
 	// Each has a lock of its own, so that publishing never waits for admission.
-	chain     chain
-	feed      feed
-	intake    intake
-	streams   streams
-	parking   parking
-	prompter  prompter
-	handlers  handlers
-	queries   *queries
-	budget    budget
-	senders   senders
-	announcer announcer
-	ring      *keyring.Ring
-	recalled  *recall.Calls
-	sightings *sighting.Book
+	chain      chain
+	feed       feed
+	intake     intake
+	streams    streams
+	parking    parking
+	prompter   prompter
+	handlers   handlers
+	queries    *queries
+	budget     budget
+	senders    senders
+	announcer  announcer
+	ring       *keyring.Ring
+	lastSearch lastSearch
+	recalled   *recall.Calls
+	sightings  *sighting.Book
 	// readers are the goroutines that receive from Carry streams, fetch keys and write the sightings.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc
@@ -139,6 +143,9 @@ func New(config Config) (*Host, error) {
 	if config.Broker == nil || config.Verifiers == nil || config.Blocks == nil || config.BlockSteps <= 0 ||
 		config.BlockBytes <= 0 {
 		return nil, errors.New("a host needs a broker, verifiers, a history and a block capacity")
+	}
+	if err := envelope.Usable(); err != nil {
+		return nil, err
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	ring, err := keyring.Open(config.Keyring, config.Logger)
@@ -153,8 +160,8 @@ func New(config Config) (*Host, error) {
 			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
 			BatchBytes: config.MaxBatchBytes,
 		},
-		started: time.Now(),
-		feed:    feed{watchers: watchers{}, pushed: map[string]time.Time{}},
+		started: time.Now(), tally: tally.New(time.Now()),
+		feed: feed{watchers: watchers{}, pushed: map[string]time.Time{}},
 		intake: intake{
 			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]carrier{},
 			arrived: make(chan struct{}, 1),
@@ -197,6 +204,7 @@ func (h *Host) Register(server *connect.Server) {
 	memberv1connect.RegisterMemberServiceHandler(server, hearingService{memberService{h}})
 	h.history.Register(server)
 	h.registerMuster(server)
+	tallyv1connect.RegisterTallyServiceHandler(server, tallyService{h})
 	handlers := connect.NewServer()
 	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
 	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {

@@ -46,6 +46,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	defer c.catchUnreadable(new(error)) // The scrape then lacks the series that come from the state.
 	c.collectTraffic(emit)
 	c.collectDisk(emit)
+	c.collectCalls(out)
 	if p := c.chain.retain(); p != nil {
 		defer p.Release()
 		c.collectState(c.reading(p), emit)

@@ -134,6 +134,9 @@ func (h *Host) Publish(p *Publication) {
 	if last != nil {
 		close(last.superseded)
 	}
+	if last != nil && last.block.GetHeight() < p.block.GetHeight() {
+		h.count(p)
+	}
 	if expired != nil {
 		expired.Release()
 	}

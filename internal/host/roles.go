@@ -66,6 +66,7 @@ type roles struct {
 	byKey    map[registry.Key]Role
 	relays   map[registry.Key][]string
 	members  map[string]bool
+	services map[string]bool
 	records  *recordIDs
 }
 
@@ -76,6 +77,10 @@ func newRoles(current *registry.Registry, last *roles) *roles {
 	}
 	r, old := *last, last.registry
 	r.registry, r.records = current, last.records.after(current.Members)
+	r.services = make(map[string]bool, len(current.Services))
+	for _, service := range current.Services {
+		r.services[service.Name] = true
+	}
 	sameName := func(a, b *member.Record) bool { return a == b || a.Name == b.Name }
 	if r.byKey == nil || !slices.Equal(old.AllKeys(), current.AllKeys()) ||
 		!slices.Equal(old.Gateways, current.Gateways) || !registry.Shared(old.Relays, current.Relays) ||

@@ -92,14 +92,17 @@ func SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// ReadSecret reads a file that nobody but its owner can read or write.
+// presentedMode is that of a secret which Kubernetes or systemd presents, to a group that is the process's alone.
+const presentedMode = 0o440
+
+// ReadSecret reads a file that is for its owner alone, or has presentedMode.
 func ReadSecret(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
 	// Windows keeps access in lists that the mode bits do not reflect.
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != presentedMode && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s is open to other users (mode %o): run chmod 600 on it", path, mode)
 	}
 	return os.ReadFile(path)

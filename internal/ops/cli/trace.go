@@ -96,7 +96,11 @@ func writeTrace(w io.Writer, t inspect.Trace) {
 				note += ", handler waived"
 			}
 		}
-		fmt.Fprintf(w, "  %s\t%s\ton %s\t%s\n", step.State, step.Name, step.Ledger, note)
+		after := ""
+		if !step.Time.IsZero() {
+			after = fmt.Sprintf("%+.3fs", step.Time.Sub(t.Call.Saved).Seconds())
+		}
+		fmt.Fprintf(w, "  %s\t%s\ton %s\t%s\t%s\n", step.State, step.Name, step.Ledger, after, note)
 	}
 	if t.WaitsFor != "" {
 		fmt.Fprintf(w, "\nwaits for: %s\nnext: %s\n", t.WaitsFor, t.Next)

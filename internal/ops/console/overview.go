@@ -8,8 +8,12 @@ import (
 	"tidewater.example/ferry/internal/ops/inspect"
 )
 
-// maxRows bounds each list on the page.
-const maxRows = 200
+const (
+	// maxRows bounds the held pairs on the page.
+	maxRows = 200
+	// mostOfKind keeps many findings of one kind from hiding another.
+	mostOfKind = 3
+)
 
 // overview is all that the page draws.
 type overview struct {
@@ -20,9 +24,11 @@ type overview struct {
 	Stopped map[string]inspect.Kind `json:"stopped"`
 	Routes  []cell                  `json:"routes"`
 	Relays  []inspect.Relay         `json:"relays"`
-	// Findings and Held are the first maxRows; Problems counts all findings.
-	Findings []inspect.Finding `json:"findings"`
-	Problems int               `json:"problems"`
+	Calls   []calls                 `json:"calls"`
+	// Findings are the first mostOfKind of each kind, and More counts the rest. Problems counts all.
+	Findings []inspect.Finding    `json:"findings"`
+	More     map[inspect.Kind]int `json:"more"`
+	Problems int                  `json:"problems"`
 	// Conclusive is false while the doctor cannot yet tell what is stuck from what is on its way.
 	Conclusive bool              `json:"conclusive"`
 	Held       []inspect.PairEnd `json:"held"`
@@ -49,8 +55,17 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 	o := &overview{
 		Network: now.Network, Taken: now.Taken, Ledgers: now.Ledgers, Stopped: diagnosis.Stopped,
 		Routes: []cell{}, Relays: now.Relays,
-		Findings: findings[:min(len(findings), maxRows)], Problems: len(findings), Conclusive: diagnosis.Conclusive,
+		Findings: []inspect.Finding{}, More: map[inspect.Kind]int{},
+		Problems: len(findings), Conclusive: diagnosis.Conclusive,
 		Held: now.Held[:min(len(now.Held), maxRows)],
+	}
+	seen := map[inspect.Kind]int{}
+	for _, finding := range findings {
+		if seen[finding.Kind]++; seen[finding.Kind] <= mostOfKind {
+			o.Findings = append(o.Findings, finding)
+		} else {
+			o.More[finding.Kind]++
+		}
 	}
 	problems := map[[2]string]inspect.Kind{}
 	for _, finding := range slices.Backward(findings) {
@@ -80,6 +95,7 @@ func summarize(before, now *inspect.Snapshot, diagnosis inspect.Diagnosis) *over
 			o.Routes = append(o.Routes, c)
 		}
 	}
+	o.Calls = callsOf(now, o.Routes)
 	return o
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -32,6 +33,8 @@ type Step struct {
 	Name   string `json:"name"`
 	Ledger string `json:"ledger"`
 	State  State  `json:"state"`
+	// Time is that of the step's block, by its own ledger's clock. It is zero if that is not known from here.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Trace is one call's path, and what it now waits for.
@@ -60,7 +63,9 @@ func (in *Inspector) Trace(ctx context.Context, from, key string) ([]Trace, erro
 				var err error
 				found[i], err = in.lookup(ctx, l.Name, service, key)
 				for at := 0; at < len(found[i]) && err == nil; at++ {
-					err = in.follow(ctx, &found[i][at])
+					if err = in.follow(ctx, &found[i][at]); err == nil && found[i][at].Steps != nil {
+						in.addTimes(ctx, &found[i][at])
+					}
 				}
 				if err != nil {
 					failures[i] = fmt.Errorf("search ledger %s: %w", l.Name, err)
@@ -132,10 +137,11 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 
 // stepsOf lists the steps of a call that has passed them all.
 func stepsOf(pair Pair) []Step {
+	step := func(name, ledger string) Step { return Step{Name: name, Ledger: ledger, State: Done} }
 	source, destination := pair.Source(), pair.Destination()
 	return []Step{
-		{"saved", source, Done}, {"sealed", source, Done}, {"delivered", destination, Done},
-		{"decided", destination, Done}, {"receipt", source, Done}, {"settled", source, Done},
+		step("saved", source), step("sealed", source), step("delivered", destination),
+		step("decided", destination), step("receipt", source), step("settled", source),
 	}
 }
 
@@ -188,6 +194,10 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 			t.blame(unreachable(l, 0))
 		} else if back := s.Route(destination, source); back.Destination != nil && back.Destination.Frozen != "" {
 			t.blame(frozen(&back))
+		} else if there.OtherRoot {
+			t.blame(wrongRoot(&there))
+		} else if back.OtherRoot {
+			t.blame(wrongRoot(&back))
 		}
 	}
 }
@@ -197,7 +207,10 @@ func (t *Trace) blame(f Finding) {
 }
 
 func (t *Trace) waitOnPair(end *PairEnd, otherwise string) {
-	if end.Hold != "" {
+	switch {
+	case end.Hold == HoldWorker && end.HeldMS < usualTargetMS:
+		otherwise = "the vote of the worker of " + end.Pair.To
+	case end.Hold != "":
 		t.blame(hold(end))
 		return
 	}
@@ -205,11 +218,15 @@ func (t *Trace) waitOnPair(end *PairEnd, otherwise string) {
 }
 
 func (t *Trace) waitOnRoute(s *Snapshot, from, to, what string) {
-	switch r := s.Route(from, to); {
+	switch r, back := s.Route(from, to), s.Route(to, from); {
 	case r.Destination == nil:
 		t.blame(unregistered(&r))
 	case r.Destination.Frozen != "":
 		t.blame(frozen(&r))
+	case r.OtherRoot:
+		t.blame(wrongRoot(&r))
+	case back.OtherRoot: // The source then takes no encryption key from the destination.
+		t.blame(wrongRoot(&back))
 	case r.Lag() > 0:
 		t.WaitsFor = fmt.Sprintf("a relay to carry %s from %s, which has sealed segment %d, to %s, which has %d", what,
 			from, r.Source.Head, to, r.Destination.Pending)

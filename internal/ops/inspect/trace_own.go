@@ -18,6 +18,8 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 	t := Trace{Service: service, Call: CallOf(found)}
 	if t.Call.Index > 0 {
 		t.Steps = stepsOf(t.Call.Pair)
+		t.setTime("saved", t.Call.Saved)
+		t.setTime("settled", t.Call.Settled)
 	}
 	if t.Call.Index == 0 || t.Call.Stage == "settled" {
 		return []Trace{t}, nil

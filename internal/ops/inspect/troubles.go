@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // remedies has the next step for each trouble. LEDGER is the reporting process's own, and PEER the one that it names.
@@ -19,17 +20,36 @@ var remedies = map[Kind]string{
 		"LEDGER PEER --root DATA`, and that of PEER `ferry admin peer reseal PEER LEDGER`",
 	ExpiringRoot: "make sure that PEER runs and that a relay carries this route, which renews the root",
 	OutdatedNode: "install a program that has those versions, or run `ferry admin upgrade LEDGER --cancel`",
-	LostBlock: "restore the object or the data directory that had the block, from a backup or the bucket's versions; " +
-		"the nodes then mend the rest",
+	LostBlock: "apps that need the block get HISTORY_LOST until you restore the object or the data directory that " +
+		"had it, from a backup or the bucket's versions; the nodes then mend the rest",
 	FewCopies: "replace no disk until this has passed; start the nodes that are down, bring the archive back, or " +
-		"grow the disk, and the node mends the rest",
+		"grow the disk, and the node mends the rest; if the archive refuses uploads, check its policy, the node's " +
+		"credentials and FERRY_ARCHIVE_SSE",
 	UnversionedArchive: "use a bucket with versions, and let the nodes list and get those but not delete them; or " +
 		"remove `archive_versioned`",
 	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",
 }
 
 func remedy(kind Kind, ledger, peer string) string {
-	return strings.NewReplacer("LEDGER", ledger, "PEER", peer).Replace(remedies[kind])
+	return fill(remedies[kind], "LEDGER", ledger, "PEER", peer)
+}
+
+func fill(advice string, names ...string) string {
+	return strings.NewReplacer(names...).Replace(advice)
+}
+
+// noteOldGateways finds those that serve under rules which they do not know. They drop what they cannot read of a call.
+func (r *reading) noteOldGateways(answers []probed) {
+	for _, answer := range answers {
+		if answer.outdated && r.registry != nil && r.registry.InForce().Rules >= txn.LongRules {
+			r.Troubles = append(r.Troubles, Finding{
+				Kind: OutdatedGateway, Subject: answer.Name, From: r.Name,
+				Problem: "it runs the fourth release under rules 5, so it drops a call's `long` flag and `series` " +
+					"without a word, and records no token",
+				Next: "restart it with this release",
+			})
+		}
+	}
 }
 
 // trustAdvice is for a route that does not move. An attached ledger can change so that its peer's root attests nothing.

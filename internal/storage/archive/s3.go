@@ -16,12 +16,14 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
 // s3 is a prefix in an S3-compatible bucket. The library tries each request ten times, with a backoff.
 type s3 struct {
 	client         *minio.Client
 	bucket, prefix string
+	encryption     encrypt.ServerSide
 }
 
 // openS3 contacts nobody.
@@ -29,13 +31,14 @@ func openS3(address *url.URL) (*s3, error) {
 	secure := address.Scheme == "https"
 	signer, errSigner := credentialsInEnvironment()
 	transport, errTransport := newTransport(secure)
-	if err := errors.Join(errSigner, errTransport); err != nil {
+	encryption, errEncryption := encryptionInEnvironment()
+	if err := errors.Join(errSigner, errTransport, errEncryption); err != nil {
 		return nil, err
 	}
 	client, err := minio.New(address.Host,
 		&minio.Options{Creds: signer, Secure: secure, Region: os.Getenv("AWS_REGION"), Transport: transport})
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
-	return &s3{client, bucket, prefix}, err
+	return &s3{client, bucket, prefix, encryption}, err
 }
 
 // credentialsInEnvironment uses only what the environment names, and never asks the machine for its role.
@@ -64,7 +67,7 @@ func (b *s3) put(ctx context.Context, name string, content []byte) error {
 
 func (b *s3) putVersion(ctx context.Context, name string, content []byte) (object, error) {
 	// A bucket with Object Lock refuses an upload that has no checksum.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption}
 	info, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
 		int64(len(content)), options)
 	return object{name, info.VersionID}, err

@@ -15,6 +15,9 @@ import (
 // DefaultMaxMessageBytes holds the largest delivery several times over.
 const DefaultMaxMessageBytes = 32 << 20
 
+// RulesHeader is on a gateway's health check from rules 5 on, and has the newest rules that the gateway knows.
+const RulesHeader = "Ferry-Rules"
+
 // ExpiryHeader is on a gateway's health check while its ordinary certificate is near or past its end, and says when.
 const ExpiryHeader = "Ferry-Certificate-Expires"
 

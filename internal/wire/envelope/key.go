@@ -3,6 +3,7 @@ package envelope
 import (
 	"crypto/cipher"
 	"crypto/ecdh"
+	"crypto/fips140"
 	"crypto/hpke"
 	"crypto/rand"
 	"errors"
@@ -40,7 +41,16 @@ type Key struct {
 	recent, older map[[32]byte]cipher.AEAD
 }
 
-// NewKey returns the key of a secret.
+// Usable returns an error if this process may not use the cryptography of envelopes.
+func Usable() error {
+	if fips140.Enforced() {
+		return errors.New("ledgers encrypt to each other with X25519, which FIPS 140-only mode forbids: run nodes " +
+			"with GODEBUG=fips140=on in the place of fips140=only")
+	}
+	return nil
+}
+
+// NewKey returns the key of a secret. Envelopes must be Usable.
 func NewKey(secret Secret) *Key {
 	private, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(secret[:])
 	if err != nil {

@@ -1,7 +1,7 @@
 package event
 
 import (
-	"crypto/sha256"
+	"encoding/binary"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -37,16 +37,24 @@ func ParentOf(ledger string, encoded []byte) *ferryv1.Parent {
 // of each parent. A parent may name a third ledger, which the reader of a proof need not learn of (R18).
 // See journal/parents-and-verdicts.md.
 func ConcealParents(outcomes []byte, seed *route.Seed, position uint64) ([]byte, error) {
-	concealed := make([]byte, 0, len(outcomes))
-	for outcome, err := range Outcomes(outcomes) {
-		if err != nil {
+	concealed := make([]byte, 0, len(outcomes)+len(outcomes)/2)
+	for section := codec.NewReader(outcomes); section.Len() > 0; position++ {
+		whole := section.Bytes()
+		r := codec.NewReader(whole)
+		outcome := ReadOutcome(&r)
+		if err := r.Done(); err != nil {
 			return nil, err
 		}
-		if outcome.Parent != nil {
-			hash := sha256.Sum256(seed.SaltParent(outcome.Parent, position))
-			outcome.Parent = hash[:]
+		if outcome.Parent == nil {
+			concealed = codec.AppendBytes(concealed, whole)
+			continue
 		}
-		concealed, position = outcome.AppendTo(concealed), position+1
+		// A record ends with its parent, after that one's length, and its result.
+		var length [binary.MaxVarintLen64]byte
+		end := len(outcome.Result) + len(outcome.Parent) + binary.PutUvarint(length[:], uint64(len(outcome.Parent)))
+		start, hash := whole[:len(whole)-end], seed.HashParent(outcome.Parent, position)
+		concealed = binary.AppendUvarint(concealed, uint64(len(start)+1+len(hash)+len(outcome.Result)))
+		concealed = append(codec.AppendBytes(append(concealed, start...), hash[:]), outcome.Result...)
 	}
 	return concealed, nil
 }

@@ -1,6 +1,7 @@
 // The console's page. It says "none" only of what the last reading saw, and only while readings keep coming.
 
-import { byId, element, named, show } from "./dom.js";
+import { drawCalls, routeLink } from "./calls.js";
+import { byId, element, fillTable, named, row, show } from "./dom.js";
 import { drawMap } from "./map.js";
 import { get, messageOf, pause, pollMs } from "./server.js";
 import { followTrace } from "./trace.js";
@@ -8,6 +9,8 @@ import { choose, chosen, chosenMeasure } from "./view.js";
 import { moment, number, pairName, some } from "./words.js";
 
 /** @typedef {import("./words.js").Overview} Overview */
+
+const largestSmallNetwork = 24;
 
 /** @type {Overview | undefined} */
 let overview;
@@ -18,15 +21,6 @@ let failure = "";
 const sum = (items, value) => items.reduce((total, item) => total + (value(item) ?? 0), 0);
 /** @param {Overview} now */
 const unread = (now) => now.ledgers.filter((ledger) => ledger.own && ledger.unreachable).map((ledger) => ledger.name);
-
-/** @type {(id: string, headings: string[], rows: HTMLElement[], note: string) => void} */
-function fillTable(id, headings, rows, note) {
-  const head = named("", element("tr", "", ...headings.map((heading) => element("th", "", heading))));
-  show(byId(id), ...(note ? [element("caption", "quiet", note)] : []), ...(rows.length > 0 ? [head, ...rows] : []));
-}
-
-/** @type {(name: string, ...values: (Node | string)[]) => HTMLElement} */
-const row = (name, ...values) => named(name, element("tr", "", ...values.map((value) => element("td", "", value))));
 
 /** @param {Overview} now */
 function drawTotals(now) {
@@ -44,11 +38,17 @@ function drawTotals(now) {
 
 /** @param {Overview} now */
 function drawFindings(now) {
-  const items = now.findings.map(({ kind, subject, problem, next }) => {
+  const items = now.findings.flatMap(({ kind, subject, from, to, problem, next }, at) => {
     const title = `${kind}: ${subject}`;
-    return named(title, element("li", "", element("strong", "", title), element("p", "ticks", problem), element("p", "quiet", `Next: ${next}`)));
+    const link = to ? [routeLink(from, to, "show route")] : [];
+    const item = element("li", "", element("strong", "", title), ...link, element("p", "ticks", problem), element("p", "quiet", `Next: ${next}`));
+    const more = now.findings[at + 1]?.kind === kind ? 0 : now.more[kind];
+    return [named(title, item), ...(more ? [named(kind, element("li", "", `${kind}: ${number(more)} more, which ferry doctor --json lists.`))] : [])];
   });
-  if (now.problems > items.length) items.push(element("li", "", `${number(now.problems - items.length)} more: run ferry doctor.`));
+  /** @type {Map<string, number>} */
+  const kinds = new Map();
+  for (const { kind } of now.findings) kinds.set(kind, (kinds.get(kind) ?? now.more[kind] ?? 0) + 1);
+  show(byId("kinds"), new Text(kinds.size > 1 && !failure ? [...kinds].map(([kind, count]) => `${kind} (${number(count)})`).join(", ") : ""));
   if (failure) items.unshift(element("li", "unknown", "Not known now."));
   else if (items.length === 0) items.push(now.conclusive ? element("li", "well", "None seen.") : element("li", "unknown", "Watching whether what waits will move…"));
   show(byId("findings"), ...items);
@@ -63,7 +63,7 @@ function drawHeld(now) {
   });
   let note = rows.length > 0 ? "" : "No pair is held.";
   if (unread(now).length > 0) note = `Not known for ${some(unread(now))}, which cannot be read.`;
-  fillTable("held", ["Pair", "Index", "Held by", "For", "Behind it"], rows, failure ? "Not known now." : note);
+  fillTable(byId("held"), ["Pair", "Index", "Held by", "For", "Behind it"], rows, failure ? "Not known now." : note);
 }
 
 /** @param {Overview} now */
@@ -80,7 +80,7 @@ function drawRelays(now) {
     const sources = some([...new Set(routes.map((route) => route.from))]);
     return row(name, button, state, number(routes.length), number(sum(routes, (route) => route.rate)), sources);
   });
-  fillTable("relays", ["Relay", "State", "Routes", "Calls/s", "From"], rows, rows.length > 0 ? "" : "The network file lists no relay.");
+  fillTable(byId("relays"), ["Relay", "State", "Routes", "Calls/s", "From"], rows, rows.length > 0 ? "" : "The network file lists no relay.");
 }
 
 function draw() {
@@ -91,9 +91,10 @@ function draw() {
   if (!overview) return;
   const relayIsGone = chosen("relay") !== "" && !overview.relays.some((relay) => relay.name === chosen("relay"));
   if (relayIsGone) return choose({ relay: "" }, true);
+  document.body.classList.toggle("large", overview.ledgers.length > largestSmallNetwork);
   show(byId("network"), new Text(overview.network));
   show(byId("taken"), new Text(`Last read ${moment(overview.taken)}`));
-  for (const panel of [drawTotals, drawFindings, drawHeld, drawRelays, drawMap]) panel(overview);
+  for (const panel of [drawTotals, drawFindings, drawCalls, drawHeld, drawRelays, drawMap]) panel(overview);
 }
 
 byId("measure").onchange = (event) => choose({ measure: /** @type {HTMLInputElement} */ (event.target).value });

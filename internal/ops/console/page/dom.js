@@ -50,3 +50,12 @@ function isSelected(node) {
   const selection = getSelection();
   return selection?.type === "Range" && selection.containsNode(node, true);
 }
+
+/** @type {(table: HTMLElement, headings: string[], rows: HTMLElement[], note: string) => void} */
+export function fillTable(table, headings, rows, note) {
+  const head = named("", element("tr", "", ...headings.map((heading) => element("th", "", heading))));
+  show(table, ...(note ? [element("caption", "quiet", note)] : []), ...(rows.length > 0 ? [head, ...rows] : []));
+}
+
+/** @type {(name: string, ...values: (Node | string)[]) => HTMLElement} */
+export const row = (name, ...values) => named(name, element("tr", "", ...values.map((value) => element("td", "", value))));

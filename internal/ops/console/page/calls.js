@@ -1,0 +1,98 @@
+// The routes' calls over the last hour, the worst first, and the services of the one that is chosen.
+
+import { byId, element, fillTable, named, row, show } from "./dom.js";
+import { choose, chosen } from "./view.js";
+import { duration, number } from "./words.js";
+
+/** @typedef {import("./words.js").Ended} Ended */
+/** @typedef {import("./words.js").Calls} Calls */
+
+const firstRows = 200;
+/** @type {Record<string, string>} */
+const minuteClasses = { o: "well", l: "late", r: "undone" };
+
+/** @type {(from: string, to: string, text?: string) => HTMLElement} */
+export function routeLink(from, to, text = `${from} → ${to}`) {
+  const button = element("button", "link", text);
+  button.setAttribute("aria-pressed", String(from === chosen("from") && to === chosen("to")));
+  button.onclick = () => {
+    choose({ from, to });
+    byId("route").scrollIntoView({ block: "nearest" });
+  };
+  return named(`${from} ${to}`, button);
+}
+
+/** @type {(count: number, of: number) => Node | string} */
+const share = (count, of) => (count === 0 ? "0" : element("span", "bad", `${number(count)} (${number((100 * count) / of)}%)`));
+
+/** @type {(ended: Ended) => (Node | string)[]} */
+function figures(ended) {
+  const times = ended.timed > 0 ? [share(ended.late, Math.max(ended.calls, ended.timed)), duration(ended.median_ms), duration(ended.p99_ms)] : ["", "", ""];
+  return [number(ended.calls), share(ended.rolled_back, ended.calls), ...times];
+}
+
+const headings = ["Calls", "Rolled back", "Late", "Half within", "99% within"];
+
+/** @param {Ended} ended */
+const reasons = (ended) =>
+  Object.entries(ended.reasons ?? {})
+    .toSorted((a, b) => b[1] - a[1])
+    .map(([reason, count]) => `${number(count)} ${reason}`)
+    .join(", ");
+
+/**
+ * Names the step that takes most of the time.
+ * @type {(route: Calls, ended: Ended, worker?: Ended) => string}
+ */
+function slowestStep(route, ended, worker) {
+  if (!route.at_source) return ended.timed > 0 ? "the worker (other steps are not seen)" : "";
+  if (worker && ended.late > 0 && 2 * worker.longest_ms > ended.longest_ms) return `the worker, up to ${duration(worker.longest_ms)}`;
+  if (!ended.split) return "";
+  return `${duration(ended.split.there_ms)} until decided, ${duration(ended.split.back_ms)} back`;
+}
+
+/** @param {Calls} route */
+function strip(route) {
+  const made = element("span", "strip", ...[...route.minutes].map((letter) => element("i", minuteClasses[letter] ?? "")));
+  made.setAttribute("role", "img");
+  made.setAttribute("aria-label", `${route.minutes.replace(/[^lr]/g, "").length} minutes with late calls or mostly rollbacks`);
+  return made;
+}
+
+/** @param {Calls | undefined} route */
+function drawRoute(route) {
+  if (!route) return show(byId("route"));
+  const rows = route.callees.map((flow) => {
+    const text = typeof flow.text === "object" ? `${flow.text.base64} (base64)` : flow.text;
+    const last = flow.streak ? `${number(flow.streak)} in a row rolled back, the last as ${flow.reason}${text ? `: ${text}` : ""}` : reasons(flow.minute);
+    return row(flow.callee, `${route.to}/${flow.callee}`, ...figures(flow.minute), slowestStep(route, flow.minute), element("bdi", "", last));
+  });
+  const more = route.more_callees ? ` ${number(route.more_callees)} more services are no worse.` : "";
+  const table = element("table", "");
+  fillTable(table, ["Service", ...headings, "Time goes to", "Rollbacks"], rows, rows.length > 0 ? `In the last minute.${more}` : "No call has ended in the last minute.");
+  const hour = [
+    route.problem,
+    route.hour.rolled_back > 0 && `rolled back in the hour: ${reasons(route.hour)}`,
+    route.hour.timed > 0 && `the slowest took ${duration(route.hour.longest_ms)}, and late is over ${duration(route.target_ms)}`,
+  ];
+  const title = element("p", "ticks", element("strong", "", `${route.from} → ${route.to}`), `: ${hour.filter(Boolean).join("; ")}`);
+  show(byId("route"), title, element("div", "scroll", table));
+}
+
+/** @param {import("./words.js").Overview} now */
+export function drawCalls(now) {
+  const rows = now.calls.slice(0, firstRows).map((route) => {
+    const step = slowestStep(route, route.hour, route.worker);
+    const problem = element("span", "bad", route.problem ?? "");
+    return row(`${route.from} ${route.to}`, routeLink(route.from, route.to), strip(route), ...figures(route.hour), step, problem);
+  });
+  const read = now.ledgers.filter((ledger) => ledger.own);
+  const covered = Math.min(...read.map((ledger) => ledger.covered_ms ?? 0));
+  const notes = [
+    rows.length === 0 && covered > 0 && "No call has ended.",
+    now.calls.length > firstRows && `These are the worst of ${number(now.calls.length)} routes.`,
+    covered === 0 ? "Some ledger of yours cannot be read, or its nodes are of an earlier release." : covered < 3_600_000 && `Counting began ${duration(covered)} ago, when a node started.`,
+  ];
+  fillTable(byId("calls"), ["Route", "Each minute", ...headings, "Time goes to", ""], rows, notes.filter(Boolean).join(" "));
+  drawRoute(now.calls.find((route) => route.from === chosen("from") && route.to === chosen("to")));
+}
