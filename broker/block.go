@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
@@ -85,6 +86,8 @@ type Output struct {
 	// Due means that work is left, so the engine must make another block even with no transactions.
 	Due   bool
 	Stats Stats
+	// Timing is for operators, and may be nil.
+	Timing *ledgerv1.Timing
 }
 
 // Block is a block being made. It is for one goroutine.
@@ -103,6 +106,7 @@ type Block struct {
 	backlogs backlogs
 
 	stats     Stats
+	timing    *ledgerv1.Timing
 	rotation  *route.TrustRoot
 	adopted   *route.Key
 	resealing []*peerRoutes
@@ -275,6 +279,7 @@ func (b *Block) End() Output {
 		b.surveyLag(r)
 		b.seal(r, &out)
 		b.reportBacklog(r)
+		b.timeSealing(r)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
 			b.agenda.holding = append(b.agenda.holding, r)
 		}
@@ -315,7 +320,7 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
-	out.Events, out.Stats = b.takeEvents(), b.stats
+	out.Events, out.Stats, out.Timing = b.takeEvents(), b.stats, b.timing
 	if len(out.Events.Outcomes) > 0 || len(out.Events.Verdicts) > 0 {
 		out.Events.Seed = slices.Clone(b.env.Proposal.Seed[:])
 	}

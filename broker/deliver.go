@@ -111,6 +111,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 	b.takeHeard(r)
 	b.chargeRate(r, b.arrivals[before:], checked.AttestedMs)
 	b.takeBacklog(r, b.arrivals[before:])
+	b.timeDelivery(r, b.arrivals[before:], &checked)
 	for position := before; position < len(b.arrivals); position++ {
 		b.prefetchArrivals(b.arrivals[before:], position-before)
 		b.take(r, uint32(position))

@@ -63,6 +63,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 	b.produced += len(receipt.Body)
 	if record.long {
 		b.closeLong(p)
+		b.timeLong()
 	}
 	b.stats.Applied++
 	return true

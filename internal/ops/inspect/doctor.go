@@ -101,6 +101,7 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 	for i := range s.Relays {
 		v.relay(&s.Relays[i])
 	}
+	v.outcomes()
 	d.waits = v.waiting
 	slices.SortStableFunc(v.Findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(kindOrder, a.Kind), slices.Index(kindOrder, b.Kind))
@@ -167,11 +168,7 @@ func (v *visit) ledger(l *Ledger) {
 		// An unreachable ledger's finding says all there is to say of its only node, and of its gateways.
 		oneOfMany := down.Role == netfile.RoleLedger && !listed.Traits().Simulated
 		if l.Own && (l.Unreachable == "" || oneOfMany) {
-			v.add(Finding{
-				Kind: ProcessDown, Subject: down.Name, From: l.Name,
-				Problem: fmt.Sprintf("it does not serve at %s: %q", down.Address, down.Cause),
-				Next:    fmt.Sprintf("read its log; if it is down, start it with `ferry %s %s`", down.Role, down.Name),
-			})
+			v.add(processDown(l, down))
 		}
 	}
 	for _, name := range l.Retiring {
@@ -180,6 +177,19 @@ func (v *visit) ledger(l *Ledger) {
 	v.ahead(l)
 	v.validators(l)
 	v.Findings = append(v.Findings, l.Troubles...)
+}
+
+func processDown(l *Ledger, down Down) Finding {
+	f := Finding{
+		Kind: ProcessDown, Subject: down.Name, From: l.Name,
+		Problem: fmt.Sprintf("it does not serve at %s: %q", down.Address, down.Cause),
+		Next:    fmt.Sprintf("read its log; if it is down, start it with `ferry %s %s`", down.Role, down.Name),
+	}
+	if down.Hangs {
+		f.Problem += "; it hangs, or its machine is off or cut off"
+		f.Next += "; if it hangs, end it first"
+	}
+	return f
 }
 
 func (v *visit) route(r *Route) {
@@ -212,7 +222,7 @@ func (v *visit) route(r *Route) {
 		v.add(unregistered(r))
 	case r.Lag() > 0:
 		w := v.watch(waitKey{NeglectedRoute, r.String()}, r.Destination.Pending, v.leg(r.To)+slack)
-		if w.late {
+		if w.late && !v.blameRoot(r) {
 			v.add(routeFinding(NeglectedRoute, r,
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
 					r.Destination.Pending, w.waited), relayAdvice(r)+v.trustAdvice(r.From, r.To)))
@@ -229,16 +239,19 @@ func (v *visit) takesNothing(ledger, peer string) bool {
 		func(f Finding) bool { return f.Kind == ExpiredRoot && f.From == peer })
 }
 
+// roundTrip is the longest that a call waits for its receipt in health.
+func (v *visit) roundTrip(r *Route) time.Duration { return 2*v.leg(r.From) + v.leg(r.To) + slack }
+
 // unanswered judges a route to another member's ledger, of which only receipts can be seen.
 func (v *visit) unanswered(r *Route) {
-	patience := 2*v.leg(r.From) + v.leg(r.To) + slack
+	patience := v.roundTrip(r)
 	key := waitKey{UnansweredRoute, r.String()}
 	before, w := v.waits[key], v.watch(key, r.Source.Saved-r.Source.Unanswered(), patience)
 	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
 	if before != nil && before != w && v.snapshot.Taken.Sub(before.since) >= patience {
 		w.reported = true
 	}
-	if !w.late && !w.reported {
+	if !w.late && !w.reported || v.blameRoot(r) {
 		return
 	}
 	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", w.waited, r.Source.Unanswered())
@@ -270,8 +283,12 @@ func (v *visit) pair(e *PairEnd) {
 	w.head, w.round = e.Head(), e.Round
 	if w.late || w.reported || e.HeldFor() >= patience {
 		w.reported, v.Conclusive = true, conclusive
+		if e.Head() == w.progress {
+			e.HeldMS = max(e.HeldMS, w.waited.Milliseconds()) // A ledger that makes no block has no later time.
+		}
 		f := hold(e)
 		if e.Head() > w.progress {
+			f.waitedMS = 0
 			f.Problem += fmt.Sprintf("; for %v, one call after another has waited and been rolled back", w.waited)
 		}
 		v.add(f)

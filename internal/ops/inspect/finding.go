@@ -30,6 +30,12 @@ const (
 	StuckWorker       Kind = "stuck worker"
 	TroubledService   Kind = "troubled service"
 	UnansweredRoute   Kind = "unanswered route"
+	UnansweredPair    Kind = "unanswered pair"
+	RolledBackCalls   Kind = "rolled-back calls"
+	SlowWorker        Kind = "slow worker"
+	SlowCalls         Kind = "slow calls"
+	WrongRoot         Kind = "wrong trust root"
+	OutdatedGateway   Kind = "outdated gateway"
 	OverdueCalls      Kind = "overdue calls"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
@@ -55,8 +61,10 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
+	WrongRoot,
 	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
+	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, OutdatedGateway,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,
 }
@@ -72,6 +80,8 @@ type Finding struct {
 	Pair    Pair   `json:"pair,omitzero"`
 	Problem string `json:"problem"`
 	Next    string `json:"next"`
+	// waitedMS is set if it is only that a pair has waited so long for its service.
+	waitedMS int64
 }
 
 func routeFinding(kind Kind, r *Route, problem, next string) Finding {
@@ -197,6 +207,7 @@ func hold(e *PairEnd) Finding {
 		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry "+
 			"admin waive %s %d`", e.Pair.arguments(), e.Head())
 	case HoldWorker:
+		f.waitedMS = max(1, e.HeldMS)
 		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)
 		f.Next = fmt.Sprintf("start the worker of %s, or read its log; otherwise the call is rolled back at its "+
 			"deadline or the stall limit", e.Pair.To)

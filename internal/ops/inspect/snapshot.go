@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	tallyv1 "tidewater.example/ferry/api/ferry/tally/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/member"
@@ -67,6 +68,8 @@ type Ledger struct {
 	Troubles []Finding `json:"troubles,omitempty"`
 	// Validators is nil unless the ledger is replicated.
 	Validators *Validators `json:"validators,omitempty"`
+	// CoveredMS is for how long the node has counted whose word is in each Recent, up to an hour.
+	CoveredMS int64 `json:"covered_ms,omitempty"`
 	// pace is zero unless its admin has set one.
 	pace registry.Pace
 }
@@ -90,6 +93,8 @@ type Down struct {
 	Cause   string       `json:"cause"`
 	// Silent says that it gave no answer at all. The others run, and may only be waiting for such a one.
 	Silent bool `json:"silent,omitempty"`
+	// Hangs says that it is silent, and that its machine does not refuse the connection either.
+	Hangs bool `json:"hangs,omitempty"`
 }
 
 // Window is the use of one backpressure limit (R8).
@@ -111,6 +116,8 @@ type Route struct {
 	To          string            `json:"to"`
 	Source      *RouteSource      `json:"source"`
 	Destination *RouteDestination `json:"destination"`
+	// OtherRoot says that it stands still, and that its destination holds another trust root than its source uses.
+	OtherRoot bool `json:"other_root,omitempty"`
 }
 
 func (r *Route) String() string { return r.From + " -> " + r.To }
@@ -131,7 +138,8 @@ type RouteSource struct {
 	// Suspended says that the source's admin has stopped new calls both ways (R21).
 	Suspended bool `json:"suspended,omitempty"`
 	// Deferred counts the long calls that are pending.
-	Deferred uint64 `json:"deferred,omitempty"`
+	Deferred uint64  `json:"deferred,omitempty"`
+	Recent   *Recent `json:"recent,omitempty"`
 }
 
 // Unanswered counts the calls that wait for the destination. The others wait for the source's own handlers.
@@ -152,8 +160,9 @@ type RouteDestination struct {
 	// Frozen is why the destination has frozen the source (R15).
 	Frozen string `json:"frozen,omitempty"`
 	// Deferred counts the long calls that are pending.
-	Deferred uint64 `json:"deferred,omitempty"`
-	Overdue  uint64 `json:"overdue,omitempty"`
+	Deferred uint64  `json:"deferred,omitempty"`
+	Overdue  uint64  `json:"overdue,omitempty"`
+	Recent   *Recent `json:"recent,omitempty"`
 }
 
 // Lag is how many final segments no relay has delivered. It is zero unless both ends were read.
@@ -193,6 +202,7 @@ type reading struct {
 	routes *ledgerv1.RoutesResponse
 	survey *ledgerv1.SurveyResponse
 	held   *ledgerv1.HeldResponse
+	recent *tallyv1.RecentResponse
 	// relays are those connected to any of its nodes.
 	relays []string
 
@@ -236,6 +246,10 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	running.Wait()
 	s.Relays = relaysOf(in.network, readings)
 	s.merge(readings)
+	for _, r := range readings {
+		in.addRecent(s, r)
+	}
+	in.compareRoots(ctx, s)
 	if len(ledgers) == 0 {
 		s.dropRetired()
 	}
@@ -288,6 +302,8 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	}
 	err := requests.Wait()
 	r.noteStuck(answers)
+	r.noteRecent(answers)
+	r.noteOldGateways(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))
 	r.noteReports()
 	r.noteEndorsers()

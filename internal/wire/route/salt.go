@@ -55,6 +55,11 @@ func (s *Seed) SaltParent(parent []byte, position uint64) []byte {
 	return append(s.appendSalt(nil, saltOfParent, position), parent...)
 }
 
+// HashParent is the hash of SaltParent.
+func (s *Seed) HashParent(parent []byte, position uint64) Hash {
+	return sha256.Sum256(append(s.appendSalt(make([]byte, 0, 64), saltOfParent, position), parent...))
+}
+
 // Conceal makes a digest of the ledger's state fit for a statement.
 func (s *Seed) Conceal(digest Hash) Hash {
 	return sha256.Sum256(append(s.appendSalt(nil, saltOfDigest, 0), digest[:]...))

@@ -3,7 +3,7 @@
 import { byId, element, named, show } from "./dom.js";
 import { get, messageOf, pause, pollMs } from "./server.js";
 import { choose, chosen } from "./view.js";
-import { moment, pairName } from "./words.js";
+import { duration, moment, pairName } from "./words.js";
 
 const input = /** @type {HTMLInputElement} */ (byId("key"));
 
@@ -18,6 +18,7 @@ function timeline({ service, call, steps = [], waits_for, next }) {
     Call: call.pair && call.index ? `${pairName(call.pair)}, index ${call.index}` : service,
     Outcome: [call.verdict, call.reason].filter(Boolean).join(": ") || (call.index ? "not known yet" : call.stage),
     [call.verdict === "executed" ? "Result" : "Refusal"]: result,
+    Token: call.token,
     Handler: call.waived && "waived: it never ran for this outcome",
     Cancel: call.cancel_sent && "sent",
     Saved: call.saved && moment(call.saved),
@@ -27,9 +28,10 @@ function timeline({ service, call, steps = [], waits_for, next }) {
   // Each value has a block to itself, so no mark of direction in an app's text can reach another.
   const rows = facts.flatMap(([name, value]) => (value ? [named(name, element("div", "", element("dt", "quiet", name), element("dd", "", value)))] : []));
   const undoneFrom = call.verdict === "rolled back" ? steps.findIndex((step) => step.name === "decided") : steps.length;
-  const marks = steps.map(({ name, ledger, state }, at) => {
+  const marks = steps.map(({ name, ledger, state, time }, at) => {
     const undone = state === "done" && at >= undoneFrom;
-    return element("li", undone ? "done undone" : state, name, element("p", "quiet", ledger), element("p", "quiet", undone ? "rolled back" : state));
+    const after = time && call.saved ? [element("p", "", `at ${duration(Date.parse(time) - Date.parse(call.saved))}`)] : [];
+    return element("li", undone ? "done undone" : state, name, element("p", "quiet", ledger), element("p", "quiet", undone ? "rolled back" : state), ...after);
   });
   const made = named(`${service} ${call.key}`, element("div", "", element("dl", "facts", ...rows), element("ol", "steps", ...marks)));
   if (waits_for) made.append(element("p", "ticks", `Waits for ${waits_for}`), element("p", "quiet", `Next: ${next}`));

@@ -2,16 +2,21 @@
 
 /**
  * @typedef {{from: string, to: string, lane?: number}} Pair
- * @typedef {{name: string, own: boolean, unreachable?: string, held_pairs: number}} Ledger
+ * @typedef {{name: string, own: boolean, unreachable?: string, held_pairs: number, covered_ms?: number}} Ledger
  * @typedef {{from: string, to: string, rate?: number, lag?: number, open?: number, carrier?: string, problem?: string}} Route
  * @typedef {{name: string, reaches?: string[], misses?: string[]}} Relay
- * @typedef {{kind: string, subject: string, problem: string, next: string}} Finding
+ * @typedef {{kind: string, subject: string, from: string, to?: string, problem: string, next: string}} Finding
  * @typedef {{pair: Pair, at_source: boolean, callback: number, inbound: number, received: number, hold: string, held_ms?: number}} Held
+ * @typedef {{calls: number, rolled_back: number, reasons?: Record<string, number>, timed: number, late: number, median_ms: number, p99_ms: number,
+ *   longest_ms: number, split?: {there_ms: number, back_ms: number}}} Ended
+ * @typedef {{callee: string, minute: Ended, streak?: number, reason?: string, text?: string | {base64: string}}} Flow
+ * @typedef {{from: string, to: string, at_source: boolean, target_ms: number, hour: Ended, worker?: Ended, minutes: string, callees: Flow[],
+ *   more_callees?: number, problem?: string}} Calls
  * @typedef {{network: string, taken: string, ledgers: Ledger[], stopped: Record<string, string>, routes: Route[], relays: Relay[],
- *   findings: Finding[], problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
+ *   calls: Calls[], findings: Finding[], more: Record<string, number>, problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
  * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: string | {base64: string},
- *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean}} Call
- * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string}[], waits_for?: string, next?: string}} Trace
+ *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean, token?: string}} Call
+ * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string, time?: string}[], waits_for?: string, next?: string}} Trace
  * @typedef {"rate" | "lag" | "open"} Measure
  */
 
@@ -19,6 +24,8 @@ export const units = { rate: "calls a second", lag: "segments not delivered", op
 
 /** @param {number} value */
 export const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+/** @param {number} ms */
+export const duration = (ms) => (Math.abs(ms) < 1000 ? `${ms} ms` : Math.abs(ms) < 120_000 ? `${number(ms / 1000)} s` : `${number(ms / 60_000)} min`);
 /** @param {Pair} pair */
 export const pairName = (pair) => `${pair.from} → ${pair.to}${pair.lane ? `, lane ${pair.lane}` : ""}`;
 /** @param {string} time */
