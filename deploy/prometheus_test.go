@@ -52,8 +52,9 @@ func scrape(t *testing.T, o *testnet.Operator) string {
 	o.Must(err)
 	o.Must(server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
+	listening := regexp.MustCompile(`"Listening on" .*address=(\S+)`)
 	for lines := bufio.NewScanner(log); lines.Scan(); {
-		if found := regexp.MustCompile(`"Listening on" .*address=(\S+)`).FindStringSubmatch(lines.Text()); found != nil {
+		if found := listening.FindStringSubmatch(lines.Text()); found != nil {
 			go func() { _, _ = io.Copy(io.Discard, log) }()
 			return found[1]
 		}

@@ -68,7 +68,7 @@ func TestPeerAddAndTrust(t *testing.T) {
 	o.Expect("admin peer trust port bank", 2, "--validators")
 	o.Expect(trust("customs"), 0, "final at height")
 	o.Expect("call bank/echo port/echo --key second --detach", 0)
-	diagnoses(o, "neglected route: bank -> port")
+	diagnoses(o, "wrong trust root: bank -> port")
 	o.Expect(trust("bank"), 0, "final at height")
 	o.Eventually("trace second", "verdict executed")
 }

@@ -30,6 +30,7 @@ func checkRoles(s *session) {
 		if connect.CodeOf(evidence) == connect.CodeNotFound {
 			evidence = nil // the caller got as far as hearing that nobody is frozen
 		}
+		_, _, adminLog := c.AdminLog(s.ctx, 1, 1)
 		return map[string]error{
 			"Evidence":  evidence,
 			"Carry":     errorOf(stream.Receive()),
@@ -47,12 +48,18 @@ func checkRoles(s *session) {
 			"Routes":   errorOf(c.Routes(s.ctx, &ledgerv1.RoutesRequest{})),
 			"Inbox":    errorOf(c.Inbox(s.ctx, &ledgerv1.InboxRequest{})),
 			"Registry": errorOf(c.Registry(s.ctx, &ledgerv1.RegistryRequest{})),
+			"AdminLog": adminLog,
 			"Query":    errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}
 	forRelays := strings.Fields("Carry ReadRoute Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence Pending")
+		"Query Evidence Pending AdminLog")
+	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending AdminLog")
+	reader := identity.NewKey()
+	s.change(registry.Change{SetKey: &registry.NamedKey{
+		Name: s.name, Key: registry.Key(identity.Public(reader)), Role: registry.RoleReader,
+	}})
 	for _, caller := range []struct {
 		name    string
 		client  *ledger.Client
@@ -62,6 +69,7 @@ func checkRoles(s *session) {
 		{"a relay", s.relay, forRelays, connect.CodePermissionDenied},
 		{"a gateway", s.gateway, forMembers, connect.CodePermissionDenied},
 		{"the admin", s.admin, forMembers, connect.CodePermissionDenied},
+		{"a reader", s.dial(reader), forReaders, connect.CodePermissionDenied},
 		{"an unregistered key", s.dial(identity.NewKey()), nil, connect.CodePermissionDenied},
 		{"no key", s.dial(nil), nil, connect.CodeUnauthenticated},
 	} {
