@@ -145,6 +145,9 @@ func (b *Block) waive(w *registry.Waiver) error {
 	switch {
 	case b.waivePending(p, w.Index):
 	case w.Index <= p.done || w.Index > p.received:
+		if b.waiveLeg(b.pair(r, false, p.name), w.Index) {
+			break
+		}
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
 	default:

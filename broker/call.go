@@ -10,11 +10,11 @@ import (
 
 // callRecord is the source's record of an open call. The payload is only on the route.
 type callRecord struct {
-	key                 string
-	digest              route.Hash
-	size, savedHeight   uint64
-	savedMs, deadlineMs int64
-	cancelSent, long    bool
+	key                   string
+	digest                route.Hash
+	size, savedHeight     uint64
+	savedMs, deadlineMs   int64
+	cancelSent, long, leg bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64
 	// parent is as in event.Outcome.
@@ -38,8 +38,11 @@ const (
 	packedBits = iota
 )
 
-// longBit is added to the size of a long call.
-const longBit = 4 * limit.PayloadBytes
+// These are added to the size of a long call, and of one that is a leg.
+const (
+	longBit = 4 * limit.PayloadBytes
+	legBit  = 2 * longBit
+)
 
 // storedCall is for decodeCall. It is nil for a call that is done, unless that settled under rules version 1.
 func (s *state) storedCall(p *pair, index uint64) []byte {
@@ -68,7 +71,7 @@ func decodeCall(stored []byte) callRecord {
 	r := codec.NewReader(record)
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
 	c.deadlineMs, c.position, c.followed = c.savedMs+r.Int(), position, len(rest) > 0
-	c.size, c.long = c.size&^longBit, c.size&longBit != 0
+	c.size, c.long, c.leg = c.size&^(longBit|legBit), c.size&longBit != 0, c.size&legBit != 0
 	// Under rules version 1 this number was cancelSentBit alone.
 	packed := r.Uint()
 	c.ahead, c.cancelSent = packed>>packedBits, packed&cancelSentBit != 0
@@ -97,6 +100,9 @@ func (c *callRecord) append(out []byte) []byte {
 	size := c.size
 	if c.long {
 		size |= longBit
+	}
+	if c.leg {
+		size |= legBit
 	}
 	out = codec.AppendUints(out, size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits

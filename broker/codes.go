@@ -30,7 +30,12 @@ const (
 	codeOlderRules      = "older_rules"
 	codeTooManyTimers   = "too_many_timers"
 	codePeerClosed      = "peer_closed"
+
+	codeNoDeals  = "no_deals"
+	codeDisowned = "disowned"
 )
+
+var errNoDeals = errors.New(codeNoDeals)
 
 // sendError is what a handler hears when its call is refused.
 func sendError(refusal event.Result) error {

@@ -17,6 +17,9 @@ type ruling struct {
 	reason contract.Reason
 	// result is the receipt's body, or the text of a hold.
 	result []byte
+	// leg is set for one that reached its service. prepared tells one that is Pending from one that was deferred.
+	leg      *route.LegBody
+	prepared bool
 }
 
 // decide writes the one verdict for the pair's next index, or holds the pair (R3). See journal/who-decides.md.
@@ -46,13 +49,19 @@ func (b *Block) decide(p *pair) bool {
 		if verdict.Result = ruled.result; b.settings.versions.Rules < txn.WorkRules || service.admits(p) {
 			verdict.Payload = call.Body
 		}
+		if call.Leg {
+			verdict.Payload = nil
+		}
+		if ruled.leg != nil {
+			verdict.Payload = ruled.leg.Payload
+		}
 		b.produced += len(verdict.Payload)
 	}
 	if service == nil || service.isWorker() {
 		b.noteVerdict(p, &call, service, &m, ruled.reason)
 	}
 	if ruled.reason == contract.Pending {
-		b.keepDeferred(p, &call)
+		verdict.Deal = b.keepDeferred(p, &call, &ruled)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	b.emit(&outgoing{
@@ -73,7 +82,7 @@ func (b *Block) decide(p *pair) bool {
 // awaitsAck reports whether the pair's or its route's unacked results are over the window (R8).
 func (p *pair) awaitsAck() bool {
 	terms := &p.routes.peer.Accept
-	return p.window().resultBytes > terms.PairBytes || p.routes.inbound.resultBytes > terms.RouteBytes
+	return p.window().resultBytes > terms.PairBytes || p.routes.owesResults()
 }
 
 // waited is how long the pair's head has been not ready.
@@ -98,18 +107,27 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 		return ruling{reason: contract.UnknownService}
 	case !service.admits(p):
 		return ruling{reason: contract.NotAllowed}
+	case call.Leg:
+		return b.ruleOnLeg(p, call, service, m)
 	case service.isWorker():
 		return b.ruleByVote(p, call, m)
 	case service.handlers.Execute == nil:
 		return ruling{reason: contract.Refused, result: []byte(codeNoHandler)}
 	}
+	return b.execute(p, call, "Execute", service.handlers.Execute)
+}
 
+// execute runs the handler that decides a call.
+func (b *Block) execute(
+	p *pair, call *route.Message, name string, handler func(contract.Context, contract.Call) ([]byte, error),
+) ruling {
 	var result []byte
 	oversized := false
-	h := b.open(service.Name, true)
+	h := b.open(p.name.To, true)
+	h.running = name
 	h.index, h.callBytes, h.mayDefer = call.Index, uint64(len(call.Body)), b.mayDefer(p, call)
 	failed := h.run(func() (err error) {
-		result, err = service.handlers.Execute(h, contract.Call{
+		result, err = handler(h, contract.Call{
 			Pair: b.addresses(p), Index: call.Index, Payload: h.lend(call.Body),
 			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p), Long: call.Long,
 		})

@@ -25,7 +25,11 @@ type deferred struct {
 	// A call can be cancelled once. cancelDue says that the appointment is for that.
 	cancelled, cancelDue bool
 	overdue              bool
+	// deal is set for a leg, whose appointments are for wakeLeg.
+	deal route.Hash
 }
+
+func (d *deferred) isLeg() bool { return d.deal != route.Hash{} }
 
 func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 	stored := s.reader.Get(s.keys.numbered(tagDeferred, p.id, index))
@@ -33,7 +37,8 @@ func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 		return d, false
 	}
 	r := codec.NewReader(stored)
-	d = deferred{r.Uint(), r.Int(), slot{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Bool()}
+	d = deferred{r.Uint(), r.Int(), slot{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Bool(), route.Hash{}}
+	copy(d.deal[:], r.Rest())
 	mustDecode("deferred call", r.Done())
 	return d, true
 }
@@ -41,6 +46,9 @@ func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
 	out := codec.AppendUints(b.value[:0], d.number, uint64(d.deadlineMs), d.appointment.second, d.appointment.position)
 	out = codec.AppendBool(codec.AppendBool(codec.AppendBool(out, d.cancelled), d.cancelDue), d.overdue)
+	if d.isLeg() {
+		out = append(out, d.deal[:]...)
+	}
 	b.set(b.keys.numbered(tagDeferred, p.id, index), out)
 }
 
@@ -62,13 +70,19 @@ func (b *Block) mayDefer(p *pair, call *route.Message) bool {
 	return call.Long && b.longTally(p.routes.id).deferred < routeLongWindows*p.routes.peer.Accept.RouteCalls
 }
 
-// keepDeferred follows the verdict Pending. No honest source's deadline is as far off as a timer may be.
-func (b *Block) keepDeferred(p *pair, call *route.Message) {
+// keepDeferred follows the verdict Pending, and returns the ID of a leg's deal.
+func (b *Block) keepDeferred(p *pair, call *route.Message, ruled *ruling) (deal []byte) {
+	// No honest source's deadline is as far off as a timer may be.
 	d := deferred{deadlineMs: min(call.DeadlineMs, b.clockMs+longestDelayMs)}
 	d.number = b.enrol(p, call.Index, b.inBlockTime(d.deadlineMs))
 	b.noteForWorker(p)
-	b.abandonAt(p, call.Index, &d, b.inBlockTime(d.deadlineMs)+1)
 	b.editLongTally(p.routes.id, func(t *longTally) { t.deferred++ })
+	if call.Leg {
+		b.keepLeg(p, call, ruled, &d)
+		return d.deal[:]
+	}
+	b.abandonAt(p, call.Index, &d, b.inBlockTime(d.deadlineMs)+1)
+	return nil
 }
 
 // noteForWorker follows either verdict, since a worker must apply both. The caller touches the pair.
@@ -82,7 +96,9 @@ func (b *Block) noteForWorker(p *pair) {
 
 // cancelDeferred takes a cancel for a call that has had its turn.
 func (b *Block) cancelDeferred(p *pair, index uint64) {
-	if d, found := b.deferred(p, index); found && !d.cancelled {
+	if d, found := b.deferred(p, index); d.isLeg() {
+		b.takeAbort(b.leg(d.deal))
+	} else if found && !d.cancelled {
 		b.dropAppointment(p, &d)
 		d.cancelled, d.cancelDue = true, true
 		b.abandonAt(p, index, &d, b.nowMs-b.nowMs%1000)
@@ -99,6 +115,10 @@ func (b *Block) abandon(index uint64, p *pair) {
 	due := d.cancelDue || expired // Otherwise the clock has fallen (R24).
 	d.appointment, d.cancelDue = slot{}, false
 	b.setDeferred(p, index, &d)
+	if d.isLeg() {
+		b.wakeLeg(p, index, &d)
+		return
+	}
 	agreed := due && b.runAbandon(p, index, reason)
 	switch _, open := b.deferred(p, index); {
 	case !open: // The handler has completed it.
@@ -107,8 +127,14 @@ func (b *Block) abandon(index uint64, p *pair) {
 	case !expired:
 		b.abandonAt(p, index, &d, b.inBlockTime(d.deadlineMs)+1)
 	default:
+		b.markOverdue(p, index, &d)
+	}
+}
+
+func (b *Block) markOverdue(p *pair, index uint64, d *deferred) {
+	if !d.overdue {
 		d.overdue = true
-		b.setDeferred(p, index, &d)
+		b.setDeferred(p, index, d)
 		b.editLongTally(p.routes.id, func(t *longTally) { t.overdue++ })
 	}
 }
@@ -146,8 +172,13 @@ func (b *Block) endDeferred(e *ending) {
 	})
 
 	verdict := event.Verdict{Place: p.place(e.index), Reason: e.reason, WasPending: true}
+	var payload []byte
+	if d.isLeg() {
+		verdict.Deal, payload = d.deal[:], b.dropLeg(p, d.deal)
+	}
 	if b.service(p.name.To).isWorker() {
-		verdict.Result = e.result
+		verdict.Payload, verdict.Result = payload, e.result
+		b.produced += len(payload)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	message := route.Message{Kind: route.Ending, Pair: p.name, Index: e.index, Reason: e.reason, Body: e.result}
@@ -156,16 +187,27 @@ func (b *Block) endDeferred(e *ending) {
 	b.produced += len(e.result)
 }
 
+// takeCompletion ends a call, unless it prepares a leg.
+func (b *Block) takeCompletion(e *ending) {
+	l := b.legAt(e.pair, e.index)
+	if l == nil || e.reason != contract.Executed {
+		b.endDeferred(e)
+		return
+	}
+	b.consent(l)
+	b.rewake(l)
+}
+
 // mayEnd returns the refusal of a completion, if there is one.
 func (b *Block) mayEnd(e *ending) (refusal event.Result) {
-	r := e.pair.routes
+	r, l := e.pair.routes, b.legAt(e.pair, e.index)
 	switch _, found := b.deferred(e.pair, e.index); {
-	case !found:
+	case !found || l != nil && (l.stage != deferring || !l.open()):
 		return refuse(event.TooLate, "call %d is not pending", e.index)
 	case uint64(len(e.result)) > r.peer.Send.PayloadBytes:
 		return refuse(event.TooLarge, "the result is %d bytes, and %s takes %d at most", len(e.result), r.peer.Name,
 			r.peer.Send.PayloadBytes)
-	case r.inbound.resultBytes > r.peer.Accept.RouteBytes:
+	case r.owesResults():
 		refusal = refuse(event.Full, "%s has yet to ack a full window of results", r.peer.Name)
 		refusal.RetryAfter = b.retryAfter()
 	}
@@ -200,7 +242,7 @@ func (b *Block) complete(op *txn.Op) event.Result {
 	if refusal := b.mayEnd(e); refusal.Code.Refusal() {
 		return refusal
 	}
-	b.endDeferred(e)
+	b.takeCompletion(e)
 	return event.Result{Code: event.Done}
 }
 

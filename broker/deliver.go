@@ -45,16 +45,16 @@ type arrival struct {
 	// call is the record of the call that a receipt answers, which cannot change once that has arrived.
 	call []byte
 	// next is the position of the pair's next arrival.
-	next   uint32
-	kind   route.Kind
-	reason contract.Reason
-	long   bool
+	next      uint32
+	kind      route.Kind
+	reason    contract.Reason
+	long, leg bool
 }
 
 func (a *arrival) message() route.Message {
 	return route.Message{
 		Kind: a.kind, Pair: a.pair.name, Index: a.index, DeadlineMs: a.deadlineMs, Reason: a.reason, Body: a.body,
-		Long: a.long,
+		Long: a.long, Leg: a.leg,
 	}
 }
 
@@ -206,14 +206,14 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 			err = b.vetBacklog(m.Body)
 		case route.Load:
 			err = b.vetLoad(m.Body)
-		case route.Call, route.Receipt, route.Cancel, route.Ending:
-			if m.OfLongCall() && !b.settings.reads().Has(route.ReadsLong) {
+		case route.Call, route.Receipt, route.Cancel, route.Ending, route.Word:
+			if needs := m.Needs(); needs != 0 && !b.settings.reads().Has(needs) {
 				return codec.ErrMalformed
 			}
 			p = b.wishPair(p, m.Kind == route.Receipt || m.Kind == route.Ending, r.peer.Name, m.Pair)
 			b.arrivals = append(b.arrivals, arrival{
 				pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body,
-				long: m.Long,
+				long: m.Long, leg: m.Leg,
 			})
 		}
 		if err != nil {
@@ -240,6 +240,9 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	t, size := in.trial(p), uint64(len(message.body))
 	problem, kind := "", errOrder
 	switch {
+	case message.kind == route.Word:
+		_, err := route.DecodeDealWord(message.body)
+		return err
 	case size > terms.PayloadBytes:
 		problem, kind = "is over the size in the terms", errTerms
 	case message.kind == route.Ending: // One for a call that is not pending has no effect.
@@ -308,10 +311,13 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		}
 		return
 	case route.Ending:
-		if !b.takeEnding(message) {
-			return
-		}
-		p = message.pair
+		r.tookEnding = true
+		b.takeEnding(message)
+		return
+	case route.Word:
+		r.tookEnding = true
+		b.takeWord(r, message.body)
+		return
 	case route.Call:
 		for _, window := range [2]*usage{&p.usage, &r.inbound} {
 			window.calls, window.bytes = window.calls+1, window.bytes+size
@@ -322,19 +328,28 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		message.call = b.storedCall(p, message.index)
 		call, windows := decodeCall(message.call), b.windows(p)
 		b.timeReceipt(p, &call, message.reason)
-		if message.reason == contract.Pending {
+		if message.reason == contract.Pending && !call.leg {
 			b.notePending(message, &call)
 		}
 		b.noteReceipt(p, message.reason)
+		if call.leg && message.reason != contract.Pending {
+			b.takeLegsEnd(message)
+			message.reason = contract.Pending
+		}
 		b.wakeWaitlist(r)
 		for _, window := range windows {
 			*window = usage{window.calls - 1, window.bytes - call.size, window.outcomes + 1, window.resultBytes + size}
 		}
 	}
+	b.expect(p)
+	b.enqueue(p, position)
+}
+
+// expect comes before a message joins a pair's inbox.
+func (b *Block) expect(p *pair) {
 	if p.done == p.received {
 		b.makeReady(p)
 	}
-	b.enqueue(p, position)
 	b.agenda.backlog++
 	if p.held() {
 		b.agenda.blocked++

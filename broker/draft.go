@@ -46,7 +46,7 @@ type openSegment struct {
 
 	size, calls, load  uint64
 	rotation, greeting bool
-	// endedBytes is the size of the results in its endings, of which it has some if ends is set.
+	// endedBytes is the size of its words and of its endings' results, of which it has some if ends is set.
 	endedBytes uint64
 	ends       bool
 }
@@ -82,7 +82,7 @@ func (d *draft) add(o *outgoing) {
 		s.calls, s.load, d.load = s.calls+1, s.load+load, d.load+load
 	case route.Receipt:
 		s.receipts = append(s.receipts, pairRelease{o.pair, release{1, o.callBytes, uint64(len(o.message.Body))}})
-	case route.Ending:
+	case route.Ending, route.Word:
 		s.endedBytes, s.ends = s.endedBytes+uint64(len(o.message.Body)), true
 	case route.Rotation:
 		s.rotation = true

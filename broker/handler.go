@@ -33,9 +33,9 @@ type handlerContext struct {
 	service string
 	// queued is set when the run is queued work and not part of a transaction.
 	queued bool
-	// stepping is the pair whose head the queued work is for, and settling the name of its handler at a source.
+	// stepping is the pair whose head the queued work is for, and running the name of its handler.
 	stepping *pair
-	settling string
+	running  string
 	// index is that of the call which the queued work is for.
 	index uint64
 	// aside names a run that is for no pair's head and no app's call. Its calls have asideParent.
@@ -170,7 +170,7 @@ func (h *handlerContext) commit() {
 		b.save(&h.sends[i])
 	}
 	for _, e := range h.endings {
-		b.endDeferred(e)
+		b.takeCompletion(e)
 		b.stats.Steps++
 	}
 	for i := range h.timers {
@@ -257,12 +257,18 @@ func (h *handlerContext) charge(size int) {
 }
 
 func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
-	if len(h.sends)+len(h.endings) >= MaxSends {
+	if len(h.sends)+len(h.endings)+max(1, len(request.Legs)) > MaxSends {
 		return contract.Call{}, errors.New(codeTooManySends)
 	}
 	op := txn.Op{
 		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
 		Timeout: request.Timeout, Body: bytes.Clone(request.Payload), Long: request.Long,
+	}
+	if len(request.Legs) > 0 {
+		if request.To != (contract.Address{}) || request.Lane != 0 || len(request.Payload) > 0 {
+			return contract.Call{}, errors.New(codeInvalidRequest)
+		}
+		op.SetLegs(request.Legs)
 	}
 	if len(op.Body) > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
@@ -279,7 +285,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	var busy bool
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
-		call, refusal = h.reserve(&op, t)
+		call, refusal = h.reserveAny(&op, t)
 		busy = refusal.Code == event.Full && h.mustNotWait(t.pair)
 	})
 	if busy {

@@ -22,7 +22,7 @@ func (s *settings) reads() route.Features {
 	if s.versions.Rules < greetingRules {
 		return 0
 	}
-	return route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong
+	return route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
 }
 
 // acquaintance is what two peers have told each other.

@@ -55,6 +55,9 @@ const (
 	tagRoster      = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
 	tagLateSettled = 'y' // pair, page: the blocks in which calls that were deferred settled
 	tagSecondsHeap = 'z' // service, position: a second in which it has appointments
+	tagDeal        = '4' // deal: the source's record, until its outcome
+	tagLeg         = '5' // deal: a destination's record, until its leg has ended
+	tagLegPayload  = '6' // deal: that leg's payload
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

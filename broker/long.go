@@ -35,12 +35,16 @@ type longTally struct {
 	askedMs int64
 	// endedIn is the route's last segment with an ending.
 	endedIn uint64
+	// legBytes is the size of the peer's legs that are pending here. inDoubt counts legs either way.
+	legBytes, inDoubt uint64
+	// No deal with a leg on the peer is prepared here unless its deadline is later than disownedMs (D5).
+	disownedMs int64
 }
 
 func (s *state) longTally(owner []byte) (t longTally) {
 	if stored := s.reader.Get(s.keys.plain(tagLongTally, owner)); stored != nil {
 		r := codec.NewReader(stored)
-		t = longTally{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Uint()}
+		t = longTally{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Int()}
 		mustDecode("long calls", r.Done())
 	}
 	return t
@@ -53,7 +57,8 @@ func (b *Block) editLongTally(owner []byte, edit func(*longTally)) {
 		b.store.Delete(key)
 	} else {
 		out := codec.AppendUints(b.value[:0], t.open, t.pending, t.deferred, t.overdue)
-		b.set(key, codec.AppendUints(out, t.first, uint64(t.askedMs), t.endedIn))
+		out = codec.AppendUints(out, t.first, uint64(t.askedMs), t.endedIn)
+		b.set(key, codec.AppendUints(out, t.legBytes, t.inDoubt, uint64(t.disownedMs)))
 	}
 }
 
@@ -79,14 +84,18 @@ func (b *Block) closeLong(p *pair) {
 }
 
 // refuseLong returns the refusal of a long call on a pair, if there is one. All of the run's calls count as long.
-func (h *handlerContext) refuseLong(p *pair) (refusal event.Result) {
+func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) {
 	b, r := h.block, p.routes
+	needs, kind := route.ReadsLong, "long calls"
+	if op.Deal {
+		needs, kind = route.ReadsDeals, "deals"
+	}
 	most, unsaved := r.peer.Send.RouteCalls, uint64(len(h.sends))
 	switch {
 	case b.settings.versions.Rules < txn.LongRules:
-		return refuse(event.Unsupported, "a long call needs rules %d", txn.LongRules)
-	case !r.told.reads.Has(route.ReadsLong):
-		return b.askForLong(r)
+		return refuse(event.Unsupported, "%s need rules %d", kind, txn.LongRules)
+	case !b.knows(r, needs):
+		return b.refuseStranger(r, kind)
 	case b.longTally(p.calleeID()).open+unsaved >= most || b.longTally(r.id).open+unsaved >= routeLongWindows*most:
 		refusal = refuse(event.Full, "%s/%s is at its limit of %d open long calls, or the route at %d", r.peer.Name,
 			p.name.To, most, routeLongWindows*most)
@@ -95,18 +104,22 @@ func (h *handlerContext) refuseLong(p *pair) (refusal event.Result) {
 	return refusal
 }
 
-// askForLong greets again from time to time, since a peer under rules 4 forgets a greeting.
-func (b *Block) askForLong(r *peerRoutes) event.Result {
-	askedMs := b.longTally(r.id).askedMs
-	if r.told.reads == 0 && b.nowMs >= askedMs+askEvery.Milliseconds() {
-		askedMs, r.told.greeted, r.told.hasNews, r.dirty = b.nowMs, false, true, true
-		b.editLongTally(r.id, func(t *longTally) { t.askedMs = askedMs })
+// knows reports whether a peer has named a feature. It greets a stranger again from time to time, since a peer under
+// rules 4 forgets a greeting.
+func (b *Block) knows(r *peerRoutes, feature route.Features) bool {
+	if r.told.reads == 0 && b.settings.reads() != 0 && b.nowMs >= b.longTally(r.id).askedMs+askEvery.Milliseconds() {
+		r.told.greeted, r.told.hasNews, r.dirty = false, true, true
+		b.editLongTally(r.id, func(t *longTally) { t.askedMs = b.nowMs })
 	}
-	if b.nowMs < askedMs+askPatience.Milliseconds() {
-		refusal := refuse(event.Unsupported, "%s is being asked whether it takes long calls", r.peer.Name)
+	return r.told.reads.Has(feature)
+}
+
+func (b *Block) refuseStranger(r *peerRoutes, kind string) event.Result {
+	if b.nowMs < b.longTally(r.id).askedMs+askPatience.Milliseconds() {
+		refusal := refuse(event.Unsupported, "%s is being asked whether it takes %s", r.peer.Name, kind)
 		refusal.RetryAfter = b.retryAfter()
 		return refusal
 	}
-	return refuse(event.Unsupported, "%s has not said that it takes long calls: it is out of reach, or needs rules %d",
-		r.peer.Name, txn.LongRules)
+	return refuse(event.Unsupported, "%s has not said that it takes %s: it is out of reach, or needs rules %d",
+		r.peer.Name, kind, txn.LongRules)
 }

@@ -6,6 +6,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -18,7 +19,9 @@ type pendingCall struct {
 	reason contract.Reason
 	waived bool
 	result []byte
-	call   callRecord
+	// deal is set for a leg.
+	deal route.Hash
+	call callRecord
 }
 
 func (s *state) pendingCall(p *pair, index uint64) (c pendingCall, found bool) {
@@ -27,13 +30,20 @@ func (s *state) pendingCall(p *pair, index uint64) (c pendingCall, found bool) {
 		return c, false
 	}
 	r := codec.NewReader(stored)
-	c = pendingCall{contract.Reason(r.Byte()), r.Bool(), r.Bytes(), decodeCall(r.Rest())}
+	c = pendingCall{reason: contract.Reason(r.Byte()), waived: r.Bool(), result: r.Bytes()}
+	copy(c.deal[:], r.Bytes())
+	c.call = decodeCall(r.Rest())
 	mustDecode("pending call", r.Done())
 	return c, true
 }
 
 func (b *Block) setPendingCall(p *pair, index uint64, c *pendingCall) {
 	out := codec.AppendBytes(codec.AppendBool(append(b.value[:0], byte(c.reason)), c.waived), c.result)
+	var deal []byte
+	if c.call.leg {
+		deal = c.deal[:]
+	}
+	out = codec.AppendBytes(out, deal)
 	b.set(b.keys.numbered(tagPending, p.id, index), c.call.append(out))
 }
 
@@ -55,36 +65,49 @@ func (b *Block) notePending(receipt *arrival, call *callRecord) {
 		receipt.reason = contract.Failed
 		return
 	}
-	p := receipt.pair
-	b.setPendingCall(p, receipt.index, &pendingCall{call: *call, reason: contract.Pending})
+	b.addPending(receipt.pair, receipt.index, &pendingCall{call: *call, reason: contract.Pending})
+}
+
+func (b *Block) addPending(p *pair, index uint64, c *pendingCall) {
+	b.setPendingCall(p, index, c)
 	b.editLongTally(p.routes.id, func(t *longTally) { t.pending++ })
 	b.editLongTally(p.longID(), func(t *longTally) {
-		if t.pending++; t.pending == 1 {
-			t.first = receipt.index
+		if t.pending++; t.pending == 1 || index < t.first {
+			t.first = index
 		}
 	})
 }
 
-// takeEnding makes an ending into its late twin's next receipt, whose body is the call's index. It reports false for a
-// call that is not pending, since its first verdict stands.
-func (b *Block) takeEnding(message *arrival) bool {
+// takeEnding passes over one for a call that is not pending, since its first verdict stands.
+func (b *Block) takeEnding(message *arrival) {
 	p, index := message.pair, message.index
-	c, _ := b.pendingCall(p, index)
-	if c.reason != contract.Pending {
-		return false
+	switch c, _ := b.pendingCall(p, index); {
+	case c.call.leg:
+		b.takeLegsEnd(message)
+	case c.reason == contract.Pending:
+		c.reason, c.result = message.reason, message.body
+		b.countEnded(p)
+		b.queueLate(p, index, &c)
 	}
-	c.reason, c.result = message.reason, message.body
-	b.setPendingCall(p, index, &c)
+}
+
+func (b *Block) countEnded(p *pair) {
 	b.editLongTally(p.routes.id, func(t *longTally) { t.pending-- })
 	b.editLongTally(p.longID(), func(t *longTally) {
 		if t.pending--; t.pending == 0 {
 			t.first = 0
 		}
 	})
+}
+
+// queueLate writes a call that has its last verdict, and gives its late twin a receipt whose body is the call's index.
+func (b *Block) queueLate(p *pair, index uint64, c *pendingCall) {
+	b.setPendingCall(p, index, c)
 	twin := b.lateTwin(p)
-	*message = arrival{pair: twin, kind: route.Receipt, index: twin.received + 1, body: codec.AppendUints(nil, index)}
-	p.routes.tookEnding = true
-	return true
+	b.expect(twin)
+	twin.received++
+	receipt := route.Message{Kind: route.Receipt, Pair: p.name, Index: twin.received, Body: codec.AppendUints(nil, index)}
+	b.set(b.keys.numbered(tagInbox, twin.id, twin.received), receipt.AppendTo(b.value[:0]))
 }
 
 func indexIn(lateReceipt *route.Message) uint64 {
@@ -97,19 +120,34 @@ func (b *Block) settleLate(twin *pair) bool {
 	head, _ := b.head(twin)
 	p, index := twin.early, indexIn(&head)
 	c, _ := b.pendingCall(p, index)
-	if !b.apply(twin, &route.Message{Index: index, Reason: c.reason, Body: c.result}, &c.call, c.waived) {
+	var d *deal
+	var heard *event.Deal
+	if c.call.leg {
+		d = b.deal(c.deal)
+		heard = &d.Deal
+	}
+	if !b.apply(twin, &route.Message{Index: index, Reason: c.reason, Body: c.result}, &c.call, c.waived, heard) {
 		return false
 	}
-	b.store.Delete(b.keys.numbered(tagPending, p.id, index))
-	b.logLate(p, index)
+	if b.dropPending(p, index); d != nil {
+		b.dropDeal(d)
+	}
 	b.releaseKey(p, index, &c.call)
 	b.finish(twin, c.reason, false)
 	return true
 }
 
+func (b *Block) dropPending(p *pair, index uint64) {
+	b.store.Delete(b.keys.numbered(tagPending, p.id, index))
+	b.logLate(p, index)
+}
+
 // cancelPending reports whether the call is pending, and if so sends its one cancel.
 func (b *Block) cancelPending(p *pair, index uint64) bool {
 	c, _ := b.pendingCall(p, index)
+	if c.call.leg {
+		return c.call.cancelSent || b.cancelDeal(b.deal(c.deal))
+	}
 	if c.reason == contract.Pending && !c.call.cancelSent {
 		c.call.cancelSent = true
 		b.setPendingCall(p, index, &c)
@@ -130,7 +168,15 @@ func (b *Block) waivePending(p *pair, index uint64) bool {
 }
 
 func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.CallStatus {
+	var shown *ferryv1.Deal
+	if c.call.leg {
+		d := v.deal(c.deal)
+		p, index, shown = v.legPair(d, 0), d.Legs[0].Index, d.Status()
+		*c, _ = v.pendingCall(p, index)
+		shown.Committing, shown.InDoubt = d.committing && !d.ended, d.inDoubt && !d.ended
+	}
 	status := v.savedStatus(p, index, &c.call)
+	status.Deal = shown
 	if status.Pending = c.reason == contract.Pending; !status.Pending {
 		status.Stage, status.Result = ferryv1.Stage_STAGE_DECIDED, c.result
 		setVerdict(status, c.reason)

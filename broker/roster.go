@@ -70,6 +70,9 @@ func (v *View) Pending(service string, from uint64) (calls []*ferryv1.PendingCal
 			call.Pair = &ferryv1.Pair{
 				From: peer + "/" + name.From, To: v.broker.config.Ledger + "/" + service, Lane: uint32(name.Lane),
 			}
+			if l := v.legAt(v.pair(v.routesWith(peer), false, name), call.Index); l != nil {
+				l.describe(call)
+			}
 			calls = append(calls, call)
 		}
 	}

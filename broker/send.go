@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,6 +27,8 @@ type send struct {
 	// A waitlisted call has no slots.
 	waitlisted bool
 	gain       gain
+	// deal is set for a leg.
+	deal *deal
 }
 
 // target is what an operation is about: its key, and a Send's pair, which may not have been read yet.
@@ -64,21 +67,25 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 	if service == nil {
 		return b.unknownService(op.Service)
 	}
-	if service.handlers.Send != nil {
+	handler := service.handlers.Send
+	if op.Deal {
+		handler = service.proposer(op.Body)
+	}
+	if handler != nil || op.Deal {
 		if why := b.noRunForApp(service); why != "" {
 			return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 		}
 	}
 	h := b.open(op.Service, false)
-	call, refusal := h.reserve(op, t)
+	call, refusal := h.reserveAny(op, t)
 	if refusal.Code.Refusal() {
 		return refusal
 	}
-	if service.handlers.Send == nil {
+	if handler == nil {
 		h.commit()
 	} else if failed := h.run(func() error {
 		call.Payload = h.lend(call.Payload)
-		return service.handlers.Send(h, call)
+		return handler(h, call)
 	}); failed != nil {
 		return b.declined(failed)
 	}
@@ -150,7 +157,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		}
 	}
 	if op.Long {
-		if refusal := h.refuseLong(p); refusal.Code.Refusal() {
+		if refusal := h.refuseLong(p, op); refusal.Code.Refusal() {
 			return contract.Call{}, refusal
 		}
 	}
@@ -171,20 +178,21 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	} else {
 		b.takePlace(p, size)
 	}
-	timeout := op.Timeout
-	if timeout == 0 {
-		timeout = txn.DefaultTimeout
-	}
-	deadlineMs := b.clockMs + timeout.Milliseconds()
+	deadlineMs := b.deadlineOf(op)
 	message := route.Message{
-		Kind: route.Call, Long: op.Long, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs, Body: op.Body,
+		Kind: route.Call, Long: op.Long, Leg: op.Deal, Pair: p.name, Index: p.outbound, DeadlineMs: deadlineMs,
+		Body: op.Body,
 	}
 	shown := h.showGain(size)
-	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown})
+	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, nil})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
 	}, event.Result{}
+}
+
+func (b *Block) deadlineOf(op *txn.Op) int64 {
+	return b.clockMs + cmp.Or(op.Timeout, txn.DefaultTimeout).Milliseconds()
 }
 
 // parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
@@ -217,7 +225,7 @@ func (b *Block) save(s *send) {
 	record := callRecord{
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
-		ahead: index - 1 - p.received, long: s.message.Long,
+		ahead: index - 1 - p.received, long: s.message.Long, leg: s.message.Leg,
 	}
 	if record.ahead == 0 {
 		b.endOldHold(p)
@@ -226,8 +234,13 @@ func (b *Block) save(s *send) {
 		b.openLong(p)
 	}
 	b.addCall(p, index, &record)
-	b.setKey(&s.id, p, index, &record, s.mark)
-	b.noteKey(&s.id)
+	if record.leg {
+		b.saveLeg(s, &record)
+	}
+	if s.hasKey() {
+		b.setKey(&s.id, p, index, &record, s.mark)
+		b.noteKey(&s.id)
+	}
 	if s.waitlisted {
 		b.addToWaitlist(s)
 	} else {
@@ -276,20 +289,25 @@ func (b *Block) cancel(op *txn.Op, id *keyID) event.Result {
 	}
 	p := known.pair
 	record := decodeCall(b.storedCall(p, known.index))
-	if record.cancelSent {
+	if record.cancelSent && !record.leg {
 		return event.Result{Code: event.Done}
 	}
-	if known.index <= p.received {
+	if known.index <= p.received || record.leg {
 		return refuse(event.TooLate, "the call is already decided")
 	}
+	b.cancelUnanswered(p, known.index, &record)
+	return event.Result{Code: event.Done}
+}
+
+// cancelUnanswered is for a call whose receipt has not arrived.
+func (b *Block) cancelUnanswered(p *pair, index uint64, record *callRecord) {
 	record.cancelSent = true
-	b.replaceCall(p, known.index, &record)
-	if known.index <= p.outbound-p.waitlisted() {
-		b.emitCancel(p, known.index)
+	b.replaceCall(p, index, record)
+	if index <= p.outbound-p.waitlisted() {
+		b.emitCancel(p, index)
 	} else {
 		b.touch(p) // It follows its call, once that has a place.
 	}
-	return event.Result{Code: event.Done}
 }
 
 func (b *Block) emitCancel(p *pair, index uint64) {

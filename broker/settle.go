@@ -16,7 +16,7 @@ func (b *Block) settle(p *pair) bool {
 	receipt, call := b.head(p)
 	m, record := b.remark(p, receipt.Index), decodeCall(call)
 	deferred := receipt.Reason == contract.Pending
-	if !deferred && !b.apply(p, &receipt, &record, m.waived) {
+	if !deferred && !b.apply(p, &receipt, &record, m.waived, nil) {
 		return false
 	}
 	if b.dropCall(p, receipt.Index, &record); !deferred {
@@ -31,7 +31,7 @@ func (b *Block) settle(p *pair) bool {
 }
 
 // apply runs the handler of an outcome and reports the outcome, or else holds the pair.
-func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waived bool) bool {
+func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waived bool, deal *event.Deal) bool {
 	handlers := &b.service(p.name.From).handlers
 	handler, name := handlers.Rollback, "Rollback"
 	if receipt.Reason == contract.Executed {
@@ -39,10 +39,13 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 	}
 	if handler != nil && !waived {
 		h := b.open(p.name.From, true)
-		h.settling, h.index = name, receipt.Index
+		h.running, h.index = name, receipt.Index
 		outcome := contract.Outcome{
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
 			Result: h.lend(receipt.Body),
+		}
+		if deal != nil {
+			outcome.Deal = deal.Deal()
 		}
 		if failed := h.run(func() error { return handler(h, outcome) }); failed == skipped {
 			waived = true
@@ -56,7 +59,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
 		Reason: receipt.Reason, Waived: waived, Parent: record.parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
-		TimeoutMs: record.deadlineMs - record.savedMs,
+		TimeoutMs: record.deadlineMs - record.savedMs, Deal: deal,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
 	b.settledChild = b.settledChild || record.parent != nil

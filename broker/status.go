@@ -79,7 +79,8 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 		return v.pendingStatus(p, index, &c)
 	}
 	stored := v.storedCall(p, index)
-	if stored == nil && index <= p.done {
+	// A deal may end before a leg's receipt has come.
+	if stored == nil && index <= p.done || decodeCall(stored).leg {
 		return &ferryv1.CallStatus{
 			Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index,
 			SettledHeight: v.settledHeight(p, index),
@@ -221,14 +222,23 @@ func (v *View) Inbox(
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
 			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
-				calls = append(calls, &ferryv1.WaitingCall{
-					Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
-				})
+				calls = append(calls, v.waiting(p, &call))
 				size += len(call.Body)
 			}
 		}
 	}
 	return v.pairStatus(p), calls, nil
+}
+
+func (v *View) waiting(p *pair, call *route.Message) *ferryv1.WaitingCall {
+	waiting := &ferryv1.WaitingCall{
+		Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
+	}
+	if call.Leg {
+		body, _ := v.openLeg(p, call) // No other is offered.
+		waiting.Payload, waiting.Deal = body.Payload, (&event.Deal{Manifest: body.Manifest}).Status()
+	}
+	return waiting
 }
 
 // Barred reports whether Inbox shows none of a pair's calls because its service does not allow the caller.
@@ -259,7 +269,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 		if r.told.reads.Has(route.ReadsLong) {
 			long := v.longTally(r.id)
 			statuses[i].LongCalls, statuses[i].Pending, statuses[i].Deferred = long.open, long.pending, long.deferred
-			statuses[i].Overdue = long.overdue
+			statuses[i].Overdue, statuses[i].InDoubt = long.overdue, long.inDoubt
 		}
 		if r.acked != r.head {
 			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs

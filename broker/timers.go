@@ -11,10 +11,11 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// An appointment starts with one of these. The first goes on as a timer, and the second with an index and a pair's id.
+// An appointment starts with one of these. It goes on as a timer, with an index and a pair's id, or with a deal's ID.
 const (
 	timerAppointment = iota
 	abandonAppointment
+	dealAppointment
 )
 
 type timer struct {
@@ -104,10 +105,13 @@ func (b *Block) keepAppointments() {
 		c, before := all.calendars[at], b.stats.Steps
 		all.calendars = append(slices.Delete(all.calendars, at, at+1), c)
 		if item := b.takeDue(c); item != nil {
-			if r := codec.NewReader(item); r.Uint() == timerAppointment {
+			switch r := codec.NewReader(item); r.Uint() {
+			case timerAppointment:
 				b.fire(c, &timer{r.Uint(), r.Int(), r.Rest()})
-			} else {
+			case abandonAppointment:
 				b.abandon(r.Uint(), b.pairByID(r.Rest()))
+			case dealAppointment:
+				b.meetDeadline(r.Hash())
 			}
 			b.stats.Steps++
 		}

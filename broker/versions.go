@@ -143,9 +143,10 @@ func afterLift(planned *registry.Upgrade) *registry.Upgrade {
 // block.
 func (b *Broker) handlers(name string, versions registry.Versions) contract.Contract {
 	if name == Echo {
-		return contract.Contract{Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
-			return call.Payload, nil
-		}}
+		return contract.Contract{
+			Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil },
+			Prepare: func(contract.Context, contract.Call) error { return nil },
+		}
 	}
 	for number, found := range b.config.Contracts[name].Versions() {
 		if number == versions.Contracts[name] {

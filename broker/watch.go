@@ -16,7 +16,7 @@ type Run struct {
 	Handler string
 	Pair    contract.Pair
 	Index   uint64
-	// Key is set for a Send or an Invoke.
+	// Key is set for a Send, a Propose or an Invoke.
 	Key string
 }
 
@@ -79,12 +79,11 @@ func (h *handlerContext) named() Run {
 	run := Run{Height: b.env.Height, Service: h.service}
 	if !h.queued {
 		run.Handler, run.Pair, run.Index = "Send", b.addresses(h.sends[0].pair), h.sends[0].message.Index
-		run.Key = h.sends[0].key
+		if run.Key = h.sends[0].key; h.sends[0].deal != nil {
+			run.Handler = "Propose"
+		}
 		return run
 	}
-	run.Handler, run.Pair, run.Index = "Execute", b.addresses(h.stepping), h.index
-	if h.stepping.source {
-		run.Handler = h.settling
-	}
+	run.Handler, run.Pair, run.Index = h.running, b.addresses(h.stepping), h.index
 	return run
 }

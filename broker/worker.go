@@ -161,6 +161,12 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{reason: contract.Pending}
 	case m.answer == txn.Defers:
 		return ruling{reason: contract.Failed, result: []byte(contract.ErrNotLong.Error())}
+	case m.answer == txn.Prepares && call.Leg:
+		return ruling{reason: contract.Pending, prepared: true}
+	case m.answer == txn.Prepares:
+		return ruling{reason: contract.Failed, result: []byte(codeInvalidRequest)}
+	case m.accepts() && call.Leg:
+		return ruling{reason: contract.Failed, result: []byte(codeNoDeals)}
 	case m.accepts():
 		return ruling{result: m.result}
 	}
@@ -204,5 +210,10 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 
 // offers reports whether a worker is to be shown a call, which it is unless the call is sure to be rolled back (W3).
 func (v *View) offers(p *pair, call *route.Message) bool {
+	if call.Leg {
+		if _, sound := v.openLeg(p, call); !sound {
+			return false
+		}
+	}
 	return call.DeadlineMs >= p.cutoffMs && v.remark(p, call.Index).doom == contract.Executed
 }

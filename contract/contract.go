@@ -30,6 +30,14 @@ type Contract struct {
 	// Abandon runs on the destination when a call that Execute deferred is cancelled, or reaches its deadline. It must
 	// undo what Execute wrote. After any error the call stays pending. Without it the call is rolled back.
 	Abandon func(Context, Outcome) error
+	// Propose runs in place of Send when an app makes a deal, and finds the legs in Call.Deal. A contract that has Send
+	// and no Propose refuses every deal. Callback or Rollback then runs once, for the whole deal.
+	Propose func(Context, Call) error
+	// Prepare runs in place of Execute for a deal's leg. It must reserve all that Commit will need, since it is the
+	// last chance to refuse. Without it every leg is refused.
+	Prepare func(Context, Call) error
+	// Commit or Abort follows each Prepare that succeeded, once, in no order. After an error it is run again each second.
+	Commit, Abort func(Context, Call) error
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error
 	// Timer runs once a timer is due. After ErrNotReady it is asked again. Any other error ends the timer too.
@@ -83,9 +91,9 @@ type Context interface {
 	// should record any error and return nil, or one closed peer holds up all of its pair's later outcomes.
 	Send(Request) (Call, error)
 	// Defer leaves the long call of this Execute pending, if the handler succeeds. Its writes stay, its result is
-	// dropped, and the pair goes on. For any other call it returns ErrNotLong.
+	// dropped, and the pair goes on. For any other call it returns ErrNotLong. In Prepare it puts off the leg's vote.
 	Defer() error
-	// Complete ends one of the service's pending calls, if the handler succeeds.
+	// Complete ends one of the service's pending calls, if the handler succeeds. It prepares or refuses a deferred leg.
 	Complete(Completion) error
 	// After sets a timer, if the handler succeeds. The delay is 366 days at most, and the payload 1 KiB.
 	After(delay time.Duration, payload []byte) error
@@ -117,6 +125,8 @@ type Request struct {
 	// Long lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out
 	// of index order.
 	Long bool
+	// Legs, in place of To, Lane and Payload, make the call a deal with two to eight other ledgers.
+	Legs []Leg
 }
 
 // Call is a request with its place on a pair.
@@ -132,6 +142,8 @@ type Call struct {
 	Waited time.Duration
 	// Long says that Execute may defer the call.
 	Long bool
+	// Deal is set for a deal, whose Pair and Index are its first leg's on the source.
+	Deal *Deal
 }
 
 // Outcome is the destination's verdict, proven to the source.
@@ -143,6 +155,8 @@ type Outcome struct {
 	Reason Reason
 	// Result is what Execute returned, or text that explains the rollback. It is a copy, like Call.Payload.
 	Result []byte
+	// Deal is set for a deal. If a leg refused it, Reason and Result are that leg's.
+	Deal *Deal
 }
 
 // Reason is a verdict: Executed, or a cause of rollback.

@@ -329,7 +329,10 @@ type Call struct {
 	Series string `protobuf:"bytes,10,opt,name=series,proto3" json:"series,omitempty"`
 	// Lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out of
 	// index order. Both ledgers need rules 5.
-	Long          bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
+	Long bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
+	// In place of `to`, `lane` and a payload: two to eight legs, each on another ledger. The call is then a deal, whose
+	// legs all commit or all roll back. Its pair and index are its first leg's. Every ledger needs rules 5.
+	Legs          []*Leg `protobuf:"bytes,12,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +444,91 @@ func (x *Call) GetLong() bool {
 	return false
 }
 
+func (x *Call) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+// Leg is one ledger's part of a deal. The other legs learn its `to` and `lane`, and nothing of its payload.
+type Leg struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Lane  uint32                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	// At most one of three forms.
+	Payload       []byte          `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Text          string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
+	Json          *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Leg) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *Leg) GetLane() uint32 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Leg) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Leg) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Leg) GetJson() *structpb.Value {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
 // Failure explains a refusal, an unknown fate or an error.
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -457,7 +545,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[1]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +557,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[1]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +570,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{1}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Failure) GetCause() Cause {
@@ -541,7 +629,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[2]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +641,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[2]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +654,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{2}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Answer) GetPosition() uint64 {
@@ -637,14 +725,16 @@ type Outcome struct {
 	// The block that saved the call.
 	SavedHeight uint64 `protobuf:"varint,11,opt,name=saved_height,json=savedHeight,proto3" json:"saved_height,omitempty"`
 	// Set if a handler made the call.
-	Parent        *Parent `protobuf:"bytes,12,opt,name=parent,proto3" json:"parent,omitempty"`
+	Parent *Parent `protobuf:"bytes,12,opt,name=parent,proto3" json:"parent,omitempty"`
+	// Set for a deal. If a leg refused it, the reason and the result are that leg's.
+	Deal          *Deal `protobuf:"bytes,13,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[3]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +746,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[3]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +759,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outcome) GetPair() *Pair {
@@ -756,6 +846,13 @@ func (x *Outcome) GetParent() *Parent {
 	return nil
 }
 
+func (x *Outcome) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
 type CallRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -767,7 +864,7 @@ type CallRequest struct {
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[4]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +876,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[4]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +889,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CallRequest) GetCall() *Call {
@@ -823,7 +920,7 @@ type CallResponse struct {
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +932,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +945,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CallResponse) GetPair() *Pair {
@@ -895,7 +992,7 @@ type CallBatchRequest struct {
 
 func (x *CallBatchRequest) Reset() {
 	*x = CallBatchRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1004,7 @@ func (x *CallBatchRequest) String() string {
 func (*CallBatchRequest) ProtoMessage() {}
 
 func (x *CallBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1017,7 @@ func (x *CallBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatchRequest.ProtoReflect.Descriptor instead.
 func (*CallBatchRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CallBatchRequest) GetCalls() []*Call {
@@ -940,7 +1037,7 @@ type CallBatchResponse struct {
 
 func (x *CallBatchResponse) Reset() {
 	*x = CallBatchResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1049,7 @@ func (x *CallBatchResponse) String() string {
 func (*CallBatchResponse) ProtoMessage() {}
 
 func (x *CallBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1062,7 @@ func (x *CallBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatchResponse.ProtoReflect.Descriptor instead.
 func (*CallBatchResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CallBatchResponse) GetAnswers() []*Answer {
@@ -986,7 +1083,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1095,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1108,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Plan) GetCuts() []*Cut {
@@ -1034,7 +1131,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1143,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1156,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cut) GetEarlyUs() int64 {
@@ -1089,7 +1186,7 @@ type CallStreamRequest struct {
 
 func (x *CallStreamRequest) Reset() {
 	*x = CallStreamRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1198,7 @@ func (x *CallStreamRequest) String() string {
 func (*CallStreamRequest) ProtoMessage() {}
 
 func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1211,7 @@ func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamRequest.ProtoReflect.Descriptor instead.
 func (*CallStreamRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallStreamRequest) GetCalls() []*Call {
@@ -1151,7 +1248,7 @@ type CallStreamResponse struct {
 
 func (x *CallStreamResponse) Reset() {
 	*x = CallStreamResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1260,7 @@ func (x *CallStreamResponse) String() string {
 func (*CallStreamResponse) ProtoMessage() {}
 
 func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1273,7 @@ func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamResponse.ProtoReflect.Descriptor instead.
 func (*CallStreamResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallStreamResponse) GetAnswers() []*Answer {
@@ -1213,7 +1310,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1322,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1335,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settled) GetPosition() uint64 {
@@ -1273,7 +1370,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1382,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1395,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupRequest) GetService() string {
@@ -1363,7 +1460,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1472,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1485,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1429,7 +1526,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1538,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1551,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WithdrawRequest) GetService() string {
@@ -1482,7 +1579,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1591,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1604,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WithdrawResponse) GetHeight() uint64 {
@@ -1534,7 +1631,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1643,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1656,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CancelRequest) GetService() string {
@@ -1587,7 +1684,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1696,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1709,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelResponse) GetHeight() uint64 {
@@ -1644,7 +1741,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1753,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1766,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -1708,7 +1805,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1817,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1830,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesRequest) GetServices() []string {
@@ -1780,7 +1877,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1889,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1902,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomesResponse) GetHeight() uint64 {
@@ -1860,7 +1957,7 @@ type ListCallsRequest struct {
 
 func (x *ListCallsRequest) Reset() {
 	*x = ListCallsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1969,7 @@ func (x *ListCallsRequest) String() string {
 func (*ListCallsRequest) ProtoMessage() {}
 
 func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1982,7 @@ func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsRequest.ProtoReflect.Descriptor instead.
 func (*ListCallsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCallsRequest) GetService() string {
@@ -1958,7 +2055,7 @@ type ListCallsResponse struct {
 
 func (x *ListCallsResponse) Reset() {
 	*x = ListCallsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2067,7 @@ func (x *ListCallsResponse) String() string {
 func (*ListCallsResponse) ProtoMessage() {}
 
 func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2080,7 @@ func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsResponse.ProtoReflect.Descriptor instead.
 func (*ListCallsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListCallsResponse) GetCalls() []*EndedCall {
@@ -2034,7 +2131,7 @@ type EndedCall struct {
 
 func (x *EndedCall) Reset() {
 	*x = EndedCall{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2143,7 @@ func (x *EndedCall) String() string {
 func (*EndedCall) ProtoMessage() {}
 
 func (x *EndedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2156,7 @@ func (x *EndedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCall.ProtoReflect.Descriptor instead.
 func (*EndedCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndedCall) GetPair() *Pair {
@@ -2136,7 +2233,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2245,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2258,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListPendingRequest) GetService() string {
@@ -2190,7 +2287,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2299,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2312,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListPendingResponse) GetHeight() uint64 {
@@ -2257,7 +2354,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2366,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2379,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -2337,7 +2434,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2446,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2459,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -2385,7 +2482,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2494,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2507,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2453,7 +2550,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2562,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2575,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2524,7 +2621,7 @@ type InvokeRequest struct {
 
 func (x *InvokeRequest) Reset() {
 	*x = InvokeRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2633,7 @@ func (x *InvokeRequest) String() string {
 func (*InvokeRequest) ProtoMessage() {}
 
 func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2646,7 @@ func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeRequest.ProtoReflect.Descriptor instead.
 func (*InvokeRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InvokeRequest) GetService() string {
@@ -2599,7 +2696,7 @@ type InvokeResponse struct {
 
 func (x *InvokeResponse) Reset() {
 	*x = InvokeResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2708,7 @@ func (x *InvokeResponse) String() string {
 func (*InvokeResponse) ProtoMessage() {}
 
 func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2721,7 @@ func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeResponse.ProtoReflect.Descriptor instead.
 func (*InvokeResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InvokeResponse) GetHeight() uint64 {
@@ -2653,7 +2750,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2762,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2775,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogsRequest) GetService() string {
@@ -2715,7 +2812,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2824,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2837,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogsResponse) GetHeight() uint64 {
@@ -2786,7 +2883,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2895,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2908,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Log) GetData() []byte {
@@ -2852,7 +2949,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2961,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2974,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -2897,7 +2994,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3006,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3019,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -2947,7 +3044,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3056,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3069,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 type InfoResponse struct {
@@ -2993,7 +3090,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3102,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3115,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -3091,7 +3188,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3200,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3213,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -3189,7 +3286,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3298,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3311,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -3258,7 +3355,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3367,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3380,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -3337,14 +3434,16 @@ type Offer struct {
 	Text           string                 `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	Json           *structpb.Value        `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
 	// The vote may defer the call.
-	Long          bool `protobuf:"varint,6,opt,name=long,proto3" json:"long,omitempty"`
+	Long bool `protobuf:"varint,6,opt,name=long,proto3" json:"long,omitempty"`
+	// Set for a deal's leg, which the vote must prepare, defer or refuse. To accept it fails it.
+	Deal          *Deal `protobuf:"bytes,7,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3455,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3468,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -3414,6 +3513,13 @@ func (x *Offer) GetLong() bool {
 	return false
 }
 
+func (x *Offer) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
 // Vote is a worker's answer to one offer.
 type Vote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3426,14 +3532,17 @@ type Vote struct {
 	Text   string          `protobuf:"bytes,4,opt,name=text,proto3" json:"text,omitempty"`
 	Json   *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
 	// Leave a long call pending, for Complete to end. It overrides the other fields. Any other call fails.
-	Defer         bool `protobuf:"varint,6,opt,name=defer,proto3" json:"defer,omitempty"`
+	Defer bool `protobuf:"varint,6,opt,name=defer,proto3" json:"defer,omitempty"`
+	// Promise to commit a deal's leg. Verdicts gives it as PENDING, and later says how the deal ended. It overrides the
+	// other fields but `defer`. Any other call fails.
+	Prepare       bool `protobuf:"varint,7,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3554,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3567,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -3503,6 +3612,13 @@ func (x *Vote) GetDefer() bool {
 	return false
 }
 
+func (x *Vote) GetPrepare() bool {
+	if x != nil {
+		return x.Prepare
+	}
+	return false
+}
+
 // Ballot is a worker's votes on one run. With none, it says that the worker is still busy with the pair's call.
 type Ballot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3517,7 +3633,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3645,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3658,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -3582,7 +3698,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3710,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3723,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -3632,7 +3748,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3760,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3773,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -3679,7 +3795,7 @@ type CompleteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Roll the call back. Otherwise it is executed.
+	// Roll the call back. Otherwise it is executed, or prepared if it is a deal's leg.
 	Refuse bool `protobuf:"varint,3,opt,name=refuse,proto3" json:"refuse,omitempty"`
 	// The result, or the reason for refusing, in at most one of three forms.
 	Result        []byte          `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
@@ -3691,7 +3807,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3819,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3832,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -3773,7 +3889,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3901,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3914,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -3828,7 +3944,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3956,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3969,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -3885,7 +4001,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4013,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4026,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 type VerdictsRequest struct {
@@ -3925,7 +4041,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4053,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4066,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -3987,7 +4103,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4115,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4128,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4063,14 +4179,16 @@ type Decision struct {
 	// The block that decided it.
 	Height uint64 `protobuf:"varint,12,opt,name=height,proto3" json:"height,omitempty"`
 	// This is the second verdict of a long call. It comes out of index order, and only the first has the payload.
-	WasPending    bool `protobuf:"varint,13,opt,name=was_pending,json=wasPending,proto3" json:"was_pending,omitempty"`
+	WasPending bool `protobuf:"varint,13,opt,name=was_pending,json=wasPending,proto3" json:"was_pending,omitempty"`
+	// Set in both verdicts of a deal's leg that was prepared or deferred. Both have the payload.
+	DealId        string `protobuf:"bytes,14,opt,name=deal_id,json=dealId,proto3" json:"deal_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4200,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4213,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4189,11 +4307,18 @@ func (x *Decision) GetWasPending() bool {
 	return false
 }
 
+func (x *Decision) GetDealId() string {
+	if x != nil {
+		return x.DealId
+	}
+	return ""
+}
+
 var File_ferry_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x8b\x02\n" +
+	"\x16ferry/v1/gateway.proto\x12\bferry.v1\x1a\x15ferry/v1/status.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xae\x02\n" +
 	"\x04Call\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
@@ -4207,7 +4332,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04json\x18\t \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x16\n" +
 	"\x06series\x18\n" +
 	" \x01(\tR\x06series\x12\x12\n" +
-	"\x04long\x18\v \x01(\bR\x04long\"\xa9\x01\n" +
+	"\x04long\x18\v \x01(\bR\x04long\x12!\n" +
+	"\x04legs\x18\f \x03(\v2\r.ferry.v1.LegR\x04legs\"\x83\x01\n" +
+	"\x03Leg\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\xa9\x01\n" +
 	"\aFailure\x12%\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x0f.ferry.v1.CauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
@@ -4221,7 +4353,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
 	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\x12\x14\n" +
-	"\x05waits\x18\a \x01(\bR\x05waits\"\x85\x03\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\"\xa9\x03\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -4235,7 +4367,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bposition\x18\n" +
 	" \x01(\rR\bposition\x12!\n" +
 	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\x12(\n" +
-	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\"E\n" +
+	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\"\n" +
+	"\x04deal\x18\r \x01(\v2\x0e.ferry.v1.DealR\x04deal\"E\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +
@@ -4417,21 +4550,23 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
 	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\x12!\n" +
-	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xb5\x01\n" +
+	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xd9\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x12\n" +
-	"\x04long\x18\x06 \x01(\bR\x04long\"\xa2\x01\n" +
+	"\x04long\x18\x06 \x01(\bR\x04long\x12\"\n" +
+	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xbc\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x14\n" +
-	"\x05defer\x18\x06 \x01(\bR\x05defer\"\x82\x01\n" +
+	"\x05defer\x18\x06 \x01(\bR\x05defer\x12\x18\n" +
+	"\aprepare\x18\a \x01(\bR\aprepare\"\x82\x01\n" +
 	"\x06Ballot\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
@@ -4466,7 +4601,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xbc\x03\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xd5\x03\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4484,7 +4619,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bposition\x18\v \x01(\rR\bposition\x12\x16\n" +
 	"\x06height\x18\f \x01(\x04R\x06height\x12\x1f\n" +
 	"\vwas_pending\x18\r \x01(\bR\n" +
-	"wasPending*J\n" +
+	"wasPending\x12\x17\n" +
+	"\adeal_id\x18\x0e \x01(\tR\x06dealId*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
@@ -4557,195 +4693,201 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),               // 0: ferry.v1.Encoding
 	(Cause)(0),                  // 1: ferry.v1.Cause
 	(Retry)(0),                  // 2: ferry.v1.Retry
 	(Fate)(0),                   // 3: ferry.v1.Fate
 	(*Call)(nil),                // 4: ferry.v1.Call
-	(*Failure)(nil),             // 5: ferry.v1.Failure
-	(*Answer)(nil),              // 6: ferry.v1.Answer
-	(*Outcome)(nil),             // 7: ferry.v1.Outcome
-	(*CallRequest)(nil),         // 8: ferry.v1.CallRequest
-	(*CallResponse)(nil),        // 9: ferry.v1.CallResponse
-	(*CallBatchRequest)(nil),    // 10: ferry.v1.CallBatchRequest
-	(*CallBatchResponse)(nil),   // 11: ferry.v1.CallBatchResponse
-	(*Plan)(nil),                // 12: ferry.v1.Plan
-	(*Cut)(nil),                 // 13: ferry.v1.Cut
-	(*CallStreamRequest)(nil),   // 14: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil),  // 15: ferry.v1.CallStreamResponse
-	(*Settled)(nil),             // 16: ferry.v1.Settled
-	(*LookupRequest)(nil),       // 17: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),      // 18: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),     // 19: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),    // 20: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),       // 21: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),      // 22: ferry.v1.CancelResponse
-	(*Cursor)(nil),              // 23: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),     // 24: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),    // 25: ferry.v1.OutcomesResponse
-	(*ListCallsRequest)(nil),    // 26: ferry.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),   // 27: ferry.v1.ListCallsResponse
-	(*EndedCall)(nil),           // 28: ferry.v1.EndedCall
-	(*ListPendingRequest)(nil),  // 29: ferry.v1.ListPendingRequest
-	(*ListPendingResponse)(nil), // 30: ferry.v1.ListPendingResponse
-	(*ProveRequest)(nil),        // 31: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),       // 32: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),        // 33: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),       // 34: ferry.v1.QueryResponse
-	(*InvokeRequest)(nil),       // 35: ferry.v1.InvokeRequest
-	(*InvokeResponse)(nil),      // 36: ferry.v1.InvokeResponse
-	(*LogsRequest)(nil),         // 37: ferry.v1.LogsRequest
-	(*LogsResponse)(nil),        // 38: ferry.v1.LogsResponse
-	(*Log)(nil),                 // 39: ferry.v1.Log
-	(*PairsRequest)(nil),        // 40: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),       // 41: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),         // 42: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),        // 43: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),       // 44: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),      // 45: ferry.v1.OffersResponse
-	(*Run)(nil),                 // 46: ferry.v1.Run
-	(*Offer)(nil),               // 47: ferry.v1.Offer
-	(*Vote)(nil),                // 48: ferry.v1.Vote
-	(*Ballot)(nil),              // 49: ferry.v1.Ballot
-	(*VoteRequest)(nil),         // 50: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),        // 51: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),     // 52: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),    // 53: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),      // 54: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),     // 55: ferry.v1.AppliedResponse
-	(*VerdictsRequest)(nil),     // 56: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),    // 57: ferry.v1.VerdictsResponse
-	(*Decision)(nil),            // 58: ferry.v1.Decision
-	(*structpb.Value)(nil),      // 59: google.protobuf.Value
-	(*Pair)(nil),                // 60: ferry.v1.Pair
-	(Verdict)(0),                // 61: ferry.v1.Verdict
-	(Reason)(0),                 // 62: ferry.v1.Reason
-	(*Parent)(nil),              // 63: ferry.v1.Parent
-	(*CallStatus)(nil),          // 64: ferry.v1.CallStatus
-	(*PendingCall)(nil),         // 65: ferry.v1.PendingCall
-	(*PairStatus)(nil),          // 66: ferry.v1.PairStatus
+	(*Leg)(nil),                 // 5: ferry.v1.Leg
+	(*Failure)(nil),             // 6: ferry.v1.Failure
+	(*Answer)(nil),              // 7: ferry.v1.Answer
+	(*Outcome)(nil),             // 8: ferry.v1.Outcome
+	(*CallRequest)(nil),         // 9: ferry.v1.CallRequest
+	(*CallResponse)(nil),        // 10: ferry.v1.CallResponse
+	(*CallBatchRequest)(nil),    // 11: ferry.v1.CallBatchRequest
+	(*CallBatchResponse)(nil),   // 12: ferry.v1.CallBatchResponse
+	(*Plan)(nil),                // 13: ferry.v1.Plan
+	(*Cut)(nil),                 // 14: ferry.v1.Cut
+	(*CallStreamRequest)(nil),   // 15: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil),  // 16: ferry.v1.CallStreamResponse
+	(*Settled)(nil),             // 17: ferry.v1.Settled
+	(*LookupRequest)(nil),       // 18: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),      // 19: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),     // 20: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),    // 21: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),       // 22: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),      // 23: ferry.v1.CancelResponse
+	(*Cursor)(nil),              // 24: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),     // 25: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),    // 26: ferry.v1.OutcomesResponse
+	(*ListCallsRequest)(nil),    // 27: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),   // 28: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),           // 29: ferry.v1.EndedCall
+	(*ListPendingRequest)(nil),  // 30: ferry.v1.ListPendingRequest
+	(*ListPendingResponse)(nil), // 31: ferry.v1.ListPendingResponse
+	(*ProveRequest)(nil),        // 32: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),       // 33: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),        // 34: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),       // 35: ferry.v1.QueryResponse
+	(*InvokeRequest)(nil),       // 36: ferry.v1.InvokeRequest
+	(*InvokeResponse)(nil),      // 37: ferry.v1.InvokeResponse
+	(*LogsRequest)(nil),         // 38: ferry.v1.LogsRequest
+	(*LogsResponse)(nil),        // 39: ferry.v1.LogsResponse
+	(*Log)(nil),                 // 40: ferry.v1.Log
+	(*PairsRequest)(nil),        // 41: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),       // 42: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),         // 43: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),        // 44: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),       // 45: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),      // 46: ferry.v1.OffersResponse
+	(*Run)(nil),                 // 47: ferry.v1.Run
+	(*Offer)(nil),               // 48: ferry.v1.Offer
+	(*Vote)(nil),                // 49: ferry.v1.Vote
+	(*Ballot)(nil),              // 50: ferry.v1.Ballot
+	(*VoteRequest)(nil),         // 51: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),        // 52: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),     // 53: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),    // 54: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),      // 55: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),     // 56: ferry.v1.AppliedResponse
+	(*VerdictsRequest)(nil),     // 57: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),    // 58: ferry.v1.VerdictsResponse
+	(*Decision)(nil),            // 59: ferry.v1.Decision
+	(*structpb.Value)(nil),      // 60: google.protobuf.Value
+	(*Pair)(nil),                // 61: ferry.v1.Pair
+	(Verdict)(0),                // 62: ferry.v1.Verdict
+	(Reason)(0),                 // 63: ferry.v1.Reason
+	(*Parent)(nil),              // 64: ferry.v1.Parent
+	(*Deal)(nil),                // 65: ferry.v1.Deal
+	(*CallStatus)(nil),          // 66: ferry.v1.CallStatus
+	(*PendingCall)(nil),         // 67: ferry.v1.PendingCall
+	(*PairStatus)(nil),          // 68: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	59, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
-	1,  // 1: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
-	2,  // 2: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
-	3,  // 3: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
-	5,  // 4: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	60, // 5: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	61, // 6: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	62, // 7: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	59, // 8: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	63, // 9: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	4,  // 10: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	60, // 11: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
-	7,  // 12: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
-	4,  // 13: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
-	6,  // 14: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	13, // 15: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
-	4,  // 16: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	6,  // 17: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	12, // 18: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	16, // 19: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	64, // 20: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	60, // 21: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,  // 22: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	64, // 23: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	59, // 24: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	64, // 25: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	64, // 26: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	23, // 27: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 28: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	7,  // 29: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	23, // 30: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	61, // 31: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	23, // 32: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	28, // 33: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	23, // 34: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	60, // 35: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	61, // 36: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	62, // 37: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	63, // 38: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	65, // 39: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	60, // 40: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	59, // 41: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	59, // 42: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	59, // 43: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	23, // 44: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 45: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	39, // 46: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	23, // 47: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	59, // 48: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	60, // 49: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	66, // 50: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 51: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	46, // 52: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	49, // 53: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	60, // 54: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	47, // 55: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	59, // 56: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	59, // 57: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	60, // 58: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	48, // 59: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	49, // 60: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	60, // 61: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	59, // 62: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	23, // 63: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	23, // 64: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 65: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	58, // 66: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	23, // 67: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	60, // 68: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	61, // 69: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	62, // 70: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	59, // 71: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	59, // 72: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	8,  // 73: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	10, // 74: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	14, // 75: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	17, // 76: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	19, // 77: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	21, // 78: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	24, // 79: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	26, // 80: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	29, // 81: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	31, // 82: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	33, // 83: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	35, // 84: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	37, // 85: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	40, // 86: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	42, // 87: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	44, // 88: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	50, // 89: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	52, // 90: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	56, // 91: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	54, // 92: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	9,  // 93: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	11, // 94: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	15, // 95: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	18, // 96: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	20, // 97: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	22, // 98: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	25, // 99: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	27, // 100: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	30, // 101: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	32, // 102: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	34, // 103: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	36, // 104: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	38, // 105: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	41, // 106: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	43, // 107: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	45, // 108: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	51, // 109: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	53, // 110: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	57, // 111: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	55, // 112: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	93, // [93:113] is the sub-list for method output_type
-	73, // [73:93] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	60, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	5,  // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
+	60, // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	1,  // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
+	2,  // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
+	3,  // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
+	6,  // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
+	61, // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	62, // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	63, // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	60, // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	64, // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	65, // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	4,  // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
+	61, // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	8,  // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
+	4,  // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
+	7,  // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
+	14, // 18: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,  // 19: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	7,  // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	13, // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	17, // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
+	66, // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	61, // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,  // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	66, // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	60, // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	66, // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	66, // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	24, // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	8,  // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	24, // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	62, // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	24, // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	29, // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	24, // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	61, // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	62, // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	63, // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	64, // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	67, // 42: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	61, // 43: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	60, // 44: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	60, // 45: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	60, // 46: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	24, // 47: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 48: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	40, // 49: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	24, // 50: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	60, // 51: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	61, // 52: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	68, // 53: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 54: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	47, // 55: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	50, // 56: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	61, // 57: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	48, // 58: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	60, // 59: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	65, // 60: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	60, // 61: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	61, // 62: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	49, // 63: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	50, // 64: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	61, // 65: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	60, // 66: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	24, // 67: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	24, // 68: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 69: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	59, // 70: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	24, // 71: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	61, // 72: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	62, // 73: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	63, // 74: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	60, // 75: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	60, // 76: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	9,  // 77: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	11, // 78: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	15, // 79: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	18, // 80: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	20, // 81: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	22, // 82: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	25, // 83: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	27, // 84: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	30, // 85: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	32, // 86: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	34, // 87: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	36, // 88: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	38, // 89: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	41, // 90: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	43, // 91: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	45, // 92: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	51, // 93: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	53, // 94: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	57, // 95: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	55, // 96: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	10, // 97: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12, // 98: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16, // 99: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19, // 100: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21, // 101: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23, // 102: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26, // 103: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28, // 104: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	31, // 105: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	33, // 106: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	35, // 107: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	37, // 108: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	39, // 109: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	42, // 110: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	44, // 111: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	46, // 112: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	52, // 113: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	54, // 114: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	58, // 115: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	56, // 116: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	97, // [97:117] is the sub-list for method output_type
+	77, // [77:97] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -4760,7 +4902,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

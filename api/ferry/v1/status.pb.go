@@ -214,6 +214,61 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
 }
 
+// LegState is the last that this ledger heard from a leg while the deal was open. All legs end as the deal does.
+type LegState int32
+
+const (
+	// It has not voted.
+	LegState_LEG_STATE_UNSPECIFIED LegState = 0
+	LegState_LEG_STATE_PREPARED    LegState = 1
+	LegState_LEG_STATE_COMMITTED   LegState = 2
+	// It has refused, or aborted.
+	LegState_LEG_STATE_ROLLED_BACK LegState = 3
+)
+
+// Enum value maps for LegState.
+var (
+	LegState_name = map[int32]string{
+		0: "LEG_STATE_UNSPECIFIED",
+		1: "LEG_STATE_PREPARED",
+		2: "LEG_STATE_COMMITTED",
+		3: "LEG_STATE_ROLLED_BACK",
+	}
+	LegState_value = map[string]int32{
+		"LEG_STATE_UNSPECIFIED": 0,
+		"LEG_STATE_PREPARED":    1,
+		"LEG_STATE_COMMITTED":   2,
+		"LEG_STATE_ROLLED_BACK": 3,
+	}
+)
+
+func (x LegState) Enum() *LegState {
+	p := new(LegState)
+	*p = x
+	return p
+}
+
+func (x LegState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LegState) Descriptor() protoreflect.EnumDescriptor {
+	return file_ferry_v1_status_proto_enumTypes[3].Descriptor()
+}
+
+func (LegState) Type() protoreflect.EnumType {
+	return &file_ferry_v1_status_proto_enumTypes[3]
+}
+
+func (x LegState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LegState.Descriptor instead.
+func (LegState) EnumDescriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
 // Hold is what keeps the head of a pair from moving.
 type Hold int32
 
@@ -258,11 +313,11 @@ func (x Hold) String() string {
 }
 
 func (Hold) Descriptor() protoreflect.EnumDescriptor {
-	return file_ferry_v1_status_proto_enumTypes[3].Descriptor()
+	return file_ferry_v1_status_proto_enumTypes[4].Descriptor()
 }
 
 func (Hold) Type() protoreflect.EnumType {
-	return &file_ferry_v1_status_proto_enumTypes[3]
+	return &file_ferry_v1_status_proto_enumTypes[4]
 }
 
 func (x Hold) Number() protoreflect.EnumNumber {
@@ -271,7 +326,7 @@ func (x Hold) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold.Descriptor instead.
 func (Hold) EnumDescriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 // Pair is the unit of order. Services are written `ledger/service`.
@@ -360,7 +415,9 @@ type CallStatus struct {
 	// Set if a handler made the call.
 	Parent *Parent `protobuf:"bytes,16,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The destination has deferred the call. Its stage is still SAVED.
-	Pending       bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Set for a deal. Any of its legs gives this same record, whose pair and index are the first leg's.
+	Deal          *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +571,146 @@ func (x *CallStatus) GetPending() bool {
 	return false
 }
 
+func (x *CallStatus) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
+// Deal is a call to several ledgers, all of which commit or none.
+type Deal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same on every ledger. It binds each leg's place and payload.
+	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Legs []*LegStatus `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	// While it is open: every leg has prepared, and the source has said commit. It can no longer be cancelled.
+	Committing bool `protobuf:"varint,3,opt,name=committing,proto3" json:"committing,omitempty"`
+	// It is open past its deadline, and waits to hear from another ledger.
+	InDoubt       bool `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deal) Reset() {
+	*x = Deal{}
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deal) ProtoMessage() {}
+
+func (x *Deal) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deal.ProtoReflect.Descriptor instead.
+func (*Deal) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Deal) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Deal) GetLegs() []*LegStatus {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Deal) GetCommitting() bool {
+	if x != nil {
+		return x.Committing
+	}
+	return false
+}
+
+func (x *Deal) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+// LegStatus is one ledger's part of a deal.
+type LegStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pair          *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	State         LegState               `protobuf:"varint,3,opt,name=state,proto3,enum=ferry.v1.LegState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegStatus) Reset() {
+	*x = LegStatus{}
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegStatus) ProtoMessage() {}
+
+func (x *LegStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegStatus.ProtoReflect.Descriptor instead.
+func (*LegStatus) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LegStatus) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *LegStatus) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LegStatus) GetState() LegState {
+	if x != nil {
+		return x.State
+	}
+	return LegState_LEG_STATE_UNSPECIFIED
+}
+
 // Parent is the call whose handler made another. If the pair ends at this ledger, that was its Execute
 // handler. If it starts here, it was its Send, Callback or Rollback handler.
 type Parent struct {
@@ -526,7 +723,7 @@ type Parent struct {
 
 func (x *Parent) Reset() {
 	*x = Parent{}
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +735,7 @@ func (x *Parent) String() string {
 func (*Parent) ProtoMessage() {}
 
 func (x *Parent) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[2]
+	mi := &file_ferry_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +748,7 @@ func (x *Parent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parent.ProtoReflect.Descriptor instead.
 func (*Parent) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{2}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Parent) GetPair() *Pair {
@@ -581,7 +778,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +790,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[3]
+	mi := &file_ferry_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +803,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Window) GetCalls() uint64 {
@@ -676,7 +873,7 @@ type PairStatus struct {
 
 func (x *PairStatus) Reset() {
 	*x = PairStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +885,7 @@ func (x *PairStatus) String() string {
 func (*PairStatus) ProtoMessage() {}
 
 func (x *PairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[4]
+	mi := &file_ferry_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +898,7 @@ func (x *PairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairStatus.ProtoReflect.Descriptor instead.
 func (*PairStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PairStatus) GetPair() *Pair {
@@ -861,15 +1058,17 @@ type RouteStatus struct {
 	Pending   uint64 `protobuf:"varint,20,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Calls from the peer that are pending here.
 	Deferred uint64 `protobuf:"varint,21,opt,name=deferred,proto3" json:"deferred,omitempty"`
-	// Those of them whose Abandon handlers failed at their deadlines.
-	Overdue       uint64 `protobuf:"varint,22,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Those of them whose Abandon handlers failed at their deadlines, or whose Commit or Abort handlers fail.
+	Overdue uint64 `protobuf:"varint,22,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// Legs to or from the peer whose deals are open past their deadlines.
+	InDoubt       uint64 `protobuf:"varint,30,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteStatus) Reset() {
 	*x = RouteStatus{}
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1080,7 @@ func (x *RouteStatus) String() string {
 func (*RouteStatus) ProtoMessage() {}
 
 func (x *RouteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[5]
+	mi := &file_ferry_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1093,7 @@ func (x *RouteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteStatus.ProtoReflect.Descriptor instead.
 func (*RouteStatus) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RouteStatus) GetPeer() string {
@@ -1051,6 +1250,13 @@ func (x *RouteStatus) GetOverdue() uint64 {
 	return 0
 }
 
+func (x *RouteStatus) GetInDoubt() uint64 {
+	if x != nil {
+		return x.InDoubt
+	}
+	return 0
+}
+
 // WaitingCall is an undecided call in a pair's inbox.
 type WaitingCall struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1058,13 +1264,14 @@ type WaitingCall struct {
 	DeadlineUnixMs int64                  `protobuf:"varint,2,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
 	Payload        []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	Long           bool                   `protobuf:"varint,4,opt,name=long,proto3" json:"long,omitempty"`
+	Deal           *Deal                  `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitingCall) Reset() {
 	*x = WaitingCall{}
-	mi := &file_ferry_v1_status_proto_msgTypes[6]
+	mi := &file_ferry_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1283,7 @@ func (x *WaitingCall) String() string {
 func (*WaitingCall) ProtoMessage() {}
 
 func (x *WaitingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[6]
+	mi := &file_ferry_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1296,7 @@ func (x *WaitingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingCall.ProtoReflect.Descriptor instead.
 func (*WaitingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitingCall) GetIndex() uint64 {
@@ -1120,6 +1327,13 @@ func (x *WaitingCall) GetLong() bool {
 	return false
 }
 
+func (x *WaitingCall) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
 // PendingCall is a long call that its destination has deferred, and not ended.
 type PendingCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,13 +1342,17 @@ type PendingCall struct {
 	// The block that deferred it. For a worker, that block of Verdicts has the payload.
 	Height         uint64 `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
 	DeadlineUnixMs int64  `protobuf:"varint,4,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set for a deal's leg.
+	Deal *Deal `protobuf:"bytes,5,opt,name=deal,proto3" json:"deal,omitempty"`
+	// The last error of a leg's Commit or Abort handler.
+	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingCall) Reset() {
 	*x = PendingCall{}
-	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	mi := &file_ferry_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1364,7 @@ func (x *PendingCall) String() string {
 func (*PendingCall) ProtoMessage() {}
 
 func (x *PendingCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_status_proto_msgTypes[7]
+	mi := &file_ferry_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1377,7 @@ func (x *PendingCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCall.ProtoReflect.Descriptor instead.
 func (*PendingCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_ferry_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingCall) GetPair() *Pair {
@@ -1190,6 +1408,20 @@ func (x *PendingCall) GetDeadlineUnixMs() int64 {
 	return 0
 }
 
+func (x *PendingCall) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
+func (x *PendingCall) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_ferry_v1_status_proto protoreflect.FileDescriptor
 
 const file_ferry_v1_status_proto_rawDesc = "" +
@@ -1198,7 +1430,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xd2\x04\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xf6\x04\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1219,7 +1451,19 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06waived\x18\x0e \x01(\bR\x06waived\x12%\n" +
 	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
-	"\apending\x18\x11 \x01(\bR\apending\"B\n" +
+	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
+	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\"z\n" +
+	"\x04Deal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +
+	"\n" +
+	"committing\x18\x03 \x01(\bR\n" +
+	"committing\x12\x19\n" +
+	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\"o\n" +
+	"\tLegStatus\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x12.ferry.v1.LegStateR\x05state\"B\n" +
 	"\x06Parent\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"n\n" +
@@ -1251,7 +1495,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfirst_pending\x18\x10 \x01(\x04R\ffirstPending\x12\x1d\n" +
 	"\n" +
-	"held_index\x18\x11 \x01(\x04R\theldIndex\"\x9f\x05\n" +
+	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xba\x05\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1277,17 +1521,21 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"long_calls\x18\x13 \x01(\x04R\tlongCalls\x12\x18\n" +
 	"\apending\x18\x14 \x01(\x04R\apending\x12\x1a\n" +
 	"\bdeferred\x18\x15 \x01(\x04R\bdeferred\x12\x18\n" +
-	"\aoverdue\x18\x16 \x01(\x04R\aoverdue\"{\n" +
+	"\aoverdue\x18\x16 \x01(\x04R\aoverdue\x12\x19\n" +
+	"\bin_doubt\x18\x1e \x01(\x04R\ainDoubt\"\x9f\x01\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
-	"\x04long\x18\x04 \x01(\bR\x04long\"\x89\x01\n" +
+	"\x04long\x18\x04 \x01(\bR\x04long\x12\"\n" +
+	"\x04deal\x18\x05 \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xc7\x01\n" +
 	"\vPendingCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12(\n" +
-	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs*f\n" +
+	"\x10deadline_unix_ms\x18\x04 \x01(\x03R\x0edeadlineUnixMs\x12\"\n" +
+	"\x04deal\x18\x05 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure*f\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_EXECUTED\x10\x01\x12\x17\n" +
@@ -1309,7 +1557,12 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\vSTAGE_SAVED\x10\x03\x12\x11\n" +
 	"\rSTAGE_DECIDED\x10\x04\x12\x11\n" +
 	"\rSTAGE_SETTLED\x10\x05\x12\x13\n" +
-	"\x0fSTAGE_FORGOTTEN\x10\x06*e\n" +
+	"\x0fSTAGE_FORGOTTEN\x10\x06*q\n" +
+	"\bLegState\x12\x19\n" +
+	"\x15LEG_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12LEG_STATE_PREPARED\x10\x01\x12\x17\n" +
+	"\x13LEG_STATE_COMMITTED\x10\x02\x12\x19\n" +
+	"\x15LEG_STATE_ROLLED_BACK\x10\x03*e\n" +
 	"\x04Hold\x12\x14\n" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_NOT_READY\x10\x01\x12\x0f\n" +
@@ -1329,40 +1582,49 @@ func file_ferry_v1_status_proto_rawDescGZIP() []byte {
 	return file_ferry_v1_status_proto_rawDescData
 }
 
-var file_ferry_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_ferry_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_ferry_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ferry_v1_status_proto_goTypes = []any{
 	(Verdict)(0),        // 0: ferry.v1.Verdict
 	(Reason)(0),         // 1: ferry.v1.Reason
 	(Stage)(0),          // 2: ferry.v1.Stage
-	(Hold)(0),           // 3: ferry.v1.Hold
-	(*Pair)(nil),        // 4: ferry.v1.Pair
-	(*CallStatus)(nil),  // 5: ferry.v1.CallStatus
-	(*Parent)(nil),      // 6: ferry.v1.Parent
-	(*Window)(nil),      // 7: ferry.v1.Window
-	(*PairStatus)(nil),  // 8: ferry.v1.PairStatus
-	(*RouteStatus)(nil), // 9: ferry.v1.RouteStatus
-	(*WaitingCall)(nil), // 10: ferry.v1.WaitingCall
-	(*PendingCall)(nil), // 11: ferry.v1.PendingCall
+	(LegState)(0),       // 3: ferry.v1.LegState
+	(Hold)(0),           // 4: ferry.v1.Hold
+	(*Pair)(nil),        // 5: ferry.v1.Pair
+	(*CallStatus)(nil),  // 6: ferry.v1.CallStatus
+	(*Deal)(nil),        // 7: ferry.v1.Deal
+	(*LegStatus)(nil),   // 8: ferry.v1.LegStatus
+	(*Parent)(nil),      // 9: ferry.v1.Parent
+	(*Window)(nil),      // 10: ferry.v1.Window
+	(*PairStatus)(nil),  // 11: ferry.v1.PairStatus
+	(*RouteStatus)(nil), // 12: ferry.v1.RouteStatus
+	(*WaitingCall)(nil), // 13: ferry.v1.WaitingCall
+	(*PendingCall)(nil), // 14: ferry.v1.PendingCall
 }
 var file_ferry_v1_status_proto_depIdxs = []int32{
 	2,  // 0: ferry.v1.CallStatus.stage:type_name -> ferry.v1.Stage
-	4,  // 1: ferry.v1.CallStatus.pair:type_name -> ferry.v1.Pair
+	5,  // 1: ferry.v1.CallStatus.pair:type_name -> ferry.v1.Pair
 	0,  // 2: ferry.v1.CallStatus.verdict:type_name -> ferry.v1.Verdict
 	1,  // 3: ferry.v1.CallStatus.reason:type_name -> ferry.v1.Reason
-	6,  // 4: ferry.v1.CallStatus.parent:type_name -> ferry.v1.Parent
-	4,  // 5: ferry.v1.Parent.pair:type_name -> ferry.v1.Pair
-	4,  // 6: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
-	7,  // 7: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
-	3,  // 8: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
-	7,  // 9: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
-	7,  // 10: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
-	4,  // 11: ferry.v1.PendingCall.pair:type_name -> ferry.v1.Pair
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 4: ferry.v1.CallStatus.parent:type_name -> ferry.v1.Parent
+	7,  // 5: ferry.v1.CallStatus.deal:type_name -> ferry.v1.Deal
+	8,  // 6: ferry.v1.Deal.legs:type_name -> ferry.v1.LegStatus
+	5,  // 7: ferry.v1.LegStatus.pair:type_name -> ferry.v1.Pair
+	3,  // 8: ferry.v1.LegStatus.state:type_name -> ferry.v1.LegState
+	5,  // 9: ferry.v1.Parent.pair:type_name -> ferry.v1.Pair
+	5,  // 10: ferry.v1.PairStatus.pair:type_name -> ferry.v1.Pair
+	10, // 11: ferry.v1.PairStatus.window:type_name -> ferry.v1.Window
+	4,  // 12: ferry.v1.PairStatus.hold:type_name -> ferry.v1.Hold
+	10, // 13: ferry.v1.RouteStatus.outbound:type_name -> ferry.v1.Window
+	10, // 14: ferry.v1.RouteStatus.inbound:type_name -> ferry.v1.Window
+	7,  // 15: ferry.v1.WaitingCall.deal:type_name -> ferry.v1.Deal
+	5,  // 16: ferry.v1.PendingCall.pair:type_name -> ferry.v1.Pair
+	7,  // 17: ferry.v1.PendingCall.deal:type_name -> ferry.v1.Deal
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_status_proto_init() }
@@ -1375,8 +1637,8 @@ func file_ferry_v1_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_status_proto_rawDesc), len(file_ferry_v1_status_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   8,
+			NumEnums:      5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,7 +87,11 @@ func (b *block) index() map[event.Place][]byte {
 	for section := codec.NewReader(b.outcomes); section.Len() > 0; {
 		record := section.Bytes()
 		r := codec.NewReader(record)
-		records[event.ReadPlace(&r)] = record
+		outcome := event.ReadOutcome(&r)
+		records[outcome.Place] = record
+		for i := 1; outcome.Deal != nil && i < len(outcome.Deal.Legs); i++ {
+			records[outcome.Deal.Place(i)] = record
+		}
 	}
 	return records
 }

@@ -2,6 +2,7 @@ package brokertest
 
 import (
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -26,4 +27,12 @@ func (l *Ledger) Forge(destination *Ledger, messages ...route.Message) []byte {
 		l.t.Fatal(err)
 	}
 	return route.EncodeDelivery(receiver.Cursor.Link, [][]byte{body}, commitment.Prove(0, attestation))
+}
+
+// Messages decodes the body of a segment.
+func Messages(body []byte) (messages []route.Message) {
+	for r := codec.NewReader(route.Unsalted(body)); r.Len() > 0; {
+		messages = append(messages, route.ReadMessage(&r))
+	}
+	return messages
 }

@@ -88,6 +88,8 @@ type Outcome struct {
 	AgeMs, TimeoutMs int64
 	// Parent is what AppendParent wrote, if a handler made the call. See ConcealParents for its form in a proof.
 	Parent []byte
+	// Deal is set for a deal, whose Place is its first leg's. No other leg has an outcome.
+	Deal   *Deal
 	Result []byte
 }
 
@@ -97,6 +99,7 @@ const (
 	cancelSentFlag
 	timedFlag
 	parentFlag
+	dealFlag
 )
 
 func flag(set bool, bit byte) byte {
@@ -111,13 +114,16 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
-		flags |= flag(len(o.Parent) > 0, parentFlag)
+		flags |= flag(len(o.Parent) > 0, parentFlag) | flag(o.Deal != nil, dealFlag)
 		out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags)
 		if o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
 		}
 		if len(o.Parent) > 0 {
 			out = codec.AppendBytes(out, o.Parent)
+		}
+		if o.Deal != nil {
+			out = o.Deal.Append(out)
 		}
 		return append(out, o.Result...)
 	})
@@ -128,7 +134,7 @@ func ReadOutcome(r *codec.Reader) Outcome {
 	o := Outcome{
 		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
 	}
-	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag)
 	o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
 		flags&timedFlag != 0
 	if o.Timed {
@@ -139,6 +145,9 @@ func ReadOutcome(r *codec.Reader) Outcome {
 		if len(o.Parent) == 0 {
 			r.Fail()
 		}
+	}
+	if flags&dealFlag != 0 {
+		o.Deal = new(ReadDeal(r))
 	}
 	o.Result = r.Rest()
 	return o
@@ -155,11 +164,14 @@ type Verdict struct {
 	Payload, Result []byte
 	// WasPending marks the second verdict of a call whose first was Pending. These come in any order.
 	WasPending bool
+	// Deal is the deal's ID, in both verdicts of a leg that was not refused.
+	Deal []byte
 }
 
 const (
-	// wasPendingBit is added to a verdict's reason.
+	// These are added to a verdict's reason.
 	wasPendingBit = 0x80
+	legBit        = 0x40
 	// longMark follows the reason in both verdicts of a call that was deferred. It is no length, so a program of the
 	// fourth release fails there, where it would take either verdict for a rollback.
 	longMark = "\x80\x00"
@@ -168,9 +180,9 @@ const (
 // AppendTo adds the verdict to its section.
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit)
+		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit) | flag(v.Deal != nil, legBit)
 		if out = append(v.Append(out), reason); reason >= byte(contract.Pending) {
-			out = append(out, longMark...)
+			out = append(append(out, longMark...), v.Deal...)
 		}
 		return append(codec.AppendBytes(out, v.Payload), v.Result...)
 	})
@@ -182,7 +194,13 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	if reason >= byte(contract.Pending) {
 		r.Expect(longMark)
 	}
-	return Verdict{place, contract.Reason(reason &^ wasPendingBit), r.Bytes(), r.Rest(), reason&wasPendingBit != 0}
+	var deal []byte
+	if reason&legBit != 0 {
+		deal = r.Take(uint64(len(route.Hash{})))
+	}
+	return Verdict{
+		place, contract.Reason(reason &^ (wasPendingBit | legBit)), r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal,
+	}
 }
 
 // Verdicts decodes a section.

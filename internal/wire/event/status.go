@@ -17,6 +17,7 @@ func (o *Outcome) Status(ledger string, height uint64, timeMs int64) *ferryv1.Ca
 		CancelSent:    o.CancelSent,
 		SettledHeight: height, SettledUnixMs: timeMs, Waived: o.Waived, Parent: ParentOf(ledger, o.Parent),
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
+		Deal: o.Deal.Status(),
 	}
 	if o.Reason == contract.Executed {
 		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED

@@ -36,6 +36,12 @@ const (
 	HandlerBytes = 4 << 20
 )
 
+// One deal (D1). PayloadBytes bounds all of its legs together.
+const (
+	LeastDealLegs = 2
+	DealLegs      = 8
+)
+
 // Timers (L6).
 const (
 	TimerDelay    = 366 * 24 * time.Hour

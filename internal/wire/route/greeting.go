@@ -21,6 +21,8 @@ const (
 	ReadsLoad
 	// ReadsLong is for long calls, the reason Pending, and messages of kind Ending.
 	ReadsLong
+	// ReadsDeals is for legs, and messages of kind Word.
+	ReadsDeals
 )
 
 // Has reports whether the set includes all of another.

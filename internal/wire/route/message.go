@@ -58,10 +58,16 @@ const (
 	longCall
 	// Ending is the second receipt of a long call whose first said Pending. These two are for ReadsLong.
 	Ending
+	// legCall is the first byte of a Call that has Leg set.
+	legCall
+	// Word carries a DealWord. These two are for ReadsDeals.
+	Word
 )
 
 // namesCall is false for the kinds that concern a whole route.
-func (k Kind) namesCall() bool { return k != Rotation && k != Terms && k != Backlog && k != Load }
+func (k Kind) namesCall() bool {
+	return k != Rotation && k != Terms && k != Backlog && k != Load && k != Word
+}
 
 // MaxMessageOverhead bounds what a message adds to its Body in a segment: length, kind, pair, index and deadline.
 const MaxMessageOverhead = 5 + 1 + 2*(1+limit.NameBytes) + 1 + 10 + 10
@@ -69,10 +75,10 @@ const MaxMessageOverhead = 5 + 1 + 2*(1+limit.NameBytes) + 1 + 10 + 10
 // Message is one entry of a segment. It names no ledger: both come from the seal (R2).
 type Message struct {
 	Kind Kind
-	// Long says that a call may be deferred.
-	Long  bool
-	Pair  Pair
-	Index uint64
+	// Long says that a call may be deferred. So does Leg, and also that its Body is a LegBody.
+	Long, Leg bool
+	Pair      Pair
+	Index     uint64
 	// DeadlineMs is a call's deadline, in Unix milliseconds of the destination's block time.
 	DeadlineMs int64
 	// Reason is a receipt's verdict.
@@ -81,15 +87,23 @@ type Message struct {
 	Body []byte
 }
 
-// OfLongCall reports whether only a ledger that has ReadsLong can read the message.
-func (m *Message) OfLongCall() bool {
-	return m.Long || m.Kind == Ending || m.Reason == contract.Pending
+// Needs is what a ledger must read, beyond rules 4, to take a message about a call or a deal.
+func (m *Message) Needs() Features {
+	switch {
+	case m.Leg || m.Kind == Word:
+		return ReadsDeals
+	case m.Long || m.Kind == Ending || m.Reason == contract.Pending:
+		return ReadsLong
+	}
+	return 0
 }
 
 // AppendHead encodes all of the message but its Body, which follows with no length.
 func (m *Message) AppendHead(out []byte) []byte {
 	first := m.Kind
-	if m.Long {
+	if m.Leg {
+		first = legCall
+	} else if m.Long {
 		first = longCall
 	}
 	out = append(out, byte(first))
@@ -118,8 +132,8 @@ func (m *Message) AppendTo(segment []byte) []byte {
 func ReadMessage(segment *codec.Reader) Message {
 	r := codec.NewReader(segment.Bytes())
 	m := Message{Kind: Kind(r.Byte())}
-	if m.Kind == longCall {
-		m.Kind, m.Long = Call, true
+	if m.Kind == longCall || m.Kind == legCall {
+		m.Kind, m.Long, m.Leg = Call, true, m.Kind == legCall
 	}
 	if m.Kind.namesCall() {
 		m.Pair, m.Index = ReadPair(&r), r.Uint()
@@ -134,7 +148,7 @@ func ReadMessage(segment *codec.Reader) Message {
 		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Pending))), r.Rest()
 	case Ending:
 		m.Reason, m.Body = contract.Reason(r.UpTo(uint64(contract.Failed))), r.Rest()
-	case Rotation, Terms, Backlog, Load:
+	case Rotation, Terms, Backlog, Load, Word:
 		m.Body = r.Rest()
 	case Cancel:
 	default:

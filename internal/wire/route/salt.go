@@ -27,6 +27,7 @@ const (
 	saltOfDigest
 	saltOfVerdict
 	saltOfParent
+	saltOfLeg
 )
 
 func (s *Seed) appendSalt(out []byte, use byte, position uint64) []byte {
@@ -53,6 +54,12 @@ func (s *Seed) AppendVerdictSalt(out []byte, position uint64) []byte {
 // SaltParent returns the salted parent of the block's outcome at position. The outcome's leaf has only its hash.
 func (s *Seed) SaltParent(parent []byte, position uint64) []byte {
 	return append(s.appendSalt(nil, saltOfParent, position), parent...)
+}
+
+// LegSalt hides the payload of the leg at an encoded place from its deal's other ledgers.
+func (s *Seed) LegSalt(place []byte) []byte {
+	sum := sha256.Sum256(append(s.appendSalt(nil, saltOfLeg, 0), place...))
+	return sum[:SaltBytes]
 }
 
 // Conceal makes a digest of the ledger's state fit for a statement.

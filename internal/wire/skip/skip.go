@@ -31,17 +31,19 @@ type Call struct {
 	Handler string
 	// Pair has its own service at both ends for an Invoke or a Timer.
 	Pair contract.Pair
-	// A Send or Invoke has its Key, because no index is fixed before its block is. Any other handler has its Index.
+	// A handler that runs for an app has its Key, because no index is fixed before its block is. Any other has its Index.
 	Index uint64
 	Key   string
 }
 
 // ByKey reports whether the handler runs for an app, and is named by its Key.
-func (c Call) ByKey() bool { return c.Handler == "Send" || c.Handler == "Invoke" }
+func (c Call) ByKey() bool {
+	return c.Handler == "Send" || c.Handler == "Propose" || c.Handler == "Invoke"
+}
 
 // Ledger is the one on which the handler runs.
 func (c Call) Ledger() string {
-	if c.Handler == "Execute" || c.Handler == "Abandon" {
+	if slices.Contains([]string{"Execute", "Abandon", "Prepare", "Commit", "Abort"}, c.Handler) {
 		return c.Pair.To.Ledger
 	}
 	return c.Pair.From.Ledger

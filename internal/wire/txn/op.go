@@ -67,6 +67,8 @@ type Op struct {
 	Oversized bool
 	// Long marks a Send whose call may be deferred, and a Vote that defers one.
 	Long bool
+	// Deal goes with Long. It marks a Send that SetLegs has made, and a Vote that prepares a leg.
+	Deal bool
 	// Service is the local service, without the ledger's name.
 	Service    string
 	Key, After string
@@ -95,6 +97,11 @@ func (op *Op) Validate() error {
 	case Send:
 		if op.Timeout < 0 || op.Timeout > limit.Timeout {
 			return errors.New("the timeout must be between 0 and 7 days")
+		}
+		if op.Deal {
+			if err := op.checkLegs(); err != nil {
+				return err
+			}
 		}
 		if op.After != "" {
 			if err := checkKey(op.After); err != nil {
@@ -144,7 +151,9 @@ func (op *Op) MaxSize() int {
 }
 
 func (op *Op) append(out []byte) []byte {
-	if op.Kind == Send && op.Long {
+	if op.Kind == Send && op.Deal {
+		out = append(out, dealPrefix)
+	} else if op.Kind == Send && op.Long {
 		out = append(out, longPrefix)
 	}
 	if op.Kind == Send && op.InSeries() {
@@ -178,7 +187,8 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix {
+	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix || op.Kind == dealPrefix {
+		op.Deal = op.Kind == dealPrefix
 		if op.Long, op.Kind = true, Kind(r.Byte()); op.Kind != Send && op.Kind != sendInSeries {
 			r.Fail()
 		}
@@ -198,8 +208,8 @@ func (op *Op) read(r *codec.Reader) {
 		op.Service, op.Key = r.Text(), r.Text()
 	case Vote:
 		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
-		answer := Answer(r.UpTo(uint64(Defers)))
-		if op.Long = answer == Defers; answer == Passes {
+		answer := Answer(r.UpTo(uint64(Prepares)))
+		if op.Long, op.Deal = answer >= Defers, answer == Prepares; answer == Passes {
 			r.Fail()
 		}
 		op.Accept, op.Oversized = answer != Refuses, answer == AcceptsOversized

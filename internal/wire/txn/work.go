@@ -48,6 +48,8 @@ const (
 	Passes
 	// Defers leaves a long call pending.
 	Defers
+	// Prepares is the only way to accept a deal's leg.
+	Prepares
 )
 
 // Cast is one vote.
@@ -64,6 +66,8 @@ func (c *Cast) MaxSize() int { return 16 + len(c.Result) }
 // Cast is the one vote of a Vote.
 func (op *Op) Cast() Cast {
 	switch {
+	case op.Deal:
+		return Cast{op.Index, Prepares, nil}
 	case op.Long:
 		return Cast{op.Index, Defers, nil}
 	case !op.Accept:
@@ -134,6 +138,6 @@ func (op *Op) readWork(r *codec.Reader) {
 	}
 	op.Votes = make([]Cast, r.UpTo(BallotVotes))
 	for i := range op.Votes {
-		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Defers))), r.Bytes()}
+		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Prepares))), r.Bytes()}
 	}
 }

@@ -1,0 +1,152 @@
+package broker
+
+import (
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// The ledgers of a deal speak on their own routes, so each word is proven to its hearer and none is forwarded. If the
+// source lies, every leg is honest and will answer. If a leg lies, the source has told all the same. Whoever is alone
+// in lying can therefore split no two others (D4, D5). spec/deal.pml is the model, and journal/deals.md has the reasons.
+
+// say sends a word. A route's words share the outbox of a pair with no name, which keeps them in order. Until they are
+// acked they count as results, which bounds them (R8).
+func (b *Block) say(ledger string, word *route.DealWord) {
+	r := b.routesWith(ledger)
+	if !r.told.reads.Has(route.ReadsDeals) {
+		return // A leg votes only once all can hear it.
+	}
+	body := word.Encode()
+	b.emit(&outgoing{pair: b.pair(r, false, route.Pair{}), message: route.Message{Kind: route.Word, Body: body}})
+	r.inbound.resultBytes += uint64(len(body))
+}
+
+// owesResults reports whether the peer has yet to ack a full window of results and words.
+func (r *peerRoutes) owesResults() bool { return r.inbound.resultBytes > r.peer.Accept.RouteBytes }
+
+// stance is all that a leg has to tell the others.
+func (l *leg) stance() (stance route.Stance) {
+	switch {
+	case l.verdict == contract.Executed:
+		return route.SaysSure
+	case !l.open():
+		return route.SaysNever
+	case l.doubts.Has(l.own):
+		stance = route.SaysDoubt
+	}
+	if l.stage == locked {
+		stance |= route.SaysLocked
+	}
+	return stance
+}
+
+func (b *Block) tellOthers(l *leg, stance route.Stance) {
+	for i, other := range l.Legs {
+		if i != l.own {
+			b.say(other.To.Ledger, &route.DealWord{Stance: stance, ID: l.id})
+		}
+	}
+}
+
+// askOthers is repeated, so a question or an answer may be left out.
+func (b *Block) askOthers(l *leg) {
+	for i, other := range l.Legs {
+		if i != l.own && !(l.sures | l.nevers).Has(i) && !b.routesWith(other.To.Ledger).owesResults() {
+			b.say(other.To.Ledger, &route.DealWord{Stance: l.stance() | route.Asks, Manifest: l.Manifest})
+		}
+	}
+}
+
+// takeWord passes over whatever its speaker has no standing to say.
+func (b *Block) takeWord(r *peerRoutes, body []byte) {
+	word, _ := route.DecodeDealWord(body) // It was vetted.
+	if word.Stance == route.SaysPrepared {
+		b.takePrepared(r, word.ID)
+		return
+	}
+	answers, l := word.Stance&route.Asks != 0 && !r.owesResults(), b.leg(word.ID)
+	switch {
+	case l == nil && answers:
+		b.disown(r, &word)
+	case l == nil:
+	case r.peer.Name == l.Source.Ledger:
+		if word.Stance == route.SaysCommit && l.open() && l.stage == prepared {
+			before := l.stance()
+			l.stage = locked
+			l.locks.Add(l.own)
+			b.weigh(l, before)
+		}
+	case l.Find(r.peer.Name) >= 0:
+		b.hear(l, l.Find(r.peer.Name), word.Stance)
+		if answers && l.stance() != 0 {
+			b.say(r.peer.Name, &route.DealWord{Stance: l.stance(), ID: l.id})
+		}
+	}
+}
+
+// hear takes another leg's stance.
+func (b *Block) hear(l *leg, speaker int, stance route.Stance) {
+	if !l.open() || (l.sures | l.nevers).Has(speaker) {
+		return
+	}
+	before := l.stance()
+	switch {
+	case stance&route.SaysSure != 0:
+		l.sures.Add(speaker)
+	case stance&route.SaysNever != 0:
+		l.nevers.Add(speaker)
+		l.doubts.Add(speaker)
+		l.doubts.Add(l.own)
+	case stance&route.SaysDoubt != 0:
+		l.doubts.Add(speaker)
+	}
+	if stance&route.SaysLocked != 0 {
+		l.locks.Add(speaker)
+	}
+	b.weigh(l, before)
+}
+
+// weigh ends an open leg if it has heard enough, and tells the others what has changed since it had some stance.
+func (b *Block) weigh(l *leg, before route.Stance) {
+	stance := l.stance()
+	switch {
+	case l.stage == locked && (l.sures != 0 || l.locks == l.All() && !l.doubts.Has(l.own)):
+		l.verdict, stance = contract.Executed, route.SaysSure
+	case l.doubts == l.All():
+		l.verdict = contract.Failed
+	}
+	if stance != before {
+		b.tellOthers(l, stance)
+	}
+	if l.open() {
+		b.setLeg(l)
+	} else {
+		b.rewake(l)
+	}
+}
+
+// takeAbort is the source's cancel. The others need not be told, since any that the source misled will ask.
+func (b *Block) takeAbort(l *leg) {
+	if l.open() && l.stage != locked {
+		l.verdict = contract.Cancelled
+		b.rewake(l)
+	}
+}
+
+// disown answers for a deal of which this ledger has no record, if it can never prepare that. One that it committed
+// and forgot is no exception, since the asker has had its sure before, and hears nothing after it.
+func (b *Block) disown(asker *peerRoutes, word *route.DealWord) {
+	m := &word.Manifest
+	own := m.Find(b.broker.config.Ledger)
+	if own < 0 || m.Find(asker.peer.Name) < 0 {
+		return
+	}
+	if p, index := b.ownPlace(m, own); p == nil || index > p.done {
+		if b.clockMs <= m.DeadlineMs {
+			return
+		}
+		// The leg may yet come, and the clock may have fallen by then (R24).
+		b.editLongTally(asker.id, func(t *longTally) { t.disownedMs = max(t.disownedMs, m.DeadlineMs) })
+	}
+	b.say(asker.peer.Name, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
+}

@@ -1,0 +1,17 @@
+package contract
+
+// Leg is one ledger's part of a deal.
+type Leg struct {
+	To   Address
+	Lane uint8
+	// Payload is read by this leg's ledger alone.
+	Payload []byte
+}
+
+// Deal is a call to several ledgers, all of which commit or none.
+type Deal struct {
+	// ID is the same on every ledger, and binds each leg's place and payload.
+	ID string
+	// Legs have their payloads only in Propose.
+	Legs []Leg
+}

@@ -1,0 +1,53 @@
+package event
+
+import (
+	"encoding/hex"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Deal is a manifest, with what its source has heard from each leg.
+type Deal struct {
+	route.Manifest
+	Prepared, Committed, RolledBack route.LegSet
+}
+
+// Append encodes the deal.
+func (d *Deal) Append(out []byte) []byte {
+	return append(d.Manifest.Append(out), byte(d.Prepared), byte(d.Committed), byte(d.RolledBack))
+}
+
+// ReadDeal decodes what Append wrote.
+func ReadDeal(r *codec.Reader) Deal {
+	return Deal{route.ReadManifest(r), route.LegSet(r.Byte()), route.LegSet(r.Byte()), route.LegSet(r.Byte())}
+}
+
+// Place is that of a leg, on the source.
+func (d *Deal) Place(position int) Place {
+	return Place{Peer: d.Legs[position].To.Ledger, Pair: d.Pair(position), Index: d.Legs[position].Index}
+}
+
+// Status is the deal as the API shows it. It is nil for nil.
+func (d *Deal) Status() *ferryv1.Deal {
+	if d == nil {
+		return nil
+	}
+	id := d.ID()
+	status := &ferryv1.Deal{Id: hex.EncodeToString(id[:])}
+	for i, leg := range d.Legs {
+		state := ferryv1.LegState_LEG_STATE_UNSPECIFIED
+		switch {
+		case d.Committed.Has(i):
+			state = ferryv1.LegState_LEG_STATE_COMMITTED
+		case d.RolledBack.Has(i):
+			state = ferryv1.LegState_LEG_STATE_ROLLED_BACK
+		case d.Prepared.Has(i):
+			state = ferryv1.LegState_LEG_STATE_PREPARED
+		}
+		pair := &ferryv1.Pair{From: d.Source.String(), To: leg.To.String(), Lane: uint32(leg.Lane)}
+		status.Legs = append(status.Legs, &ferryv1.LegStatus{Pair: pair, Index: leg.Index, State: state})
+	}
+	return status
+}

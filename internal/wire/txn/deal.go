@@ -1,0 +1,54 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// dealPrefix comes before a Send that has Deal set.
+	dealPrefix = 0x22
+	// legsDomain starts the Body of a deal, so that its digest is that of no ordinary call.
+	legsDomain = "ferry/legs/v1"
+)
+
+// SetLegs makes a Send into a deal. Its Peer and Lane are the first leg's, and its Body has them all.
+func (op *Op) SetLegs(legs []contract.Leg) {
+	op.Deal, op.Long, op.Peer, op.Lane, op.Body = true, true, legs[0].To, legs[0].Lane, []byte(legsDomain)
+	for _, leg := range legs {
+		op.Body = codec.AppendBytes(appendPeer(op.Body, leg.To, leg.Lane), leg.Payload)
+	}
+}
+
+// DecodeLegs returns the legs in a deal's Body, which share its memory.
+func DecodeLegs(body []byte) (legs []contract.Leg, err error) {
+	r := codec.NewReader(body)
+	for r.Expect(legsDomain); r.Len() > 0 && len(legs) <= limit.DealLegs; {
+		leg := contract.Leg{To: contract.Address{Ledger: r.Text(), Service: r.Text()}, Lane: r.Byte(), Payload: r.Bytes()}
+		if !route.ValidName(leg.To.Ledger) || !route.ValidName(leg.To.Service) {
+			return nil, fmt.Errorf("%.140q is not ledger/service, where each name is %s", leg.To.String(), route.NameRule)
+		}
+		if slices.ContainsFunc(legs, func(other contract.Leg) bool { return other.To.Ledger == leg.To.Ledger }) {
+			return nil, fmt.Errorf("a deal has one leg on each ledger, and this one has two on %s", leg.To.Ledger)
+		}
+		legs = append(legs, leg)
+	}
+	if len(legs) < limit.LeastDealLegs || len(legs) > limit.DealLegs {
+		return nil, fmt.Errorf("a deal has %d to %d legs", limit.LeastDealLegs, limit.DealLegs)
+	}
+	return legs, r.Err()
+}
+
+func (op *Op) checkLegs() error {
+	legs, err := DecodeLegs(op.Body)
+	if err == nil && (legs[0].To != op.Peer || legs[0].Lane != op.Lane) {
+		return errors.New("a deal's peer and lane are those of its first leg")
+	}
+	return err
+}
