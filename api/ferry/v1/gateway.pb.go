@@ -3533,8 +3533,8 @@ type Vote struct {
 	Json   *structpb.Value `protobuf:"bytes,5,opt,name=json,proto3" json:"json,omitempty"`
 	// Leave a long call pending, for Complete to end. It overrides the other fields. Any other call fails.
 	Defer bool `protobuf:"varint,6,opt,name=defer,proto3" json:"defer,omitempty"`
-	// Promise to commit a deal's leg. Verdicts gives it as PENDING, and later says how the deal ended. It overrides the
-	// other fields but `defer`. Any other call fails.
+	// Promise to commit a deal's leg. Verdicts gives it as PENDING, and later says how the deal ended. It overrides a
+	// result, and `refuse` and `defer` override it. Any other call fails.
 	Prepare       bool `protobuf:"varint,7,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4029,6 +4029,95 @@ func (*AppliedResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
+type ReportRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Up to 2,048 bytes, with a line for each trouble. It stands until the service's next report. Empty means all is well.
+	Troubles      string `protobuf:"bytes,2,opt,name=troubles,proto3" json:"troubles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ReportRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ReportRequest) GetTroubles() string {
+	if x != nil {
+		return x.Troubles
+	}
+	return ""
+}
+
+type ReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+}
+
 type VerdictsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -4041,7 +4130,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4142,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4155,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4103,7 +4192,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4204,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4217,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4188,7 +4277,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4289,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4302,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4591,7 +4680,11 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\bR\x04stop\"\x11\n" +
-	"\x0fAppliedResponse\"\x85\x01\n" +
+	"\x0fAppliedResponse\"E\n" +
+	"\rReportRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\btroubles\x18\x02 \x01(\tR\btroubles\"\x10\n" +
+	"\x0eReportResponse\"\x85\x01\n" +
 	"\x0fVerdictsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12.\n" +
@@ -4655,7 +4748,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\x87\n" +
+	"\fFATE_UNKNOWN\x10\x032\xc4\n" +
 	"\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
@@ -4678,7 +4771,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04Vote\x12\x15.ferry.v1.VoteRequest\x1a\x16.ferry.v1.VoteResponse\x12A\n" +
 	"\bComplete\x12\x19.ferry.v1.CompleteRequest\x1a\x1a.ferry.v1.CompleteResponse\x12C\n" +
 	"\bVerdicts\x12\x19.ferry.v1.VerdictsRequest\x1a\x1a.ferry.v1.VerdictsResponse0\x01\x12>\n" +
-	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponse\x12;\n" +
+	"\x06Report\x12\x17.ferry.v1.ReportRequest\x1a\x18.ferry.v1.ReportResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_ferry_v1_gateway_proto_rawDescOnce sync.Once
@@ -4693,7 +4787,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),               // 0: ferry.v1.Encoding
 	(Cause)(0),                  // 1: ferry.v1.Cause
@@ -4752,35 +4846,37 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*CompleteResponse)(nil),    // 54: ferry.v1.CompleteResponse
 	(*AppliedRequest)(nil),      // 55: ferry.v1.AppliedRequest
 	(*AppliedResponse)(nil),     // 56: ferry.v1.AppliedResponse
-	(*VerdictsRequest)(nil),     // 57: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),    // 58: ferry.v1.VerdictsResponse
-	(*Decision)(nil),            // 59: ferry.v1.Decision
-	(*structpb.Value)(nil),      // 60: google.protobuf.Value
-	(*Pair)(nil),                // 61: ferry.v1.Pair
-	(Verdict)(0),                // 62: ferry.v1.Verdict
-	(Reason)(0),                 // 63: ferry.v1.Reason
-	(*Parent)(nil),              // 64: ferry.v1.Parent
-	(*Deal)(nil),                // 65: ferry.v1.Deal
-	(*CallStatus)(nil),          // 66: ferry.v1.CallStatus
-	(*PendingCall)(nil),         // 67: ferry.v1.PendingCall
-	(*PairStatus)(nil),          // 68: ferry.v1.PairStatus
+	(*ReportRequest)(nil),       // 57: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),      // 58: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),     // 59: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),    // 60: ferry.v1.VerdictsResponse
+	(*Decision)(nil),            // 61: ferry.v1.Decision
+	(*structpb.Value)(nil),      // 62: google.protobuf.Value
+	(*Pair)(nil),                // 63: ferry.v1.Pair
+	(Verdict)(0),                // 64: ferry.v1.Verdict
+	(Reason)(0),                 // 65: ferry.v1.Reason
+	(*Parent)(nil),              // 66: ferry.v1.Parent
+	(*Deal)(nil),                // 67: ferry.v1.Deal
+	(*CallStatus)(nil),          // 68: ferry.v1.CallStatus
+	(*PendingCall)(nil),         // 69: ferry.v1.PendingCall
+	(*PairStatus)(nil),          // 70: ferry.v1.PairStatus
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	60, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	62, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,  // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	60, // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	62, // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
 	1,  // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,  // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,  // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,  // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	61, // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	62, // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	63, // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	60, // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	64, // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	65, // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	63, // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	64, // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	65, // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	62, // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	66, // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	67, // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
 	4,  // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	61, // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	63, // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	8,  // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,  // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	7,  // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -4789,60 +4885,60 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	7,  // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	13, // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	17, // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	66, // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	61, // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	68, // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	63, // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,  // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	66, // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	60, // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	66, // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	66, // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	68, // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	62, // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	68, // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	68, // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	24, // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	8,  // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	24, // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	62, // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	64, // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	24, // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	29, // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	24, // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	61, // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	62, // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	63, // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	64, // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	67, // 42: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	61, // 43: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	60, // 44: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	60, // 45: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	60, // 46: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	63, // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	64, // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	65, // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	66, // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	69, // 42: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	63, // 43: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	62, // 44: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	62, // 45: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	62, // 46: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
 	24, // 47: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 48: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
 	40, // 49: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
 	24, // 50: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	60, // 51: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	61, // 52: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	68, // 53: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	62, // 51: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	63, // 52: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	70, // 53: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,  // 54: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
 	47, // 55: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
 	50, // 56: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	61, // 57: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	63, // 57: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
 	48, // 58: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	60, // 59: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	65, // 60: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	60, // 61: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	61, // 62: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	62, // 59: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	67, // 60: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	62, // 61: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	63, // 62: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
 	49, // 63: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
 	50, // 64: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	61, // 65: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	60, // 66: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	63, // 65: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	62, // 66: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
 	24, // 67: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
 	24, // 68: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,  // 69: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	59, // 70: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	61, // 70: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
 	24, // 71: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	61, // 72: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	62, // 73: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	63, // 74: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	60, // 75: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	60, // 76: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	63, // 72: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	64, // 73: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	65, // 74: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	62, // 75: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	62, // 76: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
 	9,  // 77: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
 	11, // 78: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
 	15, // 79: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
@@ -4861,30 +4957,32 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	45, // 92: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
 	51, // 93: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
 	53, // 94: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	57, // 95: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	59, // 95: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
 	55, // 96: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	10, // 97: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12, // 98: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16, // 99: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19, // 100: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21, // 101: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23, // 102: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26, // 103: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28, // 104: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	31, // 105: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	33, // 106: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	35, // 107: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	37, // 108: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	39, // 109: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	42, // 110: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	44, // 111: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	46, // 112: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	52, // 113: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	54, // 114: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	58, // 115: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	56, // 116: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	97, // [97:117] is the sub-list for method output_type
-	77, // [77:97] is the sub-list for method input_type
+	57, // 97: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10, // 98: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12, // 99: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16, // 100: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19, // 101: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21, // 102: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23, // 103: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26, // 104: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28, // 105: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	31, // 106: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	33, // 107: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	35, // 108: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	37, // 109: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	39, // 110: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	42, // 111: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	44, // 112: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	46, // 113: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	52, // 114: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	54, // 115: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	60, // 116: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	56, // 117: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	58, // 118: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	98, // [98:119] is the sub-list for method output_type
+	77, // [77:98] is the sub-list for method input_type
 	77, // [77:77] is the sub-list for extension type_name
 	77, // [77:77] is the sub-list for extension extendee
 	0,  // [0:77] is the sub-list for field type_name
@@ -4902,7 +5000,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
