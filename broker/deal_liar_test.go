@@ -147,13 +147,11 @@ func (s *story) judge(last bool) {
 	for index := 1; index <= dealsOfASeed; index++ {
 		var committed, aborted, open []string
 		for _, l := range s.honest {
-			ran := func(what ...string) bool {
-				return slices.ContainsFunc(what, func(w string) bool { return slices.Contains(runs[l], fmt.Sprint(w, index)) })
-			}
+			ran := func(what string) bool { return slices.Contains(runs[l], fmt.Sprint(what, index)) }
 			switch {
-			case ran("commit:x", "pay"):
+			case ran("commit:x") || ran("pay"):
 				committed = append(committed, l.Name)
-			case ran("abort:x", "refund"):
+			case ran("abort:x") || ran("refund"):
 				aborted = append(aborted, l.Name)
 			case ran("prepare:x") || ran("lock:") && len(s.legs) > 2: // Of two legs, a source cannot tell which lies.
 				open = append(open, l.Name)

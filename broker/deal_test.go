@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -184,7 +185,7 @@ func TestD1ADealIsSavedWholeOrNotAtAll(t *testing.T) {
 	f.rounds(3, f.all...)
 	f.wait(20 * time.Second)
 	refusal := f.source.Do(f.deal("x", "x", "x"))[0]
-	f.equal([]any{refusal.Code, refusal.RetryAfter, refusal.Detail[:1]}, []any{event.Unsupported, time.Duration(0), "c"})
+	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, refusal.Detail[:1]}, []any{event.Unsupported, false, "c"})
 
 	vetted, toItself := f.deal("x", "x"), f.deal("x", "x")
 	vetted.Service = "vetting"
@@ -267,7 +268,8 @@ func TestD2AWorkerTakesPartOnlyIfItPrepares(t *testing.T) {
 		f.equal(f.source.Outcomes()[0].Reason, want)
 		var verdicts []string
 		for _, block := range a.Blocks {
-			for v := range event.Verdicts(block.Events.Verdicts) {
+			for v, err := range event.Verdicts(block.Events.Verdicts) {
+				f.equal(err, nil)
 				verdicts = append(verdicts, fmt.Sprintf("%v %s %x", v.Reason, v.Payload, v.Deal))
 			}
 		}
@@ -342,5 +344,76 @@ func TestD4ACommitThatFailsIsRetriedUntilItSucceedsOrIsWaived(t *testing.T) {
 	f.ended(contract.Executed, "")
 	f.runs(f.legs[0], "prepare:x1")
 	f.runs(f.legs[1], "prepare:x1 commit:x1")
+	f.tidy(f.all...)
+}
+
+// locking has a deal whose legs have all prepared, and whose source has said commit.
+func locking(t *testing.T, terms registry.Terms) *dealing {
+	f := newDealing(t, terms, 3)
+	f.source.Do(f.deal("x", "x", "x"))
+	f.rounds(2, f.all...)
+	return f
+}
+
+func TestD4APreparedDealPassesSuspensionsRotationsAndAFreeze(t *testing.T) {
+	f := locking(t, brokertest.Terms())
+	for _, l := range f.all {
+		for _, peer := range l.View().Registry().Peers {
+			peer.Suspended = true
+			f.admin(l, registry.Change{SetPeer: &peer})
+		}
+		keys, root := brokertest.Validators("second " + l.Name)
+		l.Keys = append(l.Keys, keys...)
+		f.admin(l, registry.Change{Rotate: &root})
+	}
+	a, b := f.legs[0], f.legs[1]
+	f.rounds(1, f.all...)
+	b.Receive(a)
+	f.legs[2].Receive(a)
+	a.Step(b.Forge(a, route.Message{Kind: route.Word, Body: []byte("nonsense")}))
+	f.equal(a.View().Routes()[1].Frozen != "", true)
+	f.rounds(3, f.without(a)...)
+	f.ended(contract.Executed, "")
+	f.runs(a, "prepare:x1")
+	f.admin(a, registry.Change{Thaw: &registry.Thaw{Peer: "b"}})
+	f.rounds(3, a, b)
+	f.runs(a, "prepare:x1 commit:x1")
+	f.rounds(3, f.all...)
+	f.tidy(f.all...)
+}
+
+func TestD6ALegThatOutlastsTheOutcomeStillCountsAgainstRetiring(t *testing.T) {
+	f := locking(t, brokertest.Terms())
+	last := f.legs[2]
+	f.rounds(1, f.all...)
+	for _, l := range f.without(last) {
+		l.Receive(last)
+	}
+	f.rounds(3, f.without(last)...)
+	f.ended(contract.Executed, "")
+	f.equal([]any{last.View().Routes()[0].Deferred, last.View().Routes()[1].OwesEnding}, []any{uint64(1), true})
+	f.rounds(3, f.all...)
+	for _, r := range last.View().Routes() {
+		f.equal([]any{r.Deferred, r.OwesEnding}, []any{uint64(0), false})
+	}
+}
+
+func TestD2WordsThatAreNotAckedAreBounded(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = 1024, 2048, 4096
+	f := newDealing(t, terms, 2)
+	a, b := f.legs[0], f.legs[1]
+	for range 150 {
+		f.source.Do(f.deal("x", "x"))
+		f.rounds(2, f.source, a)
+		b.Receive(f.source)
+		a.Receive(b)
+		f.source.Receive(a, b)
+		a.Receive(f.source)
+		b.Receive(f.source)
+	}
+	outcomes := f.source.Outcomes()
+	f.equal(string(outcomes[len(outcomes)-1].Result)[:len("window_full")], "window_full")
+	f.rounds(5, f.all...)
 	f.tidy(f.all...)
 }

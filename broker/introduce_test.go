@@ -17,7 +17,7 @@ func (f *fixture) upgrade(l *brokertest.Ledger) brokertest.Block {
 	return l.Step()
 }
 
-const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong
+const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
 
 // know checks what a and b have heard of each other, and that neither is frozen.
 func (f *fixture) know(want route.Features) {

@@ -42,12 +42,15 @@ func (s *service) admits(p *pair) bool {
 	return !p.routes.peer.Suspended && s.Allows(p.routes.peer.Name, p.name.From)
 }
 
-// Drained reports whether this ledger has no open call to a peer that is leaving, and will save none. Only the
-// peer's record shows that: a suspension can end.
+// Drained reports whether this ledger has no open call to a peer that is leaving and no pending one from it, and will
+// save none. Only the peer's record shows that: a suspension can end.
 func (v *View) Drained(peer string) bool {
 	r, record := v.routesWith(peer), v.settings.Member(peer)
-	return r == nil ||
-		record != nil && record.Standing != member.Active && r.unanswered()+v.longTally(r.id).pending == 0
+	if r == nil {
+		return true
+	}
+	long := v.longTally(r.id)
+	return record != nil && record.Standing != member.Active && r.unanswered()+long.pending+long.deferred == 0
 }
 
 // maxPairsRead bounds the work of one answer from OpenPairs.

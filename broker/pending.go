@@ -106,7 +106,8 @@ func (b *Block) queueLate(p *pair, index uint64, c *pendingCall) {
 	twin := b.lateTwin(p)
 	b.expect(twin)
 	twin.received++
-	receipt := route.Message{Kind: route.Receipt, Pair: p.name, Index: twin.received, Body: codec.AppendUints(nil, index)}
+	body := codec.AppendUints(nil, index)
+	receipt := route.Message{Kind: route.Receipt, Pair: p.name, Index: twin.received, Body: body}
 	b.set(b.keys.numbered(tagInbox, twin.id, twin.received), receipt.AppendTo(b.value[:0]))
 }
 

@@ -7,7 +7,7 @@ import (
 
 // The ledgers of a deal speak on their own routes, so each word is proven to its hearer and none is forwarded. If the
 // source lies, every leg is honest and will answer. If a leg lies, the source has told all the same. Whoever is alone
-// in lying can therefore split no two others (D4, D5). spec/deal.pml is the model, and journal/deals.md has the reasons.
+// in lying can therefore split no two others (D4, D5). spec/deal.pml is the model. See journal/deals.md.
 
 // say sends a word. A route's words share the outbox of a pair with no name, which keeps them in order. Until they are
 // acked they count as results, which bounds them (R8).

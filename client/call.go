@@ -32,6 +32,16 @@ type Call struct {
 	// Long lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out
 	// of index order.
 	Long bool
+	// Legs, in place of To, Lane and Payload, make the call a deal with two to eight other ledgers, all of which commit
+	// or none. Its pair and index are its first leg's.
+	Legs []Leg
+}
+
+// Leg is one ledger's part of a deal. No other leg's ledger can read its payload.
+type Leg struct {
+	To      string
+	Lane    uint8
+	Payload []byte
 }
 
 // Saved is a call's place on its pair.
@@ -175,6 +185,12 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload), Long: call.Long,
 	}}
+	validNames := utf8.ValidString(call.From) && utf8.ValidString(call.To) && utf8.ValidString(call.After)
+	for _, leg := range call.Legs {
+		p.call.Legs = append(p.call.Legs,
+			&ferryv1.Leg{To: leg.To, Lane: uint32(leg.Lane), Payload: bytes.Clone(leg.Payload)})
+		validNames = validNames && utf8.ValidString(leg.To)
+	}
 	if own {
 		p.open = 1
 	}
@@ -189,7 +205,7 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size()+len(call.After) > maxRequestBytes:
 		problem = fmt.Sprintf("a call of %d bytes is too large", p.size()+len(call.After))
-	case !utf8.ValidString(call.From) || !utf8.ValidString(call.To) || !utf8.ValidString(call.After):
+	case !validNames:
 		problem = "names and keys must be UTF-8"
 	default:
 		return p, nil
@@ -199,9 +215,18 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 	}
 }
 
-func (p *Pending) pair() pairName { return pairName{p.call.From, p.call.To, p.call.Lane} }
+func (p *Pending) pair() pairName {
+	if legs := p.call.Legs; len(legs) > 0 {
+		return pairName{p.call.From, legs[0].To, legs[0].Lane}
+	}
+	return pairName{p.call.From, p.call.To, p.call.Lane}
+}
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.
 func (p *Pending) size() int {
-	return len(p.call.From) + len(p.call.To) + len(p.call.Key) + len(p.call.Payload) + callOverheadBytes
+	size := len(p.call.From) + len(p.call.To) + len(p.call.Key) + len(p.call.Payload) + callOverheadBytes
+	for _, leg := range p.call.Legs {
+		size += len(leg.To) + len(leg.Payload) + callOverheadBytes
+	}
+	return size
 }

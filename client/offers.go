@@ -260,7 +260,9 @@ func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*
 		}
 		// One byte over the limit says as much as the whole, and fits a request.
 		result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
-		cast[i] = &ferryv1.Vote{Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Result: result}
+		cast[i] = &ferryv1.Vote{
+			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
+		}
 	}
 	return cast
 }

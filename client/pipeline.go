@@ -8,7 +8,6 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -348,7 +347,14 @@ func (l *pipeline) rewind(trouble error) {
 }
 
 func sameContent(call *ferryv1.Call, saved *ferryv1.CallStatus) bool {
-	ledger, service, _ := strings.Cut(call.To, "/")
-	digest := txn.ContentDigest(contract.Address{Ledger: ledger, Service: service}, uint8(call.Lane), call.Payload)
+	op := txn.Op{Peer: txn.AddressOf(call.To), Lane: uint8(call.Lane), Body: call.Payload}
+	var legs []contract.Leg
+	for _, leg := range call.Legs {
+		legs = append(legs, contract.Leg{To: txn.AddressOf(leg.To), Lane: uint8(leg.Lane), Payload: leg.Payload})
+	}
+	if legs != nil {
+		op.SetLegs(legs)
+	}
+	digest := txn.ContentDigest(op.Peer, op.Lane, op.Body)
 	return bytes.Equal(digest[:], saved.GetContentDigest())
 }

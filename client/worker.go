@@ -61,6 +61,9 @@ type Vote struct {
 	// must store what it has reserved. The call ends by Client.Complete, by a cancel or at its deadline, and Commit
 	// gets that verdict too, with WasPending set and no payload.
 	Defer bool
+	// Prepare is the only way to accept an offer that has a Deal, and promises to commit it. Commit gets the leg as
+	// PENDING, and must store what it has reserved. Later it gets the deal's verdict, with WasPending and the payload.
+	Prepare bool
 	// Result goes to the caller: the result, or the reason for refusing. A result that is over the terms
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte

@@ -36,7 +36,7 @@ type Contract struct {
 	// Prepare runs in place of Execute for a deal's leg. It must reserve all that Commit will need, since it is the
 	// last chance to refuse. Without it every leg is refused.
 	Prepare func(Context, Call) error
-	// Commit or Abort follows each Prepare that succeeded, once, in no order. After an error it is run again each second.
+	// Commit or Abort follows each Prepare that succeeded, once, in no order. An error is retried each second.
 	Commit, Abort func(Context, Call) error
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error

@@ -79,6 +79,8 @@ type Call struct {
 	Timeout time.Duration
 	// Long lets the destination defer the call.
 	Long bool
+	// Legs, in place of To, Lane and Payload, make the call a deal.
+	Legs []contract.Leg
 }
 
 // Send saves a call and returns its key, or returns the reason for which the source refused it.
@@ -86,10 +88,15 @@ type Call struct {
 func (n *Network) Send(call Call) (key string, err error) {
 	n.t.Helper()
 	call.Key = n.keyOr(call.Key)
-	return call.Key, n.do(call.From, txn.Op{
-		Kind: txn.Send, Key: call.Key, Peer: parse(n.t, call.To), Lane: call.Lane, Timeout: call.Timeout,
-		Body: call.Payload, Long: call.Long,
-	})
+	op := txn.Op{
+		Kind: txn.Send, Key: call.Key, Lane: call.Lane, Timeout: call.Timeout, Body: call.Payload, Long: call.Long,
+	}
+	if len(call.Legs) > 0 {
+		op.SetLegs(call.Legs)
+	} else {
+		op.Peer = parse(n.t, call.To)
+	}
+	return call.Key, n.do(call.From, op)
 }
 
 // Cancel asks the destination not to run a call that a service has sent.
@@ -173,9 +180,13 @@ func outcome(ledger string, applied event.Outcome) contract.Outcome {
 		To:   contract.Address{Ledger: applied.Peer, Service: applied.Pair.To},
 		Lane: applied.Pair.Lane,
 	}
-	return contract.Outcome{
+	made := contract.Outcome{
 		Pair: pair, Index: applied.Index, Key: applied.Key, Reason: applied.Reason, Result: applied.Result,
 	}
+	if applied.Deal != nil {
+		made.Deal = applied.Deal.Deal()
+	}
+	return made
 }
 
 // Call sends a call, settles the network and returns the outcome. A refusal fails the test.
@@ -189,7 +200,7 @@ func (n *Network) Call(call Call) contract.Outcome {
 	outcomes := n.Outcomes(call.From)
 	at := slices.IndexFunc(outcomes, func(o contract.Outcome) bool { return o.Key == key })
 	if at < 0 {
-		n.t.Fatalf("the call to %s is pending or cut off: use Send, and later Outcomes", call.To)
+		n.t.Fatalf("call %s is pending or cut off: use Send, and later Outcomes", key)
 	}
 	return outcomes[at]
 }

@@ -16,8 +16,15 @@ const repeats = 64
 
 // repeated returns the contract with handlers that fail the test if validators could disagree about what they do.
 func repeated(t testing.TB, service string, c contract.Contract) contract.Contract {
-	c.Send = checked(&repeater{t: t, handler: "Send of " + service}, c.Send,
-		func(call *contract.Call) *[]byte { return &call.Payload })
+	calling := func(name string, handle *func(contract.Context, contract.Call) error) {
+		*handle = checked(&repeater{t: t, handler: name + " of " + service}, *handle,
+			func(call *contract.Call) *[]byte { return &call.Payload })
+	}
+	calling("Send", &c.Send)
+	calling("Propose", &c.Propose)
+	calling("Prepare", &c.Prepare)
+	calling("Commit", &c.Commit)
+	calling("Abort", &c.Abort)
 	if execute := c.Execute; execute != nil {
 		r := &repeater{t: t, handler: "Execute of " + service}
 		c.Execute = func(ctx contract.Context, call contract.Call) ([]byte, error) {
@@ -154,8 +161,8 @@ func (t *trace) Log(data []byte) {
 }
 
 func (t *trace) Send(request contract.Request) (contract.Call, error) {
-	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t)", request.Payload, request.To, request.Lane,
-		request.Timeout, request.Long)
+	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t, legs %q)", request.Payload, request.To,
+		request.Lane, request.Timeout, request.Long, request.Legs)
 	return t.ask(what, func() (contract.Call, error) { return t.Context.Send(request) })
 }
 

@@ -3,6 +3,8 @@
 // A port asks customs to clear a shipment, and tells the carrier once it is cleared. A bank takes the
 // buyer's money into escrow and asks the carrier to release the shipment. If the carrier does, the
 // seller is paid; if the call is rolled back for any reason, the buyer is refunded. Payloads are JSON.
+//
+// In sale.go the four do all of that as one deal, which may wait for an inspection.
 package trade
 
 import (
@@ -25,11 +27,21 @@ var (
 func Contracts() map[string]contract.Contract {
 	return map[string]contract.Contract{
 		"port": {
-			Send: declare, Callback: cleared, Rollback: rolledBack, Query: queryStatus, Version: 2, Previous: &portV1,
+			Send: declareUnsold, Callback: cleared, Rollback: rolledBack,
+			Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &portV2,
 		},
-		"customs": {Execute: inspect, Query: queryStatus, Version: 2, Previous: &customsV1},
-		"bank":    {Send: lockEscrow, Callback: payOut, Rollback: refund, Query: queryAccount},
-		"carrier": {Execute: handleCargo, Query: queryStatus},
+		"customs": {
+			Execute: unlessReserved(inspect), Invoke: rule,
+			Prepare: screen, Commit: permit, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &customsV2,
+		},
+		"bank": {
+			Send: lockEscrow, Propose: proposeSale, Callback: payOut, Rollback: refund,
+			Query: queryAccount, Version: 2, Previous: &bankV1,
+		},
+		"carrier": {
+			Execute: unlessReserved(handleCargo),
+			Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 2, Previous: &carrierV1,
+		},
 	}
 }
 

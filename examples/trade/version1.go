@@ -29,3 +29,13 @@ var (
 		},
 	}
 )
+
+// These take no part in sales, and must not change either.
+var (
+	portV2 = contract.Contract{
+		Send: declare, Callback: cleared, Rollback: rolledBack, Query: queryStatus, Version: 2, Previous: &portV1,
+	}
+	customsV2 = contract.Contract{Execute: inspect, Query: queryStatus, Version: 2, Previous: &customsV1}
+	bankV1    = contract.Contract{Send: lockEscrow, Callback: payOut, Rollback: refund, Query: queryAccount}
+	carrierV1 = contract.Contract{Execute: handleCargo, Query: queryStatus}
+)

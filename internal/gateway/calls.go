@@ -22,7 +22,11 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 	entries := appendSends(nil, grantOf(ctx), call)
 	service, encoding := entries[0].Op.Service, content.EncodingOf(call.Text, call.Json)
-	call.Payload, call.Text, call.Json = nil, "", nil // As in CallBatch, and this wait may take days.
+	if len(call.Legs) > 0 {
+		first := call.Legs[0]
+		call.To, call.Lane, encoding = first.To, first.Lane, content.EncodingOf(first.Text, first.Json)
+	}
+	call.Payload, call.Text, call.Json, call.Legs = nil, "", nil, nil // As in CallBatch, and this wait may take days.
 	var outcome <-chan *settled
 	if req.Wait {
 		var stop func()
@@ -58,11 +62,12 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			o := res.Outcome
 			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight,
 				status.Verdict, status.Reason, status.Waived
+			o.Deal = status.Deal
 			o.Result, o.Text, o.Json = content.Render(status.Result, encoding)
 			return res, nil
 		}
 	}
-	end, ok := g.beginWait(ctx, addressOf(call.To).Ledger)
+	end, ok := g.beginWait(ctx, txn.AddressOf(call.To).Ledger)
 	if !ok {
 		return nil, unseen(waitsRetry)
 	}

@@ -2,29 +2,25 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
-
-// addressOf splits `ledger/service`. The operation's own validation refuses bad names.
-func addressOf(name string) contract.Address {
-	ledger, service, _ := strings.Cut(name, "/")
-	return contract.Address{Ledger: ledger, Service: service}
-}
 
 // appendSends makes the entries for calls.
 func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []submit.Entry {
 	entries = slices.Grow(entries, len(calls))
 	for _, call := range calls {
 		entries = append(entries, submit.Entry{Op: txn.Op{
-			Kind: txn.Send, Key: call.Key, After: call.After, Peer: addressOf(call.To), Long: call.Long,
+			Kind: txn.Send, Key: call.Key, After: call.After, Peer: txn.AddressOf(call.To), Long: call.Long,
 			Timeout: time.Duration(call.TimeoutMs) * time.Millisecond, Series: txn.DigestSeries(call.Series),
 		}})
 		e := &entries[len(entries)-1]
@@ -32,9 +28,33 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 		if e.Failure == nil {
 			e.Op.Body, e.Failure = content.Body(call.Payload, call.Text, call.Json)
 		}
-		e.Check(call.Lane)
+		lane := call.Lane
+		if e.Failure == nil && len(call.Legs) > 0 {
+			lane, e.Failure = call.Legs[0].Lane, setLegs(&e.Op, call)
+		}
+		e.Check(lane)
 	}
 	return entries
+}
+
+// setLegs takes an operation that has what the call says beside its legs.
+func setLegs(op *txn.Op, call *ferryv1.Call) (failure *ferryv1.Failure) {
+	if call.To != "" || call.Lane != 0 || len(op.Body) > 0 {
+		return cause.Invalid("a call with legs has no to, lane or payload of its own")
+	}
+	legs := make([]contract.Leg, min(len(call.Legs), limit.DealLegs+1))
+	for i := range legs {
+		leg := call.Legs[i]
+		if leg.Lane > math.MaxUint8 {
+			return cause.Invalid("lane %d is not between 0 and 255", leg.Lane)
+		}
+		legs[i] = contract.Leg{To: txn.AddressOf(leg.To), Lane: uint8(leg.Lane)}
+		if legs[i].Payload, failure = content.Body(leg.Payload, leg.Text, leg.Json); failure != nil {
+			return failure
+		}
+	}
+	op.SetLegs(legs)
+	return nil
 }
 
 // await submits the entries, and returns a reply for each, in order.

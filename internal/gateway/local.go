@@ -32,7 +32,7 @@ func (g *gateway) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
-	e := submit.Entry{Op: txn.Op{Kind: txn.Complete, Service: service.Name, Peer: addressOf(req.Pair.GetFrom())}}
+	e := submit.Entry{Op: txn.Op{Kind: txn.Complete, Service: service.Name, Peer: txn.AddressOf(req.Pair.GetFrom())}}
 	e.Op.Index, e.Op.Accept = req.Index, !req.Refuse
 	e.Op.Body, e.Failure = content.Body(req.Result, req.Text, req.Json)
 	e.Check(req.Pair.GetLane())

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/proof"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Prove implements the API.
@@ -32,7 +33,7 @@ func (g *gateway) Prove(ctx context.Context, req *ferryv1.ProveRequest) (*ferryv
 		return nil, cause.ErrorForKey(cause.Final(ferryv1.Cause_CAUSE_NOT_FOUND, "%v", proof.ErrNoCall), req.Key)
 	}
 	return g.export(ctx, func(ctx context.Context) (*proof.Proof, error) {
-		exported, err := proof.Export(ctx, g.ledger, addressOf(found.Call.Pair.GetFrom()).Service, req.Key)
+		exported, err := proof.Export(ctx, g.ledger, txn.AddressOf(found.Call.Pair.GetFrom()).Service, req.Key)
 		if err == nil && !req.WithParent {
 			exported.Parent = nil
 		}
@@ -52,11 +53,11 @@ func (g *gateway) proveVerdict(ctx context.Context, req *ferryv1.ProveRequest) (
 	case source:
 		return nil, cause.InvalidError(
 			"a verdict is on its destination; ask a gateway of ledger %s, or give the call's key",
-			addressOf(pair.To).Ledger)
+			txn.AddressOf(pair.To).Ledger)
 	case req.Height > g.feed.Height():
 		return nil, cause.Error(cause.Unavailable(fmt.Sprintf("this gateway has not seen block %d", req.Height)))
 	}
-	caller := addressOf(pair.From)
+	caller := txn.AddressOf(pair.From)
 	call := event.Place{
 		Peer: caller.Ledger, Pair: route.Pair{From: caller.Service, To: service, Lane: uint8(pair.Lane)},
 		Index: req.Index,

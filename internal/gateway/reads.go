@@ -10,14 +10,15 @@ import (
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // ends resolves a pair that has one end here to that service, and writes the pair in full.
 func (g *gateway) ends(t *grant, pair *ferryv1.Pair) (full *ferryv1.Pair, service string, source bool,
 	failure *ferryv1.Failure) {
 	full = &ferryv1.Pair{From: pair.GetFrom(), To: pair.GetTo(), Lane: pair.GetLane()}
-	local, remote := &full.From, addressOf(full.To)
-	if from := addressOf(full.From); from.Service != "" && from.Ledger != g.name {
+	local, remote := &full.From, txn.AddressOf(full.To)
+	if from := txn.AddressOf(full.From); from.Service != "" && from.Ledger != g.name {
 		local, remote = &full.To, from
 	}
 	service, failure = t.service(*local)
@@ -50,7 +51,7 @@ func (g *gateway) refOf(
 	pair, service, source, failure := g.ends(t, req.Pair)
 	if failure == nil && !source {
 		failure = cause.Invalid(
-			"a call's record is on its source; ask a gateway of ledger %s", addressOf(pair.From).Ledger)
+			"a call's record is on its source; ask a gateway of ledger %s", txn.AddressOf(pair.From).Ledger)
 	}
 	return &ledgerv1.CallRef{Pair: pair, Index: req.Index}, service, failure
 }
@@ -75,7 +76,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
 		}
 		if unsettled(res.Call) {
-			peer := addressOf(res.Call.Pair.GetTo()).Ledger
+			peer := txn.AddressOf(res.Call.Pair.GetTo()).Ledger
 			end, ok := g.beginWait(ctx, peer)
 			if !ok {
 				return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, waitsRetry,

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -133,6 +136,7 @@ func verdictOf(reason contract.Reason) (ferryv1.Verdict, ferryv1.Reason) {
 func fillOutcome(o *ferryv1.Outcome, e *event.Outcome, encoding ferryv1.Encoding) {
 	o.Index, o.Key, o.SavedHeight, o.Waived = e.Index, e.Key, e.SavedHeight, e.Waived
 	o.Verdict, o.Reason = verdictOf(e.Reason)
+	o.Deal = e.Deal.Status()
 	o.Result, o.Text, o.Json = content.Render(e.Result, encoding)
 }
 
@@ -177,7 +181,7 @@ func (g *gateway) Outcomes(
 			item.outcome.Pair, item.outcome.Position = &item.pair, position
 			fillOutcome(&item.outcome, &e, req.Encoding)
 			item.outcome.Parent = event.ParentOf(g.name, e.Parent)
-			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result)
+			return &item.outcome, len(e.Key) + len(e.Parent) + len(e.Result) + proto.Size(item.outcome.Deal)
 		},
 		send: func(b *ledgerv1.Block, outcomes []*ferryv1.Outcome, next *ferryv1.Cursor) error {
 			return stream.Send(&ferryv1.OutcomesResponse{
@@ -212,7 +216,8 @@ func (g *gateway) Verdicts(
 			d.Pair, d.Index, d.Position, d.WasPending = &item.pair, e.Index, position, e.WasPending
 			d.Verdict, d.Reason = verdictOf(e.Reason)
 			// A block may hold the payload of a call that did not run, even of a caller that is not allowed.
-			if e.Reason != contract.Executed && e.Reason != contract.Pending {
+			if d.DealId = hex.EncodeToString(e.Deal); e.Reason != contract.Executed && e.Reason != contract.Pending &&
+				e.Deal == nil {
 				e.Payload = nil
 			}
 			d.Payload, d.Text, d.Json = content.Render(e.Payload, req.Encoding)

@@ -1061,7 +1061,9 @@ type RouteStatus struct {
 	// Those of them whose Abandon handlers failed at their deadlines, or whose Commit or Abort handlers fail.
 	Overdue uint64 `protobuf:"varint,22,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// Legs to or from the peer whose deals are open past their deadlines.
-	InDoubt       uint64 `protobuf:"varint,30,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt uint64 `protobuf:"varint,30,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// The peer has yet to ack the end of a pending call, or a word about a deal.
+	OwesEnding    bool `protobuf:"varint,31,opt,name=owes_ending,json=owesEnding,proto3" json:"owes_ending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1257,13 @@ func (x *RouteStatus) GetInDoubt() uint64 {
 		return x.InDoubt
 	}
 	return 0
+}
+
+func (x *RouteStatus) GetOwesEnding() bool {
+	if x != nil {
+		return x.OwesEnding
+	}
+	return false
 }
 
 // WaitingCall is an undecided call in a pair's inbox.
@@ -1495,7 +1504,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfirst_pending\x18\x10 \x01(\x04R\ffirstPending\x12\x1d\n" +
 	"\n" +
-	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xba\x05\n" +
+	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xdb\x05\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1522,7 +1531,9 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\apending\x18\x14 \x01(\x04R\apending\x12\x1a\n" +
 	"\bdeferred\x18\x15 \x01(\x04R\bdeferred\x12\x18\n" +
 	"\aoverdue\x18\x16 \x01(\x04R\aoverdue\x12\x19\n" +
-	"\bin_doubt\x18\x1e \x01(\x04R\ainDoubt\"\x9f\x01\n" +
+	"\bin_doubt\x18\x1e \x01(\x04R\ainDoubt\x12\x1f\n" +
+	"\vowes_ending\x18\x1f \x01(\bR\n" +
+	"owesEnding\"\x9f\x01\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +

@@ -50,15 +50,26 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 	if own := registered.Service(service); own == nil || own.Contract != c.contract {
 		return "", ErrInvalid.Wrapf("the ledger has no service %.80q with contract %s", service, c.contract)
 	}
-	if registered.Peer(request.To.Ledger) == nil {
-		return "", ErrInvalid.Wrapf("%.80q is not a peer of %s", request.To.Ledger, params.Ledger)
+	op, legs := broker.Op{Peer: request.To, Lane: request.Lane, Body: request.Payload, Long: request.Long}, request.Legs
+	switch {
+	case len(legs) == 0:
+		legs = []contract.Leg{{To: request.To}}
+	case request.To != contract.Address{} || request.Lane != 0 || len(request.Payload) > 0:
+		return "", ErrInvalid.Wrap("a request with legs has no To, Lane or Payload of its own")
+	default:
+		op.SetLegs(legs)
+	}
+	for _, leg := range legs {
+		if registered.Peer(leg.To.Ledger) == nil {
+			return "", ErrInvalid.Wrapf("%.80q is not a peer of %s", leg.To.Ledger, params.Ledger)
+		}
 	}
 	call := &modulev1.Call{
 		Service: service, Key: newKey(c.keeper.atLedgerTime(ctx), s, q),
-		ToLedger: request.To.Ledger, ToService: request.To.Service,
-		Lane: uint32(request.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: request.Payload,
+		ToLedger: op.Peer.Ledger, ToService: op.Peer.Service, Long: op.Long, Deal: op.Deal,
+		Lane: uint32(op.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: op.Body,
 	}
-	op := opOf(call)
+	op = opOf(call)
 	if err := op.Validate(); err != nil {
 		return "", ErrInvalid.Wrap(err.Error())
 	}
@@ -66,8 +77,8 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 	if err != nil {
 		return "", err
 	}
-	ctx.GasMeter().ConsumeGas(params.StepGas+BytesGas(len(encoded)), ModuleName)
-	if err := q.reserve(params, 1, len(encoded)); err != nil {
+	ctx.GasMeter().ConsumeGas(uint64(len(legs))*params.StepGas+BytesGas(len(encoded)), ModuleName)
+	if err := q.reserve(params, len(legs), len(encoded)); err != nil {
 		return "", err
 	}
 	q.push(callList, encoded)
@@ -86,7 +97,7 @@ func opOf(call *modulev1.Call) broker.Op {
 	return broker.Op{
 		Kind: broker.SendOp, Service: call.Service, Key: call.Key, Lane: uint8(call.Lane), Body: call.Payload,
 		Peer:    contract.Address{Ledger: call.ToLedger, Service: call.ToService},
-		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond,
+		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond, Long: call.Long, Deal: call.Deal,
 	}
 }
 

@@ -39,6 +39,9 @@ func (m metered) Delete(key string) { m.Set(key, nil) }
 
 func (m metered) Send(request contract.Request) (contract.Call, error) {
 	m.charge(len(request.Payload))
+	for _, leg := range request.Legs {
+		m.charge(len(leg.Payload))
+	}
 	return m.inner.Send(request)
 }
 
@@ -100,6 +103,8 @@ func (k *Keeper) limited(free contract.Contract) contract.Contract {
 	}
 	limited.Callback, limited.Rollback = limitedBy(k, forQueues, free.Callback), limitedBy(k, forQueues, free.Rollback)
 	limited.Abandon, limited.Timer = limitedBy(k, forQueues, free.Abandon), limitedBy(k, forQueues, free.Timer)
+	limited.Propose, limited.Prepare = limitedBy(k, forApps, free.Propose), limitedBy(k, forQueues, free.Prepare)
+	limited.Commit, limited.Abort = limitedBy(k, forQueues, free.Commit), limitedBy(k, forQueues, free.Abort)
 	if free.Previous != nil {
 		limited.Previous = new(k.limited(*free.Previous))
 	}

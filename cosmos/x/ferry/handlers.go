@@ -27,6 +27,10 @@ type Handlers struct {
 	Rollback   func(sdk.Context, contract.Outcome) error
 	Abandon    func(sdk.Context, contract.Outcome) error
 	Timer      func(sdk.Context, contract.Timer) error
+	// Propose and ProposeForApp run in place of Send and SendForApp for a deal. A module that has Send and no Propose
+	// can make none.
+	Propose, ProposeForApp func(sdk.Context, contract.Call) error
+	Prepare, Commit, Abort func(sdk.Context, contract.Call) error
 	// Invoke comes through a gateway, so no account has signed it either.
 	Invoke func(sdk.Context, contract.Invocation) error
 }
@@ -36,6 +40,7 @@ const (
 	codeOutOfGas = "out_of_gas"
 	codeDropped  = "the chain no longer has the service's contract"
 	codeNoApps   = "the service takes no calls from apps"
+	codeNoDeals  = "no_deals"
 )
 
 type brokerContextKey struct{}
@@ -50,10 +55,10 @@ func Broker(ctx sdk.Context) contract.Context {
 // Register adds a contract, which the ledger's admin can then give to services. It is for the app's
 // constructor, and panics if the name is taken.
 func (k *Keeper) Register(name string, handlers Handlers) Caller {
+	send := func(inner contract.Context, call contract.Call) error { return k.running.send(inner, &handlers, call) }
 	wrapped := contract.Contract{
-		Send: func(inner contract.Context, call contract.Call) error {
-			return k.running.send(inner, &handlers, call)
-		},
+		Send: send, Propose: send, Prepare: wrap(k, forQueues, handlers.Prepare),
+		Commit: wrap(k, forQueues, handlers.Commit), Abort: wrap(k, forQueues, handlers.Abort),
 		Callback: wrap(k, forQueues, handlers.Callback), Rollback: wrap(k, forQueues, handlers.Rollback),
 		Abandon: wrap(k, forQueues, handlers.Abandon), Timer: wrap(k, forQueues, handlers.Timer),
 		Invoke: wrap(k, forApps, handlers.Invoke),
@@ -97,13 +102,18 @@ type runner struct {
 }
 
 func (r *runner) send(inner contract.Context, handlers *Handlers, call contract.Call) error {
-	handler := handlers.SendForApp
+	handler, forModule := handlers.SendForApp, handlers.Send
+	if call.Deal != nil {
+		handler, forModule = handlers.ProposeForApp, handlers.Propose
+	}
 	if r.fromModule {
-		handler = handlers.Send
+		handler = forModule
 	}
 	switch {
-	case handler == nil && r.fromModule:
+	case handler == nil && r.fromModule && handlers.Send == nil:
 		return nil
+	case handler == nil && call.Deal != nil:
+		return errors.New(codeNoDeals)
 	case handler == nil:
 		return errors.New(codeNoApps)
 	}

@@ -38,6 +38,9 @@ func castOf(vote *ferryv1.Vote, maxBytes int) (txn.Cast, *ferryv1.Failure) {
 	if vote.Defer {
 		return txn.Cast{Index: vote.Index, Answer: txn.Defers}, nil
 	}
+	if vote.Prepare && !vote.Refuse {
+		return txn.Cast{Index: vote.Index, Answer: txn.Prepares}, nil
+	}
 	result, failure := content.Body(vote.Result, vote.Text, vote.Json)
 	if failure != nil {
 		return txn.Cast{}, cause.Invalid("vote for index %d: %s", vote.Index, failure.Message)
@@ -122,7 +125,8 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 		p.ops = srv.appendBallots(p.ops, op, votes)
 	default:
 		for _, vote := range votes {
-			op.Index, op.Body, op.Long = vote.Index, vote.Result, vote.Answer == txn.Defers
+			op.Index, op.Body = vote.Index, vote.Result
+			op.Long, op.Deal = vote.Answer >= txn.Defers, vote.Answer == txn.Prepares
 			op.Accept, op.Oversized = vote.Answer != txn.Refuses, vote.Answer == txn.AcceptsOversized
 			p.ops = append(p.ops, op)
 		}

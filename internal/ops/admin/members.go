@@ -47,12 +47,14 @@ func (a *Admin) approve(ctx context.Context, record *member.Record, newKey bool)
 	})
 }
 
-// Unsettled counts this ledger's calls to each peer that have no outcome yet, leaving out peers with none.
+// Unsettled counts this ledger's calls to each peer that have no outcome yet, leaving out peers with none. A deal
+// may have its outcome before every leg has ended, so those and their last words count too.
 func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 	response, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
 	open := map[string]uint64{}
 	for _, route := range response.GetRoutes() {
-		if calls := max(route.GetOutbound().GetCalls()+route.GetPending(), route.GetLongCalls()); calls > 0 {
+		calls := max(route.GetOutbound().GetCalls()+route.GetPending(), route.GetLongCalls()) + route.GetDeferred()
+		if calls > 0 || route.GetOwesEnding() {
 			open[route.GetPeer()] = calls
 		}
 	}

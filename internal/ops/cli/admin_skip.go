@@ -72,7 +72,9 @@ func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool)
 		return order, usageError{fmt.Errorf("%q is not a height", args[0])}
 	}
 	order.Handler, order.Pair.Lane = args[1], lane
-	handlers := []string{"Send", "Execute", "Callback", "Rollback", "Abandon", "Invoke", "Timer"}
+	handlers := []string{
+		"Send", "Execute", "Callback", "Rollback", "Abandon", "Invoke", "Timer", "Propose", "Prepare", "Commit", "Abort",
+	}
 	if !slices.Contains(handlers, order.Handler) {
 		return order, usageError{fmt.Errorf("%q is not %s", order.Handler, strings.Join(handlers, " or "))}
 	}

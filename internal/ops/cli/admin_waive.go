@@ -23,6 +23,7 @@ refund, is yours to do.`,
 		Args: Arguments(3, 3),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
+	leg := cmd.Flags().Bool("leg", false, "waive the Commit or Abort handler of a deal's leg, on the ledger of TO")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		source, from, err := findService(s.network, args[0])
 		if err != nil {
@@ -35,6 +36,9 @@ refund, is yours to do.`,
 		index, err := strconv.ParseUint(args[2], 10, 64)
 		if err != nil {
 			return usageError{fmt.Errorf("%q is not an index", args[2])}
+		}
+		if *leg {
+			source, peer = peer, source
 		}
 		return s.on(source.Name, fmt.Sprintf("waive %s -> %s index %d", args[0], args[1], index),
 			func(client *admin.Admin) (uint64, error) {

@@ -24,7 +24,6 @@ import (
 func (a *app) callCommand() *cobra.Command {
 	var call client.Call
 	var payloadFile string
-	var detach bool
 	cmd := &cobra.Command{
 		Use:   "call FROM TO [PAYLOAD]",
 		Short: "Call a service and wait for the outcome",
@@ -34,16 +33,10 @@ func (a *app) callCommand() *cobra.Command {
   ferry call port/gate customs/clearance --payload-file declaration.json --key declare-s1`,
 		Args: Arguments(2, 3),
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&call.Key, "key", "", "the call's key, under which it is saved at most once (default a random one)")
-	flags.StringVar(&call.After,
-		"after", "", "refuse the call unless the one with this `key` is saved on the same pair")
-	flags.Uint8Var(&call.Lane, "lane", 0, "the pair's lane, 0 to 255")
-	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
+	flags, detach := cmd.Flags(), addCallFlags(cmd, &call)
 	flags.StringVar(&payloadFile,
 		"payload-file", "", "read the payload from this `file`, or from standard input if it is -")
 	flags.BoolVar(&call.Long, "long", false, "let the destination defer the call, and end it before its deadline")
-	flags.BoolVar(&detach, "detach", false, "return once the call is saved")
 	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
 		if err := a.checkCall(args[0], args[1], call); err != nil {
@@ -54,33 +47,48 @@ func (a *app) callCommand() *cobra.Command {
 	}
 	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		call.From, call.To = args[0], args[1]
-		saved, err := c.Send(ctx, call)
-		if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
-			if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
-				return hint.Next(err, "it may have run, so do not send it under a new key until the records of %s "+
-					"show that it has not", call.To)
-			}
-			return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
-		} else if err != nil {
-			return hint.Next(err, "put the cause right, and send it under a new key")
-		}
-		var status *ferryv1.CallStatus
-		if detach {
-			status, err = c.Lookup(ctx, call.From, saved.Key)
-		} else {
-			status, err = c.Await(ctx, call.From, saved)
-		}
-		if err != nil {
-			return hint.Next(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w",
-				saved.Key, saved.Index, err),
-				"see what it waits for: `ferry trace%s %s`", a.pathFlags(), hint.Quote(saved.Key))
-		}
-		if err := printCall(cmd, status, saved.Duplicate); err != nil || detach ||
-			status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
-			return err
-		}
-		return ErrReported
+		return a.sendCall(ctx, cmd, c, call, *detach)
 	})
+}
+
+// addCallFlags adds those that a call and a deal share.
+func addCallFlags(cmd *cobra.Command, call *client.Call) (detach *bool) {
+	flags := cmd.Flags()
+	flags.StringVar(&call.Key, "key", "", "the call's key, under which it is saved at most once (default a random one)")
+	flags.StringVar(&call.After,
+		"after", "", "refuse the call unless the one with this `key` is saved on the same pair")
+	flags.Uint8Var(&call.Lane, "lane", 0, "the pair's lane, 0 to 255")
+	flags.DurationVar(&call.Timeout, "timeout", 10*time.Minute, "how long the destination has to execute it")
+	return flags.Bool("detach", false, "return once the call is saved")
+}
+
+func (a *app) sendCall(ctx context.Context, cmd *cobra.Command, c *client.Client, call client.Call, detach bool) error {
+	saved, err := c.Send(ctx, call)
+	if failed, ok := errors.AsType[*client.CallError](err); ok && errors.Is(err, client.ErrUnknown) {
+		if refusal, ok := errors.AsType[*client.Refusal](err); ok && errors.Is(refusal, client.ErrUnknown) {
+			return hint.Next(err, "it may have run, so do not send it under a new key until the records of %s "+
+				"show that it has not", cmp.Or(call.To, "its legs"))
+		}
+		return hint.Next(err, "send it again with --key %s, never under a new key", hint.Quote(failed.Key))
+	} else if err != nil {
+		return hint.Next(err, "put the cause right, and send it under a new key")
+	}
+	var status *ferryv1.CallStatus
+	if detach {
+		status, err = c.Lookup(ctx, call.From, saved.Key)
+	} else {
+		status, err = c.Await(ctx, call.From, saved)
+	}
+	if err != nil {
+		return hint.Next(fmt.Errorf("call %q is saved with index %d and goes on, but its outcome was not heard: %w",
+			saved.Key, saved.Index, err),
+			"see what it waits for: `ferry trace%s %s`", a.pathFlags(), hint.Quote(saved.Key))
+	}
+	if err := printCall(cmd, status, saved.Duplicate); err != nil || detach ||
+		status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
+		return err
+	}
+	return ErrReported
 }
 
 func (a *app) checkCall(from, to string, call client.Call) error {
@@ -165,7 +173,7 @@ func printCall(cmd *cobra.Command, status *ferryv1.CallStatus, duplicate bool) e
 
 func writeCall(w io.Writer, call inspect.Call) {
 	fmt.Fprintf(w, "key\t%q\n", call.Key)
-	if call.Index > 0 {
+	if writeLegs(w, call.Deal); call.Index > 0 && call.Deal == nil {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)

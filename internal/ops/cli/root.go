@@ -95,6 +95,7 @@ func (a *app) root() *cobra.Command {
 		a.gatewayCommand(),
 		a.relayCommand(),
 		a.callCommand(),
+		a.dealCommand(),
 		a.callsCommand(),
 		a.queryCommand(),
 		a.invokeCommand(),

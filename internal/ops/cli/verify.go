@@ -31,6 +31,7 @@ type verified struct {
 	Time   time.Time    `json:"time"`
 	// Parent is set if the proof discloses it.
 	Parent *inspect.Parent `json:"parent,omitempty"`
+	Deal   *inspect.Deal   `json:"deal,omitempty"`
 	// PayloadChecked says that the call had the payload in --payload.
 	PayloadChecked bool `json:"payload_checked"`
 }
@@ -57,9 +58,9 @@ func (a *app) verifyCommand() *cobra.Command {
 		Short:   "Check a proof, or a freeze's evidence, against the validators in the network file",
 		GroupID: GroupInspect, Args: Arguments(1, 1),
 	}
-	payloadFile := cmd.Flags().String("payload",
-		"", "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
-			"stores that")
+	payloadFiles := cmd.Flags().StringArray("payload",
+		nil, "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
+			"stores that; for a deal, give one for each leg")
 	cmd.Flags().StringSlice("validators", nil,
 		"trust these `keys` as the ledger's validators, instead of asking the ledger")
 	cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
@@ -116,25 +117,40 @@ func (a *app) verifyCommand() *cobra.Command {
 			return err
 		}
 		if withPayload {
-			payload, err := os.ReadFile(*payloadFile)
-			if err != nil {
+			if err := checkPayloads(proven, *payloadFiles); err != nil {
 				return err
-			}
-			if stored, isJSON := content.StoredJSON(payload); !proven.Sent(payload) &&
-				(!isJSON || !proven.Sent(stored)) {
-				return hint.Next(errors.New("NOT proven: the call had another payload"),
-					"compare the file with what was sent, to the last newline")
 			}
 		}
 		result := verified{
 			provenCall: provenCallOf(source.Name, proven.Peer, proven.Pair, proven.Index, proven.Reason),
 			Key:        proven.Key, Result: proven.Result, Waived: proven.Waived,
 			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
-			PayloadChecked: withPayload,
+			PayloadChecked: withPayload, Deal: inspect.DealOf(proven.Deal.Status()),
 		}
 		return Print(cmd, result, result.write)
 	})
 	return cmd
+}
+
+// checkPayloads takes the files as they are, or else with all JSON among them as a gateway stores that.
+func checkPayloads(proven *proof.Proven, files []string) error {
+	var payloads, stored [][]byte
+	for _, file := range files {
+		payload, err := os.ReadFile(file)
+		if err != nil {
+			return err
+		}
+		payloads = append(payloads, payload)
+		if compact, isJSON := content.StoredJSON(payload); isJSON {
+			payload = compact
+		}
+		stored = append(stored, payload)
+	}
+	if !proven.Sent(payloads...) && !proven.Sent(stored...) {
+		return hint.Next(errors.New("NOT proven: the call had another payload"),
+			"compare the file with what was sent, to the last newline; a deal takes one for each leg, in order")
+	}
+	return nil
 }
 
 func (v verified) write(w io.Writer) {
@@ -149,7 +165,7 @@ func (v verified) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
 		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
 	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
-	if v.Parent != nil {
+	if writeLegs(w, v.Deal); v.Parent != nil {
 		fmt.Fprintf(w, "parent\t%s\n", v.Parent)
 	}
 }

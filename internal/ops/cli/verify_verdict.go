@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ type verifiedVerdict struct {
 	// Payload and Result are in the proof only if the service is a worker's.
 	Payload inspect.Data `json:"payload,omitempty"`
 	Result  inspect.Data `json:"result,omitempty"`
+	// Deal is the ID of a leg's deal.
+	Deal string `json:"deal,omitempty"`
 }
 
 func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *proof.Proof) error {
@@ -41,6 +44,7 @@ func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *pr
 	result := verifiedVerdict{
 		provenCall: provenCallOf(proven.Peer, untrusted.Ledger, proven.Pair, proven.Index, proven.Reason),
 		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
+		Deal: hex.EncodeToString(proven.Deal),
 	}
 	return Print(cmd, result, result.write)
 }
@@ -49,6 +53,9 @@ func (v verifiedVerdict) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tdecided in block %d of %s\npair\t%s\nindex\t%d\n", v.Height, v.Pair.Destination(),
 		v.Pair, v.Index)
 	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", ending(v.Verdict, v.Reason), v.Time.Format(timeToMillisecond))
+	if v.Deal != "" {
+		fmt.Fprintf(w, "deal\t%s\n", v.Deal)
+	}
 	if len(v.Payload)+len(v.Result) > 0 {
 		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
 	}

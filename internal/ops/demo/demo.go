@@ -68,8 +68,8 @@ func plan() netfile.Plan {
 		}}
 	}
 	return netfile.Plan{Name: "demo", Relays: 3, Ledgers: []netfile.LedgerPlan{
-		ledger(trade.Port),
-		ledger(trade.Customs, trade.Port.String()),
+		ledger(trade.Port, trade.Bank.String()),
+		ledger(trade.Customs, trade.Port.String(), trade.Bank.String()),
 		ledger(trade.Bank),
 		ledger(trade.Carrier, trade.Port.String(), trade.Bank.String()),
 	}}

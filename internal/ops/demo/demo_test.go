@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestDemo(t *testing.T) {
-	if steps, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err != nil || len(steps) != 6 {
+	if steps, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err != nil || len(steps) != 8 {
 		t.Errorf("%d steps: %v", len(steps), err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/examples/trade"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // step is one part of the story, with what the ledgers were seen to say.
@@ -62,6 +63,55 @@ func (s *story) tell(ctx context.Context) {
 	s.begin("Both ledgers agree on the pair " + trade.Bank.String() + " -> " + trade.Carrier.String() + ".")
 	s.counters(ctx, trade.Bank, "outbound 3, callback 3, rollback 3")
 	s.counters(ctx, trade.Carrier, "inbound 3, rollback 3")
+
+	s.begin("A deal that one ledger refuses: S3 is ivory, so no other ledger keeps its part.")
+	s.send(ctx, sale("sell-s3", "S3", "ivory"), "saved with index 4")
+	s.await(ctx, trade.Bank, "sell-s3", `rolled back, refused: "ivory may not be imported"`)
+	s.accounts(ctx, 600, 0, 1400)
+
+	s.begin("Delivery against payment: S4 is sold on four ledgers as one deal, once an officer has inspected it.")
+	s.send(ctx, sale("sell-s4", "S4", "plants"), "saved with index 5")
+	s.accounts(ctx, 300, 300, 1400)
+	s.check("officer", "pass S4", func() (string, error) {
+		return "pass S4", until(ctx, func() error {
+			_, err := s.clients[trade.Customs.Ledger].Invoke(ctx, trade.Customs.Service, "pass-s4", []byte("pass S4"))
+			return err
+		})
+	})
+	s.await(ctx, trade.Bank, "sell-s4", `executed: ""`)
+	s.accounts(ctx, 300, 0, 1700)
+	s.shipment(ctx, trade.Carrier, "S4", "released")
+	s.shipment(ctx, trade.Customs, "S4", "permit 2")
+	s.shipment(ctx, trade.Port, "S4", "released")
+}
+
+func sale(key, shipment, goods string) client.Call {
+	deal := client.Call{From: trade.Bank.String(), Key: key}
+	payment := trade.Payment{Shipment: shipment, Buyer: "buyer", Seller: "seller", Amount: 300}
+	for _, leg := range trade.Sale(payment, goods) {
+		deal.Legs = append(deal.Legs, client.Leg{To: leg.To.String(), Payload: leg.Payload})
+	}
+	return deal
+}
+
+// until is for what another ledger will do in a moment.
+func until(ctx context.Context, try func() error) error {
+	for {
+		if err := try(); err == nil || !wake.Sleep(ctx, 100*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (s *story) shipment(ctx context.Context, at contract.Address, shipment, want string) {
+	s.check(at.Ledger, want, func() (string, error) {
+		var status []byte
+		err := until(ctx, func() (err error) {
+			status, err = s.clients[at.Ledger].Query(ctx, at.Service, []byte(shipment))
+			return err
+		})
+		return string(status), err
+	})
 }
 
 func call(from, to contract.Address, key string, payload any) client.Call {

@@ -78,6 +78,7 @@ type Call struct {
 	Verdict       string    `json:"verdict,omitempty"`
 	Reason        string    `json:"reason,omitempty"`
 	Result        Data      `json:"result,omitempty"`
+	Deal          *Deal     `json:"deal,omitempty"`
 	SavedHeight   uint64    `json:"saved_height,omitempty"`
 	Saved         time.Time `json:"saved,omitzero"`
 	Deadline      time.Time `json:"deadline,omitzero"`
@@ -108,7 +109,7 @@ func (p *Parent) String() string { return fmt.Sprintf("%s index %d", p.Pair, p.I
 // CallOf converts a ledger's or a gateway's answer.
 func CallOf(s *ferryv1.CallStatus) Call {
 	return Call{
-		Key: s.Key, Pair: pairOf(s.Pair), Index: s.Index,
+		Key: s.Key, Pair: pairOf(s.Pair), Index: s.Index, Deal: DealOf(s.Deal),
 		Stage: words(s.Stage), Verdict: words(s.Verdict), Reason: words(s.Reason), Result: s.Result,
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,

@@ -192,8 +192,11 @@ func (v *visit) route(r *Route) {
 	}
 	if r.Destination != nil && r.Destination.Overdue > 0 {
 		v.add(routeFinding(OverdueCalls, r,
-			fmt.Sprintf("pending past their deadlines, because Abandon failed: %d calls", r.Destination.Overdue),
-			"find them with `ferry pending`, and have their contract complete them"))
+			fmt.Sprintf("still pending because Abandon, Commit or Abort failed: %d calls", r.Destination.Overdue),
+			"find them with `ferry pending`, and have their contract complete them; mend or waive a leg's handler"))
+	}
+	if r.Destination != nil && r.Destination.InDoubt > 0 {
+		v.add(inDoubt(r))
 	}
 	destination := v.snapshot.Ledger(r.To)
 	endStopped := v.Stopped[r.From] != "" || v.Stopped[r.To] != ""

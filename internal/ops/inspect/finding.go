@@ -31,6 +31,7 @@ const (
 	TroubledService   Kind = "troubled service"
 	UnansweredRoute   Kind = "unanswered route"
 	OverdueCalls      Kind = "overdue calls"
+	DealsInDoubt      Kind = "deals in doubt"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
 	LostRedundancy    Kind = "lost redundancy"
@@ -56,7 +57,7 @@ const (
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
 	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
-	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
+	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,
 }

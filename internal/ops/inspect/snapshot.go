@@ -154,6 +154,8 @@ type RouteDestination struct {
 	// Deferred counts the long calls that are pending.
 	Deferred uint64 `json:"deferred,omitempty"`
 	Overdue  uint64 `json:"overdue,omitempty"`
+	// InDoubt counts legs either way.
+	InDoubt uint64 `json:"in_doubt,omitempty"`
 }
 
 // Lag is how many final segments no relay has delivered. It is zero unless both ends were read.
@@ -348,7 +350,7 @@ func (s *Snapshot) merge(readings []*reading) {
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,
 				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: status.Frozen,
-				Deferred: status.Deferred, Overdue: status.Overdue,
+				Deferred: status.Deferred, Overdue: status.Overdue, InDoubt: status.InDoubt,
 			}
 		}
 		for _, cursor := range r.survey.Cursors {

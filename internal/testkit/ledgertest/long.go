@@ -22,13 +22,21 @@ func (p *Peer) LongCalls(service string, deadline time.Time, payloads ...string)
 		call.Index, call.Body = call.Index+1, []byte(payload)
 		body = call.AppendTo(body)
 	}
+	return p.Forge(body)
+}
+
+// Forge returns the segment after those that it has forged before, and acks nothing. The peer must send no others.
+func (p *Peer) Forge(body []byte) []byte {
+	p.t.Helper()
 	root, _, err := new(merkle.Builder).HashRecords(body)
 	must(p.t, err)
 	seal := route.Seal{Network: p.world.Network, Source: p.name, Destination: p.world.Ledger}
-	seal.Head = seal.Head.Next(root)
+	previous := p.forged.Link
+	p.forged = p.forged.Next(root)
+	seal.Head = p.forged
 	commitment := route.Commit([][]byte{seal.Statement()})
 	attestation, err := quorum.Attest(rootOf(p.validator), []ed25519.PrivateKey{p.validator},
 		quorum.Header{Height: p.height + 1, TimeMs: time.Now().UnixMilli(), Commitment: commitment.Root()})
 	must(p.t, err)
-	return route.EncodeDelivery(route.Hash{}, [][]byte{body}, commitment.Prove(0, attestation))
+	return route.EncodeDelivery(previous, [][]byte{body}, commitment.Prove(0, attestation))
 }

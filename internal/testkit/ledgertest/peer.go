@@ -31,6 +31,8 @@ type Peer struct {
 	// key opens what the world's ledger sends, and Announcement shows that ledger its public half.
 	key          *envelope.Key
 	Announcement []byte
+	// forged is the last segment that Forge made.
+	forged route.Cursor
 }
 
 // NewPeer starts one of the world's peers, trusting root for the world's ledger.

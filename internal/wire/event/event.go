@@ -198,9 +198,8 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	if reason&legBit != 0 {
 		deal = r.Take(uint64(len(route.Hash{})))
 	}
-	return Verdict{
-		place, contract.Reason(reason &^ (wasPendingBit | legBit)), r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal,
-	}
+	bare := contract.Reason(reason &^ (wasPendingBit | legBit))
+	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal}
 }
 
 // Verdicts decodes a section.

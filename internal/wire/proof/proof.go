@@ -69,9 +69,22 @@ type Block struct {
 	Root route.TrustRoot
 }
 
-// Sent reports whether the call had this payload.
-func (p *Proven) Sent(payload []byte) bool {
-	return txn.ContentDigest(contract.Address{Ledger: p.Peer, Service: p.Pair.To}, p.Pair.Lane, payload) == p.Digest
+// Sent reports whether the call had this payload, or a deal's legs these.
+func (p *Proven) Sent(payloads ...[]byte) bool {
+	op := txn.Op{Peer: contract.Address{Ledger: p.Peer, Service: p.Pair.To}, Lane: p.Pair.Lane}
+	switch {
+	case p.Deal == nil && len(payloads) == 1:
+		op.Body = payloads[0]
+	case p.Deal != nil && len(payloads) == len(p.Deal.Legs):
+		legs := p.Deal.Deal().Legs
+		for i := range legs {
+			legs[i].Payload = payloads[i]
+		}
+		op.SetLegs(legs)
+	default:
+		return false
+	}
+	return txn.ContentDigest(op.Peer, op.Lane, op.Body) == p.Digest
 }
 
 // Verify returns the outcome only if the proof leads to it from the trusted root.
@@ -105,6 +118,9 @@ func Verify(verifiers *route.Verifiers, trusted Trust, untrusted *Proof) (*Prove
 	}
 	if err := cmp.Or(record.Done(), checkNames(proven.Place)); err != nil {
 		return nil, err
+	}
+	if d := proven.Deal; d != nil && (d.Source.Ledger != trusted.Ledger || d.Place(0) != proven.Place) {
+		return nil, errors.New("its record has another call's deal")
 	}
 	return proven, nil
 }

@@ -31,7 +31,7 @@ type Call struct {
 	Handler string
 	// Pair has its own service at both ends for an Invoke or a Timer.
 	Pair contract.Pair
-	// A handler that runs for an app has its Key, because no index is fixed before its block is. Any other has its Index.
+	// A handler that runs for an app has its Key, because no index is fixed before its block. Others have their Index.
 	Index uint64
 	Key   string
 }

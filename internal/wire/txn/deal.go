@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -51,4 +52,10 @@ func (op *Op) checkLegs() error {
 		return errors.New("a deal's peer and lane are those of its first leg")
 	}
 	return err
+}
+
+// AddressOf splits `ledger/service`. An operation's own validation refuses bad names.
+func AddressOf(name string) contract.Address {
+	ledger, service, _ := strings.Cut(name, "/")
+	return contract.Address{Ledger: ledger, Service: service}
 }

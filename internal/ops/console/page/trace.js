@@ -16,6 +16,8 @@ function timeline({ service, call, steps = [], waits_for, next }) {
   const facts = Object.entries({
     Key: call.key,
     Call: call.pair && call.index ? `${pairName(call.pair)}, index ${call.index}` : service,
+    Deal: call.deal && `${call.deal.id.slice(0, 12)}${call.deal.in_doubt ? ", in doubt" : ""}`,
+    Legs: call.deal?.legs.map((leg) => `${leg.pair.to}, index ${leg.index}`).join("; "),
     Outcome: [call.verdict, call.reason].filter(Boolean).join(": ") || (call.index ? "not known yet" : call.stage),
     [call.verdict === "executed" ? "Result" : "Refusal"]: result,
     Handler: call.waived && "waived: it never ran for this outcome",

@@ -10,7 +10,8 @@
  * @typedef {{network: string, taken: string, ledgers: Ledger[], stopped: Record<string, string>, routes: Route[], relays: Relay[],
  *   findings: Finding[], problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
  * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: string | {base64: string},
- *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean}} Call
+ *   saved?: string, deadline?: string, settled?: string, cancel_sent?: boolean, waived?: boolean,
+ *   deal?: {id: string, in_doubt?: boolean, legs: {pair: Pair, index: number}[]}}} Call
  * @typedef {{service: string, call: Call, steps?: {name: string, ledger: string, state: string}[], waits_for?: string, next?: string}} Trace
  * @typedef {"rate" | "lag" | "open"} Measure
  */
