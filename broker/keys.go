@@ -58,6 +58,7 @@ const (
 	tagDeal        = '4' // deal: the source's record, until its outcome
 	tagLeg         = '5' // deal: a destination's record, until its leg has ended
 	tagLegPayload  = '6' // deal: that leg's payload
+	tagAdminLog    = '@' // see admin_log.go
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

@@ -195,7 +195,7 @@ func (b *Block) deadlineOf(op *txn.Op) int64 {
 	return b.clockMs + cmp.Or(op.Timeout, txn.DefaultTimeout).Milliseconds()
 }
 
-// parent names the call whose handler is running. It is nil for an app's call, which is the first send of its run.
+// parent names the call whose handler is running. An app's call, the first send of its run, has its token.
 func (h *handlerContext) parent() []byte {
 	switch {
 	case h.isAside():
@@ -205,7 +205,7 @@ func (h *handlerContext) parent() []byte {
 	case len(h.sends) > 0:
 		return event.AppendParent(nil, h.sends[0].pair.place(h.sends[0].message.Index), false)
 	}
-	return nil
+	return h.block.origin
 }
 
 func (b *Block) unreserve(s *send) {

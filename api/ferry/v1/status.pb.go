@@ -417,7 +417,9 @@ type CallStatus struct {
 	// The destination has deferred the call. Its stage is still SAVED.
 	Pending bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Set for a deal. Any of its legs gives this same record, whose pair and index are the first leg's.
-	Deal          *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
+	Deal *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
+	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
+	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *CallStatus) GetDeal() *Deal {
 		return x.Deal
 	}
 	return nil
+}
+
+func (x *CallStatus) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
 }
 
 // Deal is a call to several ledgers, all of which commit or none.
@@ -1439,7 +1448,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xf6\x04\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x8c\x05\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1461,7 +1470,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
-	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\"z\n" +
+	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x14\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\"z\n" +
 	"\x04Deal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +
