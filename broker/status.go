@@ -271,7 +271,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			long := v.longTally(r.id)
 			statuses[i].LongCalls, statuses[i].Pending, statuses[i].Deferred = long.open, long.pending, long.deferred
 			statuses[i].Overdue, statuses[i].InDoubt = long.overdue, long.inDoubt
-			statuses[i].OwesEnding = long.endedIn > r.acked.Segment || v.pair(r, false, route.Pair{}).outbox.len() > 0
+			statuses[i].OwesEnding = long.endedIn > r.acked.Segment || r.unsealed.answers.len() > 0
 		}
 		if r.acked != r.head {
 			statuses[i].OldestUnackedUnixMs = v.segmentRecord(r, r.acked.Segment+1).cutMs

@@ -11,7 +11,7 @@ import (
 var storiesSince = map[uint32]map[string]story{
 	5: {
 		"series": {play: series}, "restated terms": {play: restatedTerms}, "crews": {play: crews},
-		"pace": {play: pace}, "long calls": {play: longCalls},
+		"pace": {play: pace}, "long calls": {play: longCalls}, "deals": {play: deals},
 	},
 }
 

@@ -84,9 +84,9 @@ func serveDesk(t *testing.T, o *testnet.Operator) (commits func(want ...string))
 			Vote: func(_ context.Context, run *ferryv1.Run) (votes []client.Vote, _ error) {
 				for _, offer := range run.Offers {
 					verb := string(offer.Payload)
-					votes = append(votes, client.Vote{
-						Refuse: verb == "refuse", Defer: verb == "defer", Prepare: offer.Deal != nil && verb != "accept",
-					})
+					prepares := offer.Deal != nil && verb != "accept"
+					votes = append(votes,
+						client.Vote{Refuse: verb == "refuse", Defer: verb == "defer", Prepare: prepares})
 				}
 				return votes, nil
 			},

@@ -11,7 +11,8 @@ import (
 )
 
 // A sale is one deal that the bank makes. The seller is paid, the carrier releases the shipment, customs issues its
-// permit and the port opens its gate, or none of that happens. Each contract only reserves, and then keeps or gives back.
+// permit and the port opens its gate, or none of that happens.
+// Each contract only reserves, and then keeps or gives back.
 
 // Sale returns the legs of a sale. Only the carrier learns the price, and only customs the goods.
 func Sale(payment Payment, goods string) []contract.Leg {

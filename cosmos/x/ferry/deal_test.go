@@ -19,7 +19,7 @@ import (
 // D1, D2, D4: a module takes a leg of one deal, and makes another.
 func TestAModuleTakesPartInDeals(t *testing.T) {
 	f := fixtureOf(t, ledgertest.NewWorld("peer", "other"))
-	other := f.world.NewPeer(t, "other", f.world.Genesis.Root)
+	other := f.world.NewPeer(t, "other", f.world.Genesis.Peers[0].Root) // It takes no deliveries.
 	var runs []string
 	noting := func(what string) func(sdk.Context, contract.Call) error {
 		return func(_ sdk.Context, call contract.Call) error {

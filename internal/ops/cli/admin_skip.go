@@ -75,7 +75,8 @@ func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool)
 	}
 	order.Handler, order.Pair.Lane = args[1], lane
 	handlers := []string{
-		"Send", "Execute", "Callback", "Rollback", "Abandon", "Invoke", "Timer", "Propose", "Prepare", "Commit", "Abort",
+		"Send", "Execute", "Callback", "Rollback", "Abandon", "Invoke", "Timer",
+		"Propose", "Prepare", "Commit", "Abort",
 	}
 	if !slices.Contains(handlers, order.Handler) {
 		return order, usageError{fmt.Errorf("%q is not %s", order.Handler, strings.Join(handlers, " or "))}

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
@@ -31,9 +30,10 @@ func (op *Op) SetLegs(legs []contract.Leg) {
 func DecodeLegs(body []byte) (legs []contract.Leg, err error) {
 	r := codec.NewReader(body)
 	for r.Expect(legsDomain); r.Len() > 0 && len(legs) <= limit.DealLegs; {
-		leg := contract.Leg{To: contract.Address{Ledger: r.Text(), Service: r.Text()}, Lane: r.Byte(), Payload: r.Bytes()}
-		if !route.ValidName(leg.To.Ledger) || !route.ValidName(leg.To.Service) {
-			return nil, fmt.Errorf("%.140q is not ledger/service, where each name is %s", leg.To.String(), route.NameRule)
+		to := contract.Address{Ledger: r.Text(), Service: r.Text()}
+		leg := contract.Leg{To: to, Lane: r.Byte(), Payload: r.Bytes()}
+		if err := checkAddress(to); err != nil {
+			return nil, err
 		}
 		if slices.ContainsFunc(legs, func(other contract.Leg) bool { return other.To.Ledger == leg.To.Ledger }) {
 			return nil, fmt.Errorf("a deal has one leg on each ledger, and this one has two on %s", leg.To.Ledger)

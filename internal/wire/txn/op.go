@@ -122,8 +122,10 @@ func (op *Op) Validate() error {
 		return fmt.Errorf("service %.80q: a name is %s", op.Service, route.NameRule)
 	}
 	namesPeer := op.Kind == Send || op.Kind == Vote || op.Kind == Ballot || op.Kind == Sign || op.Kind == Complete
-	if namesPeer && (!route.ValidName(op.Peer.Ledger) || !route.ValidName(op.Peer.Service)) {
-		return fmt.Errorf("%.140q is not ledger/service, where each name is %s", op.Peer.String(), route.NameRule)
+	if namesPeer {
+		if err := checkAddress(op.Peer); err != nil {
+			return err
+		}
 	}
 	if op.Kind == Vote || op.Kind >= Ballot && op.Kind != Invoke {
 		return nil
@@ -133,6 +135,13 @@ func (op *Op) Validate() error {
 			BrokerKeyPrefix, DatedKeyPrefix)
 	}
 	return checkKey(op.Key)
+}
+
+func checkAddress(a contract.Address) error {
+	if !route.ValidName(a.Ledger) || !route.ValidName(a.Service) {
+		return fmt.Errorf("%.140q is not ledger/service, where each name is %s", a.String(), route.NameRule)
+	}
+	return nil
 }
 
 func checkKey(key string) error {
