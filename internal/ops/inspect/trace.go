@@ -28,7 +28,8 @@ const (
 
 // Step is one stretch of a call's path.
 type Step struct {
-	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled".
+	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared", "refused" and
+	// "committed" for its legs.
 	Name   string `json:"name"`
 	Ledger string `json:"ledger"`
 	State  State  `json:"state"`
@@ -108,7 +109,10 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 
 // follow adds the steps of a call that was saved.
 func (in *Inspector) follow(ctx context.Context, t *Trace) error {
-	if t.Call.Index == 0 {
+	if t.Call.Deal != nil {
+		t.explainDeal()
+	}
+	if t.Call.Index == 0 || t.Call.Deal != nil {
 		return nil
 	}
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
