@@ -72,29 +72,27 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 		return err
 	}
 	isGone := func(peer string) bool { return slices.Contains(gone, peer) }
-	// A peer knows of a leg only once that has arrived, and this ledger likewise. So it is asked before and after them.
-	own := s.settled(ctx, name, isGone)
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{s.network.Record(name).Encode()}, Retiring: name}
-	if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request,
-		(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-		return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, as "+
-			"one that has suspended it may not: %s", name, hint.Some(peers))
-	}
-	if own != nil {
-		return own
-	}
-	return s.settled(ctx, name, isGone)
-}
-
-func (s *session) settled(ctx context.Context, name string, isGone func(peer string) bool) error {
-	if s.network.Ledger(name) == nil {
+	askPeers := func() error {
+		if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request,
+			(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
+			return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, "+
+				"as one that has suspended it may not: %s", name, hint.Some(peers))
+		}
 		return nil
 	}
-	return s.asAdmin(name, func(client *admin.Admin) error {
+	if err := askPeers(); err != nil || s.network.Ledger(name) == nil {
+		return err
+	}
+	if err := s.asAdmin(name, func(client *admin.Admin) error {
 		open, err := client.Unsettled(ctx)
 		if peers := slices.DeleteFunc(slices.Sorted(maps.Keys(open)), isGone); len(peers) > 0 {
 			return fmt.Errorf("%s has unsettled calls to %s", name, hint.Some(peers))
 		}
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	// A leg of this member's last deal may have reached its ledger only since that was asked.
+	return askPeers()
 }
