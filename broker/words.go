@@ -77,15 +77,15 @@ func (b *Block) takeWord(r *peerRoutes, body []byte) {
 			b.weigh(l, before)
 		}
 	case l.Find(r.peer.Name) >= 0:
-		b.hear(l, l.Find(r.peer.Name), word.Stance)
+		b.hearLeg(l, l.Find(r.peer.Name), word.Stance)
 		if answers && l.stance() != 0 {
 			b.say(r.peer.Name, &route.DealWord{Stance: l.stance(), ID: l.id})
 		}
 	}
 }
 
-// hear takes another leg's stance.
-func (b *Block) hear(l *leg, speaker int, stance route.Stance) {
+// hearLeg takes another leg's stance.
+func (b *Block) hearLeg(l *leg, speaker int, stance route.Stance) {
 	if !l.open() || (l.sures | l.nevers).Has(speaker) {
 		return
 	}
