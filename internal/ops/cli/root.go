@@ -96,6 +96,7 @@ func (a *app) root() *cobra.Command {
 		a.relayCommand(),
 		a.connectCommand(),
 		a.callCommand(),
+		a.dealCommand(),
 		a.callsCommand(),
 		a.queryCommand(),
 		a.invokeCommand(),
