@@ -41,6 +41,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [stated-backlogs](stated-backlogs.md): the destination states its backlog, and one rule judges it.
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
+- [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
+- [rations](rations.md): why a worker that is behind gets only a second's work at a time.
+- [approvals](approvals.md): the ledger collects approvals, and a call's token goes where its parent would.
 
 ## Ledgers
 
@@ -90,6 +93,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
+- [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 
 ## Relays and links
 
