@@ -25,7 +25,7 @@ func (b *Block) timeDelivery(r *peerRoutes, taken []arrival, delivery *route.Int
 	if r.undecided == 0 && b.worked == 0 && brings(route.Call) {
 		b.timed().Fresh = append(b.timed().Fresh, r.peer.Name)
 	}
-	if brings(route.Receipt) {
+	if brings(route.Receipt) || brings(route.Ending) {
 		b.timeAnswers(r, delivery)
 	}
 }

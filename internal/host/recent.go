@@ -66,9 +66,7 @@ func (h *Host) unanswered(p *Publication) []*tallyv1.Unanswered {
 	return last.found
 }
 
-func (h *Host) count(p *Publication) {
-	h.tally.Add(p.block, time.Now(), func(service string) bool { return p.roles.services[service] })
-}
+func (h *Host) count(p *Publication) { h.tally.Add(p.block, time.Now(), p.roles.services) }
 
 func (c collector) collectCalls(out chan<- prometheus.Metric) {
 	for _, metric := range c.tally.Metrics(c.config.Ledger) {

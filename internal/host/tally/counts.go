@@ -10,21 +10,39 @@ import (
 // boundsMs end the buckets of times. They include the usual targets, of 5 and 10 s.
 var boundsMs = [...]int64{100, 250, 500, 1000, 1500, 2000, 3000, 5000, 7500, 10_000, 20_000, 60_000, 300_000}
 
-// counts is tallyv1.Counts as a plain value.
+// counts is tallyv1.Counts as a plain value. What nearly every call changes is at its start.
 type counts struct {
-	reasons                             [contract.Pending]uint64
-	times                               [len(boundsMs) + 1]uint64
 	split                               uint64
 	totalMs, thereMs, backMs, longestMs int64
+	reasons                             [contract.Pending]uint64
+	times                               [len(boundsMs) + 1]uint64
 }
 
-func (c *counts) time(ms int64) {
-	bucket := 0
-	for bucket < len(boundsMs) && ms > boundsMs[bucket] {
-		bucket++
+// call is what is counted of one. One that is pending may have a time, and has not ended.
+type call struct {
+	reason       contract.Reason
+	timed, split bool
+	bucket       int
+	ms, backMs   int64
+}
+
+func (c *call) took(ms int64) {
+	for c.timed, c.ms = true, ms; c.bucket < len(boundsMs) && ms > boundsMs[c.bucket]; {
+		c.bucket++
 	}
-	c.times[bucket]++
-	c.totalMs, c.longestMs = c.totalMs+ms, max(c.longestMs, ms)
+}
+
+func (c *counts) count(one *call) {
+	if one.reason < contract.Pending {
+		c.reasons[one.reason]++
+	}
+	if one.timed {
+		c.times[one.bucket]++
+		c.totalMs, c.longestMs = c.totalMs+one.ms, max(c.longestMs, one.ms)
+	}
+	if one.split {
+		c.split, c.thereMs, c.backMs = c.split+1, c.thereMs+one.ms-one.backMs, c.backMs+one.backMs
+	}
 }
 
 func (c *counts) add(more *counts) {
@@ -65,16 +83,24 @@ type slot struct {
 	counts
 }
 
-func (w *window) add(s span, timeMs int64, more *counts) {
-	if number := timeMs / s.slotMs; len(*w) == 0 || (*w)[len(*w)-1].number < number {
-		w.trim(s, timeMs)
-		*w = append(*w, slot{number: number})
+// at returns the counts of the slot that a time falls in, or of the last if that is later.
+func (w *window) at(s span, timeMs int64, past *counts) *counts {
+	if len(*w) == 0 || ((*w)[len(*w)-1].number+1)*s.slotMs <= timeMs {
+		w.trim(s, timeMs, past)
+		*w = append(*w, slot{number: timeMs / s.slotMs})
 	}
-	(*w)[len(*w)-1].add(more)
+	return &(*w)[len(*w)-1].counts
 }
 
-func (w *window) trim(s span, nowMs int64) {
-	*w = slices.DeleteFunc(*w, func(old slot) bool { return old.number <= nowMs/s.slotMs-s.slots })
+// trim drops the slots that have left the span, and adds them to past if that is not nil.
+func (w *window) trim(s span, nowMs int64, past *counts) {
+	old := 0
+	for ; old < len(*w) && (*w)[old].number <= nowMs/s.slotMs-s.slots; old++ {
+		if past != nil {
+			past.add(&(*w)[old].counts)
+		}
+	}
+	*w = slices.Delete(*w, 0, old)
 }
 
 func (w window) sum() *counts {

@@ -28,26 +28,29 @@ func (t *Tally) Metrics(ledger string) (metrics []prometheus.Metric) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for peer, r := range t.routes {
-		if metrics = r.total.appendCalls(metrics, peerCalls, peer); !peer.incoming {
-			metrics = append(metrics, r.total.histogram(peerTimes, peerBoundsMs, peer.name))
+	for incoming, d := range t.directions() {
+		direction, ownTimes := "out", serviceTimes
+		if incoming {
+			direction, ownTimes = "in", workerTimes
 		}
-	}
-	for service, total := range t.services {
-		if metrics = total.appendCalls(metrics, serviceCalls, service); !service.incoming {
-			metrics = append(metrics, total.histogram(serviceTimes, boundsMs[:], service.name))
-		} else {
-			metrics = append(metrics, total.histogram(workerTimes, boundsMs[:], service.name))
+		for peer, r := range d.routes {
+			total := r.hour.sum()
+			total.add(&r.past)
+			if metrics = total.appendCalls(metrics, peerCalls, peer, direction); !incoming {
+				metrics = append(metrics, total.histogram(peerTimes, peerBoundsMs, peer))
+			}
+		}
+		for service, total := range d.services {
+			metrics = append(total.appendCalls(metrics, serviceCalls, service, direction),
+				total.histogram(ownTimes, boundsMs[:], service))
 		}
 	}
 	return metrics
 }
 
-func (c *counts) appendCalls(metrics []prometheus.Metric, series *prometheus.Desc, of end) []prometheus.Metric {
-	direction := "out"
-	if of.incoming {
-		direction = "in"
-	}
+func (c *counts) appendCalls(
+	metrics []prometheus.Metric, series *prometheus.Desc, name, direction string,
+) []prometheus.Metric {
 	for reason, count := range c.reasons {
 		verdict, why := "rolled_back", strings.ReplaceAll(contract.Reason(reason).String(), " ", "_")
 		if contract.Reason(reason) == contract.Executed {
@@ -55,7 +58,7 @@ func (c *counts) appendCalls(metrics []prometheus.Metric, series *prometheus.Des
 		}
 		if count > 0 {
 			metrics = append(metrics, prometheus.MustNewConstMetric(series, prometheus.CounterValue, float64(count),
-				of.name, direction, verdict, why))
+				name, direction, verdict, why))
 		}
 	}
 	return metrics

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	tallyv1 "tidewater.example/ferry/api/ferry/tally/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 )
@@ -29,228 +28,188 @@ const (
 type Tally struct {
 	mu               sync.Mutex
 	sinceMs, sweptMs int64
-	routes           map[end]*route
-	services         map[end]*counts
-	flows            map[flowName]*flow
+	out, in          direction
+	flows            int
 	arrivals         arrivals
-	// runs are those of the block in hand, and run is the last that was used.
-	runs map[runName]*run
-	run  *run
 }
 
-// end names a peer or an own service, in one direction.
-type end struct {
-	name     string
-	incoming bool
+// direction has the calls that the ledger makes, or those that it decides.
+type direction struct {
+	routes   map[string]*route
+	services map[string]*counts
 }
 
 type route struct {
-	total counts
+	// past has the calls whose slots have left the hour.
+	past  counts
 	hour  window
+	flows map[string]*flow
 }
 
-type flowName struct {
-	peer   end
-	callee string
-}
-
+// flow is a route's calls to one service.
 type flow struct {
 	minute window
 	lastMs int64
-	streak
-}
-
-// streak is the calls that have been rolled back since the last was executed. Those that were cancelled do not count.
-type streak struct {
-	length uint64
+	// streak counts the rollbacks since a call was last executed, without those of cancelled calls and aborted deals.
+	streak uint64
 	reason contract.Reason
 	text   []byte
 }
 
-// runName shares a block's memory.
-type runName struct {
-	flowName
-	own string
-}
-
-// A run is a block's calls between one own service and one callee.
-type run struct {
-	runName
-	counts
-	streak
-	// decidedMs is when the peer decided them, or zero.
-	decidedMs int64
-}
-
 // New returns a tally that counts from now.
 func New(now time.Time) *Tally {
-	return &Tally{
-		sinceMs: now.UnixMilli(), routes: map[end]*route{}, services: map[end]*counts{}, flows: map[flowName]*flow{},
-		arrivals: arrivals{}, runs: map[runName]*run{},
-	}
+	empty := func() direction { return direction{map[string]*route{}, map[string]*counts{}} }
+	return &Tally{sinceMs: now.UnixMilli(), out: empty(), in: empty(), arrivals: arrivals{}}
+}
+
+// A pass counts one block's calls in one direction. It keeps its place, since neighbours mostly share theirs.
+type pass struct {
+	tally      *Tally
+	direction  *direction
+	timeMs     int64
+	registered map[string]bool
+
+	own, peer, callee string
+	service           *counts
+	route             *route
+	flow              *flow
+	// These are the present slots of the route and the flow.
+	ofRoute, ofFlow *counts
 }
 
 // Add counts a block. Only the services that are registered get counts of their own.
-func (t *Tally) Add(block *ledgerv1.Block, now time.Time, registered func(service string) bool) {
+func (t *Tally) Add(block *ledgerv1.Block, now time.Time, registered map[string]bool) {
 	if len(block.GetOutcomes())+len(block.GetVerdicts())+len(block.GetOffers()) == 0 {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.addOutcomes(block)
-	t.addVerdicts(block)
-	t.arrivals.note(block)
 	// A node that catches up publishes old blocks, and a ledger's time may be ahead.
 	timeMs := min(block.GetTimeUnixMs(), now.UnixMilli())
-	for _, r := range t.runs {
-		if !registered(r.own) {
-			r.own = ""
-		}
-		t.merge(r, timeMs)
-	}
-	clear(t.runs)
-	t.run = nil
+	(&pass{tally: t, direction: &t.out, timeMs: timeMs, registered: registered}).outcomes(block)
+	(&pass{tally: t, direction: &t.in, timeMs: timeMs, registered: registered}).verdicts(block)
+	t.arrivals.note(block)
 	if timeMs-t.sweptMs > hour.slotMs {
 		t.sweep(timeMs)
 	}
 }
 
-func (t *Tally) runOf(name runName, block *ledgerv1.Block) *run {
-	if t.run != nil && t.run.runName == name {
-		return t.run
-	}
-	if t.run = t.runs[name]; t.run == nil {
-		t.run = &run{runName: name, decidedMs: block.GetTiming().GetAnsweredUnixMs()[name.peer.name]}
-		t.runs[name] = t.run
-	}
-	return t.run
-}
-
-func (t *Tally) addOutcomes(block *ledgerv1.Block) {
-	long, position := block.GetTiming().GetLongOutcomes(), uint64(0)
+func (p *pass) outcomes(block *ledgerv1.Block) {
+	long, position, decidedMs := block.GetTiming().GetLongOutcomes(), uint64(0), int64(0)
 	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
 		if err != nil {
 			return
 		}
-		r := t.runOf(runName{flowName{end{outcome.Peer, false}, outcome.Pair.To}, outcome.Pair.From}, block)
-		r.end(outcome.Reason, outcome.Result)
-		if position++; len(long) > 0 && long[0] == position-1 {
+		c := call{reason: outcome.Reason}
+		if len(long) > 0 && long[0] == position {
 			long = long[1:]
-			continue
+		} else {
+			c.took(outcome.AgeMs)
 		}
-		if r.time(outcome.AgeMs); r.decidedMs != 0 {
+		position++
+		p.countOwn(outcome.Pair.From, &c)
+		if outcome.Deal != nil {
+			continue // Its place is its first leg's, and any leg's peer may have been slow or have refused.
+		}
+		if outcome.Peer != p.peer {
+			decidedMs = block.GetTiming().GetAnsweredUnixMs()[outcome.Peer]
+		}
+		if c.timed && decidedMs != 0 {
 			// The two ledgers' clocks may differ.
-			back := min(max(0, block.GetTimeUnixMs()-r.decidedMs), outcome.AgeMs)
-			r.split, r.thereMs, r.backMs = r.split+1, r.thereMs+outcome.AgeMs-back, r.backMs+back
+			c.split, c.backMs = true, min(max(0, block.GetTimeUnixMs()-decidedMs), c.ms)
 		}
+		p.countRoute(&outcome.Place, &c, outcome.Result)
 	}
 }
 
-func (t *Tally) addVerdicts(block *ledgerv1.Block) {
+func (p *pass) verdicts(block *ledgerv1.Block) {
 	for verdict, err := range event.Verdicts(block.GetVerdicts()) {
 		if err != nil {
 			return
 		}
-		r := t.runOf(runName{flowName{end{verdict.Peer, true}, verdict.Pair.To}, verdict.Pair.To}, block)
-		r.end(verdict.Reason, verdict.Result)
-		if len(t.arrivals) == 0 || verdict.WasPending {
-			continue
+		c := call{reason: verdict.Reason}
+		if verdict.Deal != nil && verdict.WasPending && c.reason != contract.Executed {
+			c.reason = contract.Cancelled // The leg was ready, and its deal was aborted.
 		}
-		if arrivedMs, known := t.arrivals.take(&verdict.Place); known {
-			r.time(block.GetTimeUnixMs() - arrivedMs)
+		if len(p.tally.arrivals) > 0 && !verdict.WasPending {
+			if arrivedMs, known := p.tally.arrivals.take(&verdict.Place); known {
+				c.took(block.GetTimeUnixMs() - arrivedMs)
+			}
 		}
+		p.countOwn(verdict.Pair.To, &c)
+		p.countRoute(&verdict.Place, &c, verdict.Result)
 	}
 }
 
-func (r *run) end(reason contract.Reason, text []byte) {
-	if reason >= contract.Pending {
+func (p *pass) countOwn(service string, c *call) {
+	if service != p.own {
+		p.own, p.service = service, p.direction.services[service]
+	}
+	if p.service == nil && p.registered[service] {
+		p.service = entry(p.direction.services, service)
+	} else if p.service == nil {
+		p.service = entry(p.direction.services, "")
+	}
+	p.service.count(c)
+}
+
+func (p *pass) countRoute(place *event.Place, c *call, text []byte) {
+	if place.Peer != p.peer {
+		p.peer, p.callee, p.route = place.Peer, "", entry(p.direction.routes, place.Peer)
+		p.ofRoute = p.route.hour.at(hour, p.timeMs, &p.route.past)
+	}
+	p.ofRoute.count(c)
+	if place.Pair.To != p.callee {
+		p.enterFlow(place.Pair.To)
+	}
+	if p.flow == nil {
 		return
 	}
-	switch r.reasons[reason]++; reason {
+	switch p.ofFlow.count(c); c.reason {
 	case contract.Executed:
-		r.length = 0
-	case contract.Cancelled:
+		p.flow.streak = 0
+	case contract.Cancelled, contract.Pending:
 	default:
-		r.streak = streak{r.length + 1, reason, text}
+		f := p.flow
+		f.streak, f.reason, f.text = f.streak+1, c.reason, append(f.text[:0], text[:min(len(text), textBytes)]...)
 	}
 }
 
-func (t *Tally) merge(r *run, timeMs int64) {
-	if t.routes[r.peer] == nil {
-		t.routes[r.peer.clone()] = new(route)
+func (p *pass) enterFlow(callee string) {
+	p.callee, p.flow = callee, p.route.flows[callee]
+	if p.flow == nil && p.tally.flows < mostFlows {
+		if p.tally.flows++; p.route.flows == nil {
+			p.route.flows = map[string]*flow{}
+		}
+		p.flow = entry(p.route.flows, callee)
 	}
-	t.routes[r.peer].total.add(&r.counts)
-	t.routes[r.peer].hour.add(hour, timeMs, &r.counts)
-	own := end{r.own, r.peer.incoming}
-	if t.services[own] == nil {
-		t.services[own.clone()] = new(counts)
-	}
-	t.services[own].add(&r.counts)
-
-	f := t.flows[r.flowName]
-	if f == nil && len(t.flows) >= mostFlows {
-		return
-	} else if f == nil {
-		f = new(flow)
-		t.flows[flowName{r.peer.clone(), strings.Clone(r.callee)}] = f
-	}
-	f.minute.add(minute, timeMs, &r.counts)
-	if f.lastMs = timeMs; r.reasons[contract.Executed] > 0 {
-		f.length = 0
-	}
-	if r.length > 0 {
-		f.streak = streak{f.length + r.length, r.reason, append([]byte(nil), r.text[:min(len(r.text), textBytes)]...)}
+	if p.flow != nil {
+		p.flow.lastMs, p.ofFlow = p.timeMs, p.flow.minute.at(minute, p.timeMs, nil)
 	}
 }
 
-func (e end) clone() end { return end{strings.Clone(e.name), e.incoming} }
+// entry adds a name that is new, without keeping the block that it came from.
+func entry[T any](all map[string]*T, name string) *T {
+	found := all[name]
+	if found == nil {
+		found = new(T)
+		all[strings.Clone(name)] = found
+	}
+	return found
+}
+
+func (t *Tally) directions() map[bool]direction { return map[bool]direction{false: t.out, true: t.in} }
 
 func (t *Tally) sweep(nowMs int64) {
-	t.sweptMs = nowMs
-	for _, r := range t.routes {
-		r.hour.trim(hour, nowMs)
-	}
-	maps.DeleteFunc(t.flows, func(_ flowName, f *flow) bool {
-		f.minute.trim(minute, nowMs)
-		return len(f.minute) == 0 && (f.length == 0 || nowMs-f.lastMs > streakLife.Milliseconds())
-	})
-}
-
-// Recent returns the last hour of each route, and the last minute of each flow.
-func (t *Tally) Recent(now time.Time) *tallyv1.RecentResponse {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	nowMs := now.UnixMilli()
-	t.sweep(nowMs)
-	recent := &tallyv1.RecentResponse{CoveredMs: min(nowMs-t.sinceMs, hour.slots*hour.slotMs), BoundsMs: boundsMs[:]}
-	for peer, r := range t.routes {
-		if len(r.hour) > 0 {
-			recent.Routes = append(recent.Routes, r.message(peer, nowMs))
+	t.sweptMs, t.flows = nowMs, 0
+	for _, d := range t.directions() {
+		for _, r := range d.routes {
+			r.hour.trim(hour, nowMs, &r.past)
+			maps.DeleteFunc(r.flows, func(_ string, f *flow) bool {
+				f.minute.trim(minute, nowMs, nil)
+				return len(f.minute) == 0 && (f.streak == 0 || nowMs-f.lastMs > streakLife.Milliseconds())
+			})
+			t.flows += len(r.flows)
 		}
 	}
-	for name, f := range t.flows {
-		shown := &tallyv1.Flow{
-			Peer: name.peer.name, Incoming: name.peer.incoming, Callee: name.callee, Minute: f.minute.sum().message(),
-			Streak: f.length, Reason: uint32(f.reason), Text: f.text, AgoMs: nowMs - f.lastMs,
-		}
-		for i := range f.minute {
-			shown.LongestMs = append(shown.LongestMs, f.minute[i].longestMs)
-		}
-		recent.Flows = append(recent.Flows, shown)
-	}
-	return recent
-}
-
-func (r *route) message(peer end, nowMs int64) *tallyv1.Route {
-	shown := &tallyv1.Route{
-		Peer: peer.name, Incoming: peer.incoming, Hour: r.hour.sum().message(),
-		Calls: make([]uint64, hour.slots), RolledBack: make([]uint64, hour.slots), LongestMs: make([]int64, hour.slots),
-	}
-	for i := range r.hour {
-		s := &r.hour[i]
-		at := hour.slots - 1 - max(0, nowMs/hour.slotMs-s.number)
-		shown.Calls[at], shown.LongestMs[at] = s.calls(), s.longestMs
-		shown.RolledBack[at] = s.calls() - s.reasons[contract.Executed]
-	}
-	return shown
 }

@@ -29,7 +29,7 @@ func outcomes(ageMs int64, reasons ...contract.Reason) (section []byte) {
 
 func add(t *tally.Tally, after time.Duration, block *ledgerv1.Block) {
 	block.TimeUnixMs = start.Add(after).UnixMilli()
-	t.Add(block, start.Add(after), func(service string) bool { return service == "pay" || service == "desk" })
+	t.Add(block, start.Add(after), map[string]bool{"pay": true, "desk": true})
 }
 
 func equal(t *testing.T, got, want any) {
@@ -64,6 +64,17 @@ func TestAStreakEndsWithAnExecutedCallOrInTime(t *testing.T) {
 	equal(t, streak(5*time.Minute, contract.Expired, contract.Cancelled), 2)
 	equal(t, streak(6*time.Minute, contract.Executed, contract.Failed), 1)
 	equal(t, len(counted.Recent(start.Add(17*time.Minute)).Flows), 0)
+}
+
+func TestADealCountsForItsServiceAndBlamesNoPeer(t *testing.T) {
+	counted := tally.New(start)
+	legs := route.Manifest{Source: contract.Address{Ledger: "port", Service: "pay"}}
+	for _, peer := range []string{"bank", "customs"} {
+		legs.Legs = append(legs.Legs, route.LegEntry{To: contract.Address{Ledger: peer, Service: "vault"}, Index: 1})
+	}
+	deal := event.Outcome{Place: place("bank", "vault", 1), Reason: contract.Refused, Deal: &event.Deal{Manifest: legs}}
+	add(counted, 0, &ledgerv1.Block{Outcomes: deal.AppendTo(nil)})
+	equal(t, []int{len(counted.Recent(start).Routes), len(counted.Metrics("port"))}, []int{0, 2})
 }
 
 func TestAWorkersWaitRunsFromEachCallsOwnArrival(t *testing.T) {

@@ -37,6 +37,7 @@ const (
 	WrongRoot         Kind = "wrong trust root"
 	OutdatedGateway   Kind = "outdated gateway"
 	OverdueCalls      Kind = "overdue calls"
+	DealsInDoubt      Kind = "deals in doubt"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
 	LostRedundancy    Kind = "lost redundancy"
@@ -63,7 +64,7 @@ var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
 	WrongRoot,
 	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
-	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls,
+	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, OutdatedGateway,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,

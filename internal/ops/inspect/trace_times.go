@@ -37,6 +37,9 @@ func (in *Inspector) addTimes(ctx context.Context, t *Trace) {
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
 	t.setTime("saved", t.Call.Saved)
 	t.setTime("settled", t.Call.Settled)
+	if t.Call.Deal != nil {
+		return
+	}
 	// Only a program that notes a block's timing notes any for its outcomes.
 	answeredMs, timed := in.timingOf(ctx, source, t.Call.SettledHeight).GetAnsweredUnixMs()[destination]
 	if answeredMs != 0 {

@@ -27,6 +27,7 @@ const (
 	saltOfDigest
 	saltOfVerdict
 	saltOfParent
+	saltOfLeg
 )
 
 func (s *Seed) appendSalt(out []byte, use byte, position uint64) []byte {
@@ -55,9 +56,10 @@ func (s *Seed) SaltParent(parent []byte, position uint64) []byte {
 	return append(s.appendSalt(nil, saltOfParent, position), parent...)
 }
 
-// HashParent is the hash of SaltParent.
-func (s *Seed) HashParent(parent []byte, position uint64) Hash {
-	return sha256.Sum256(append(s.appendSalt(make([]byte, 0, 64), saltOfParent, position), parent...))
+// LegSalt hides the payload of the leg at an encoded place from its deal's other ledgers.
+func (s *Seed) LegSalt(place []byte) []byte {
+	sum := sha256.Sum256(append(s.appendSalt(nil, saltOfLeg, 0), place...))
+	return sum[:SaltBytes]
 }
 
 // Conceal makes a digest of the ledger's state fit for a statement.

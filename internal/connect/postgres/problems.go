@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"context"
+	"strings"
+
+	"tidewater.example/ferry/internal/connect"
+)
+
+func (t *term) setback(pair, kind string) *connect.Setback {
+	return &connect.Setback{Pair: pair, Kind: kind, Retries: t.retries}
+}
+
+// fail records a failure where the app and doctor see it, and waits until the next try is due. If that cannot be done,
+// the fault is not the pair's: the database is gone, or this copy is fenced.
+func (t *term) fail(ctx context.Context, s *connect.Setback, failure error) {
+	const report = "SELECT ferry.fence($1), ferry.report($2, $3, $4)"
+	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(failure.Error()))
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		t.end(err)
+	default:
+		s.Note(t.Logger, failure)
+		s.Wait(ctx)
+	}
+}
+
+// text replaces what PostgreSQL's text cannot hold.
+func text(s string) string {
+	return strings.ReplaceAll(strings.ToValidUTF8(s, "\uFFFD"), "\x00", "\uFFFD")
+}
