@@ -155,6 +155,13 @@ func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	w.Start()
 	w.Eventually("calls port/echo", "last", "later")
 	w.Eventually("call port/echo bank/echo --key restored", "executed", "index 3")
+
+	// These nodes have no log of the early blocks, so a backup copies their state, and the history apart from it.
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.Expect("backup port "+backup, 0, "Checked every block")
+	w.Expect("calls port/books --from "+backup, 0, "0-0-0")
+	w.Must(w.each(backup, "ledger/history", flipAByte))
+	w.Expect("backup port "+backup, 1, "check the copy", "corrupt")
 }
 
 func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -29,12 +30,13 @@ func (n *Node) register(server *connect.Server, handler catchupv1connect.CatchUp
 	catchupv1connect.RegisterCatchUpServiceHandler(handlers, handler)
 	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
 		key, shown := rpcserver.Caller(ctx)
-		if !shown || !slices.ContainsFunc(n.config.Peers.Get(), func(peer Peer) bool { return peer.Key == key }) {
+		own := key == identity.Public(n.config.Key) // It makes a backup on this node's machine.
+		if !shown || !own && !slices.ContainsFunc(n.config.Peers.Get(), func(p Peer) bool { return p.Key == key }) {
 			return connect.Errorf(connect.CodePermissionDenied,
 				"only the nodes of ledger %s may copy it, and key %s is not one of them", n.config.Ledger, key)
 		}
 		// Any sibling may ask for an attestation, which shows it that its data is old.
-		if !n.isKin(key) && method != catchupv1connect.CatchUpServiceTipProcedure &&
+		if !own && !n.isKin(key) && method != catchupv1connect.CatchUpServiceTipProcedure &&
 			method != catchupv1connect.CatchUpServiceReadHistoryProcedure {
 			return connect.Errorf(connect.CodeFailedPrecondition, "%v", errStranger)
 		}

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/inspect"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -59,7 +60,7 @@ func (a *app) callsCommand() *cobra.Command {
 		}
 		return nil
 	}
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		req.Service, req.Limit = args[0], callsPerPage
 		awaitUntil(ctx, c, &req)
 		for {
@@ -71,6 +72,10 @@ func (a *app) callsCommand() *cobra.Command {
 				return checkComplete(page, req.UntilUnixMs)
 			}
 		}
+	})
+	return a.orStored(cmd, func(s *process.Stored, service string, _ []string) error {
+		req.Service = service
+		return listStored(cmd, s, &req)
 	})
 }
 
@@ -113,17 +118,21 @@ func printPage(
 		return nil, hint.Next(err,
 			"the listing is not complete; once the cause is put right, --since can skip what was printed")
 	}
+	return page, printCalls(cmd, page.Calls)
+}
+
+func printCalls(cmd *cobra.Command, calls []*ferryv1.EndedCall) error {
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	encoder := json.NewEncoder(out)
 	encoder.SetEscapeHTML(false)
-	for _, listed := range page.Calls {
+	for _, listed := range calls {
 		if call := inspect.EndedCallOf(listed); JSON(cmd) {
 			_ = encoder.Encode(call) // Flush reports a failed write.
 		} else {
 			writeEnded(out, call)
 		}
 	}
-	return page, out.Flush()
+	return out.Flush()
 }
 
 func writeEnded(w io.Writer, call inspect.EndedCall) {

@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/proof"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func (a *app) proofCommand() *cobra.Command {
@@ -38,7 +43,7 @@ func (a *app) proofCommand() *cobra.Command {
 		return usageError{errors.New("give a KEY to prove an outcome, or else only --caller, --index, --height and " +
 			"any --lane to prove a verdict")}
 	}
-	return a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	a.appCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if *caller != "" {
 			proof, err := c.ProveVerdict(ctx, &ferryv1.Pair{From: *caller, To: args[0], Lane: uint32(*lane)},
 				*index, *height)
@@ -58,6 +63,18 @@ func (a *app) proofCommand() *cobra.Command {
 				a.pathFlags(), hint.Quote(args[1]))
 		}
 		return a.export(cmd, "proof", *out, proof)
+	})
+	return a.orStored(cmd, func(s *process.Stored, service string, args []string) error {
+		if peer, from, _ := strings.Cut(*caller, "/"); *caller != "" {
+			call := event.Place{Peer: peer, Pair: route.Pair{From: from, To: service, Lane: *lane}, Index: *index}
+			exported, err := proof.ExportVerdict(cmd.Context(), s, call, *height)
+			return a.exportStored(cmd, *out, exported, err)
+		}
+		exported, err := proof.Export(cmd.Context(), s, service, args[1])
+		if err == nil && !*withParent {
+			exported.Parent = nil
+		}
+		return a.exportStored(cmd, *out, exported, err)
 	})
 }
 

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/catalog"
@@ -93,17 +91,6 @@ func (s *search) readAgain(height uint64) *ledgerv1.Block {
 
 // Proved returns the siblings' copies of some blocks from first on, as far as the catalog proves them. One copy of each
 // is enough. It waits for no archive.
-func (h *History) Proved(ctx context.Context, first, last uint64) (blocks []*ledgerv1.Block) {
-	s, size := h.searchSiblings(ctx, catalog.SpanOf(first)), 0
-	for height := first; height <= min(last, catalog.LastOf(s.span)) && size < refillBytes; height++ {
-		if _, listed := s.leaf(height); !listed {
-			break
-		}
-		block, err := s.find(height)
-		if err != nil {
-			break
-		}
-		blocks, size = append(blocks, block), size+proto.Size(block)
-	}
-	return blocks
+func (h *History) Proved(ctx context.Context, first, last uint64) []*ledgerv1.Block {
+	return h.searchSiblings(ctx, catalog.SpanOf(first)).listedFrom(first, last)
 }

@@ -1,0 +1,116 @@
+package comet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/live"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// checkedChunkBytes is how much of a backup's state is read at a time.
+const checkedChunkBytes = 4 << 20
+
+// Copied is a backup that has been checked.
+type Copied struct {
+	Height     uint64    `json:"height"`
+	Time       time.Time `json:"time"`
+	StateBytes int       `json:"state_bytes"`
+}
+
+// Backup brings the DataDir level with the ledger's running nodes, as the one with the Key would, which is asked too.
+// It then reads all of it again. fill may add old blocks from elsewhere, before the nodes are asked for the rest.
+func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *Copied, err error) {
+	if cfg.generation, err = generation.Read(cfg.Disk, cfg.stateDir()); err != nil {
+		return nil, err
+	}
+	if err := withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) error {
+		if err := copier.Level(ctx, 1); err != nil {
+			return err
+		}
+		fill(blocks)
+		if err := copier.Backfill(ctx); err != nil {
+			return err
+		}
+		return copier.CheckSeams(ctx)
+	}); err != nil {
+		return nil, err
+	}
+	if !cfg.generation.IsZero() {
+		if err := generation.Write(cfg.Disk, cfg.DataDir, cfg.generation); err != nil {
+			return nil, err
+		}
+	}
+	err = withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) (err error) {
+		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
+			return fmt.Errorf("check the copy: %w", err)
+		}
+		return nil
+	})
+	return copied, err
+}
+
+func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err error) {
+	blocks, err := store.Open(filepath.Join(cfg.DataDir, "ledger"), store.Options{FS: cfg.Disk})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, blocks.Close()) }()
+	var peers []catchup.Peer
+	for _, node := range cfg.Nodes {
+		peers = append(peers, catchup.Peer{Name: node.Name, Address: node.Address, Key: node.Key})
+	}
+	ledger := newExecutor(cfg).broker
+	copier, err := catchup.New(catchup.Config{
+		Network: cfg.Network, Ledger: cfg.Ledger, Store: blocks, Key: cfg.Key, Peers: live.Of(peers),
+		Trust:  light.New(light.Config{Origin: cfg.Origin, Verifiers: cfg.Verifiers, Logger: cfg.Logger}),
+		Proofs: func(identity.PublicKey) [][]byte { return nil }, Verifiers: cfg.Verifiers,
+		GenesisRoot: cfg.Genesis.Root, Generation: cfg.generation, Logger: cfg.Logger,
+		RegistryOf: func(state kv.Reader) *registry.Registry { return ledger.View(state).Registry() },
+	})
+	if err != nil {
+		return err
+	}
+	defer copier.Close()
+	return use(blocks, copier)
+}
+
+// checkCopy verifies each block's attestation and its link to the one before, and the checksums of the whole state.
+func checkCopy(ctx context.Context, blocks *store.Store, copier *catchup.Node) (*Copied, error) {
+	var last *ledgerv1.Block
+	for height := uint64(1); height <= blocks.Attested(); height++ {
+		block, err := blocks.Block(height)
+		if err == nil {
+			err = cmp.Or(ctx.Err(), copier.Verify(block), catchup.Follows(last, block))
+		}
+		if err != nil {
+			return nil, err
+		}
+		last = block
+	}
+	state, err := blocks.Export(blocks.Height())
+	if err != nil {
+		return nil, err
+	}
+	defer state.Release()
+	copied := &Copied{Height: last.GetHeight(), Time: time.UnixMilli(last.GetTimeUnixMs()).UTC()}
+	for from, more := []byte(nil), true; more; more = from != nil {
+		var chunk []byte
+		if chunk, from, err = state.Chunk(from, checkedChunkBytes); cmp.Or(err, ctx.Err()) != nil {
+			return nil, cmp.Or(err, ctx.Err())
+		}
+		copied.StateBytes += len(chunk)
+	}
+	return copied, nil
+}

@@ -1,0 +1,164 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sort"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/kv"
+)
+
+// Stored is a ledger as a backup or its archive has it. It is a proof.Ledger, for one goroutine.
+type Stored struct {
+	// View reads the state after the last block.
+	*broker.View
+	Height uint64
+	// Doubt, if set, says why the archive may lack the last blocks.
+	Doubt error
+
+	name   string
+	blocks *store.Store
+	past   *history.History
+	// logged has the attested blocks that are in the store's log alone.
+	logged map[uint64]*ledgerv1.Block
+}
+
+// ReadStored lends a ledger that need not be running. from is a backup, a stopped node's data directory, or as in a
+// Source the archive. Reading the archive takes the key of one of the ledger's nodes.
+func ReadStored(
+	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string,
+	use func(*Stored) error,
+) (err error) {
+	s, p := &Stored{name: l.Name}, &process{Config: config, Network: network}
+	p.Ledger = l
+	local, noKey := localNodes(config, network, l, new(Nodes))
+	if noKey == nil {
+		p = local[0]
+	}
+	archived, err := isArchive(p, from)
+	if err != nil {
+		return err
+	}
+	if archived {
+		if noKey != nil {
+			return noKey
+		}
+		if from, err = os.MkdirTemp("", "ferry-archive-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(from)) }()
+		if s.Doubt, err = rebuild(ctx, p, from, 0, Source{SkipHistory: true}); err != nil {
+			return err
+		}
+	}
+	cfg := storedConfig(p)
+	cfg.DataDir = from
+	if end, err := comet.EndOf(cfg); err != nil || end.Height == 0 {
+		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
+			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
+	}
+	if s.blocks, err = openBlocks(from); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.blocks.Close()) }()
+	var old history.Config
+	if noKey == nil && s.blocks.Lacking(1) <= s.blocks.Attested() {
+		if old, err = historyOf(p); err != nil {
+			return err
+		}
+	}
+	old.IndexDir, old.NotesDir, old.Siblings = "", "", nil
+	if s.past, err = history.OpenIdle(old, s.blocks, slog.New(slog.DiscardHandler)); err != nil {
+		return err
+	}
+	defer s.past.Close()
+	if _, last, found := s.blocks.Gap(); found && old.Archive != nil {
+		if err := s.past.Cover(last); err != nil {
+			return err
+		}
+	}
+	defer kv.Catch(&err)
+	state := s.blocks.Final()
+	defer state.Release()
+	s.View = broker.New(broker.Config{
+		Network: network.Name, Ledger: l.Name, Contracts: config.Contracts, Verifier: config.Verifiers,
+	}).View(state)
+	s.Height, s.logged = state.Height(), comet.AttestedInLog(s.blocks)
+	return use(s)
+}
+
+// Block returns one from 1 to Height. The last may have no attestation.
+func (s *Stored) Block(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+	if record := s.logged[height]; record != nil {
+		return record, nil
+	} else if height > s.blocks.Attested() {
+		record, err := s.blocks.Logged(height)
+		if err == nil {
+			record.Attestation = nil
+		}
+		return record, err
+	}
+	return s.past.Block(ctx, height)
+}
+
+// Since returns the first block from a time on, or else the one after Height.
+func (s *Stored) Since(ctx context.Context, timeMs int64) (height uint64, failure error) {
+	if timeMs == 0 {
+		return 1, nil
+	}
+	before := sort.Search(int(s.Height), func(i int) bool {
+		block, err := s.Block(ctx, uint64(i)+1)
+		failure = errors.Join(failure, err)
+		return err != nil || block.GetTimeUnixMs() >= timeMs
+	})
+	return uint64(before) + 1, failure
+}
+
+// Name is the ledger's.
+func (s *Stored) Name() string { return s.name }
+
+// Lookup finds calls by their keys.
+func (s *Stored) Lookup(_ context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	found := new(ledgerv1.LookupResponse)
+	for _, call := range req.GetCalls() {
+		found.Calls = append(found.Calls, s.LookupKey(call.GetService(), call.GetKey()))
+	}
+	return found, nil
+}
+
+// Registry is that of the last block.
+func (s *Stored) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return &ledgerv1.RegistryResponse{Registry: s.View.Registry().Encode()}, nil
+}
+
+// Follow gives whole blocks, each with its attestation.
+func (s *Stored) Follow(
+	ctx context.Context, req *ledgerv1.FollowRequest, each func(*ledgerv1.FollowResponse) error,
+) error {
+	for height := req.GetFrom(); height <= req.GetTo(); height++ {
+		if height > s.Height {
+			return fmt.Errorf("this copy of %s ends at block %d", s.name, s.Height)
+		}
+		block, err := s.Block(ctx, height)
+		if err == nil && len(block.GetAttestation()) == 0 {
+			err = fmt.Errorf("this copy of %s ends before block %d was attested", s.name, height)
+		}
+		if err == nil {
+			err = each(&ledgerv1.FollowResponse{Block: block})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
