@@ -113,6 +113,7 @@ func (a *app) root() *cobra.Command {
 		a.adminCommand(),
 		a.memberCommand(),
 		a.proceedCommand(),
+		a.backupCommand(),
 		a.restoreCommand(),
 		a.vouchCommand(),
 		a.validateCommand(),
