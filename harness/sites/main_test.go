@@ -132,12 +132,14 @@ func (w *world) kill(processes []netfile.Process) {
 	killing.Wait()
 }
 
-// destroy kills port and deletes its data. Unless the machines are kept, their memory, watermarks and decryption keys
-// go too, and the keys come from the backup.
-func (w *world) destroy(keepMachines bool) {
+func (w *world) destroy(keepMachines bool) { w.lose(w.processes("port"), keepMachines) }
+
+// lose kills processes and deletes their data. Unless the machines are kept, their memory, watermarks and decryption
+// keys go too, and the keys come from the backup.
+func (w *world) lose(processes []netfile.Process, keepMachines bool) {
 	w.Helper()
-	w.kill(w.processes("port"))
-	for _, p := range w.processes("port") {
+	w.kill(processes)
+	for _, p := range processes {
 		w.Must(os.RemoveAll(w.Layout.NodeData(p.Name)))
 		if keepMachines {
 			continue

@@ -22,7 +22,7 @@ func (o office) Office(_ context.Context, request *lightv1.OfficeRequest) (_ *li
 	if state.Height() > 0 {
 		settings = *o.config.RegistryOf(state)
 	}
-	if settings.Root, err = o.RootAt(attested + 1); err != nil {
+	if settings.Root, err = o.rootInOffice(attested); err != nil {
 		return nil, coded(err)
 	}
 	earlier, _ := slices.BinarySearch(settings.Rotations, attested+1)

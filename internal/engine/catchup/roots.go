@@ -79,7 +79,7 @@ func (n *Node) Verify(untrusted *ledgerv1.Block) (err error) {
 func (n *Node) verify(trusted route.TrustRoot, first uint64, untrusted []*ledgerv1.Block) error {
 	for i, record := range untrusted {
 		height := first + uint64(i)
-		attested, err := n.config.Verifiers.Attested(trusted, record.GetAttestation())
+		attested, err := n.attested(trusted, height, record)
 		if err != nil {
 			return fmt.Errorf("block %d: %w", height, err)
 		}

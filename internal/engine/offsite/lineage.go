@@ -94,10 +94,10 @@ func (r *Reader) hasBegun(f folder) (bool, error) {
 	return false, cmp.Or(err, errList)
 }
 
-// list returns the copies of a block from the generation that made it, and from any that has it as its base.
+// list returns the copies of a block from the generation that made it, and from any that began by attesting it.
 func (r *Reader) list(height uint64) (all []lazyCopy, _ error) {
 	for _, f := range r.lineage {
-		if f.generation.Height > height {
+		if f.generation.Height > height+1 {
 			continue
 		}
 		copies, err := r.listIn(f, height)

@@ -112,12 +112,14 @@ func (h *history) checkpoint(signers int) {
 	}
 }
 
-func (h *history) wantRebuilt(signed, checkpoint uint64, value string) {
+func (h *history) wantRebuilt(marked *ledgerv1.Block, checkpoint uint64, value string) {
 	h.Helper()
 	reader, err := Read(h.Context(), *h.Site, attest.NewVerifiers(), []route.TrustRoot{h.root})
 	h.must(err)
 	path := h.TempDir()
-	done, err := reader.Rebuild(path, signed)
+	done, err := reader.Rebuild(path, func(_ uint64, commitment route.Hash) bool {
+		return marked != nil && commitment == commitmentOf(marked)
+	})
 	h.must(errors.Join(err, done.Doubt))
 	blocks, err := store.Open(path, store.Options{})
 	h.must(err)
@@ -133,10 +135,11 @@ func TestTheLastBlockNeedsAnHonestValidatorOrAWatermark(t *testing.T) {
 	h := newHistory(t)
 	h.add("first", 3)
 	h.add("second", 2)
-	h.wantRebuilt(0, 0, "second")
+	h.wantRebuilt(nil, 0, "second")
 	h.add("third", 1)
-	h.wantRebuilt(2, 0, "second")
-	h.wantRebuilt(3, 0, "third")
+	h.wantRebuilt(nil, 0, "second")
+	h.wantRebuilt(&ledgerv1.Block{Height: 3}, 0, "second")
+	h.wantRebuilt(h.last, 0, "third")
 }
 
 func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
@@ -161,7 +164,7 @@ func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
 	liar.generation = generation.Generation{Number: 1, Height: 4, Commitment: commitmentOf(liar.last)}
 	liar.add("forged again", 1)
 	liar.checkpoint(1)
-	h.wantRebuilt(0, 2, "fourth")
+	h.wantRebuilt(nil, 2, "fourth")
 }
 
 func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
@@ -177,7 +180,7 @@ func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
 	left.checkpoint(3)
 	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: commitmentOf(h.last), VouchedMs: 1}
 	h.add("true", 3)
-	h.wantRebuilt(0, 0, "true")
+	h.wantRebuilt(nil, 0, "true")
 }
 
 func TestOnlyTwoCheckpointsAndTheBlocksOfUnarchivedSpansAreKept(t *testing.T) {
@@ -210,5 +213,5 @@ func TestOnlyTwoCheckpointsAndTheBlocksOfUnarchivedSpansAreKept(t *testing.T) {
 	if !slices.Equal(heights, []uint64{9, 6}) || len(chunks) != 2 || len(copies) != 3*(9-archived) {
 		t.Errorf("the archive has the manifests %v, %d chunks and %d copies", manifests, len(chunks), len(copies))
 	}
-	h.wantRebuilt(0, 9, "9")
+	h.wantRebuilt(nil, 9, "9")
 }

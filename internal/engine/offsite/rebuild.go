@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
@@ -38,10 +39,12 @@ type rebuilding struct {
 	current bool
 }
 
+// Signed reports whether the machine knows by itself that a block is the ledger's, as from a watermark. One validator's
+// copy is then enough.
+type Signed func(height uint64, commitment route.Hash) bool
+
 // Rebuild makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
-// signed is the last block that the machine's own nodes are known to have signed. Up to there, a last block needs only
-// one validator's word.
-func (r *Reader) Rebuild(path string, signed uint64) (done Rebuilt, failure error) {
+func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure error) {
 	end := ^uint64(0)
 	for _, f := range r.lineage {
 		manifests, heights, err := f.manifests(r.ctx)
@@ -80,7 +83,7 @@ func (r Rebuilt) after(failure error) Rebuilt {
 }
 
 // rebuildFrom starts before the first block if it has no checkpoint.
-func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, signed uint64) (_ Rebuilt, err error) {
+func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, signed Signed) (_ Rebuilt, err error) {
 	b := &rebuilding{Reader: r, root: root}
 	if err := os.RemoveAll(path); err != nil {
 		return Rebuilt{}, err
@@ -120,12 +123,16 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 }
 
 // takeNext commits the next block if the archive proves one, and reports whether another may follow.
-func (b *rebuilding) takeNext(signed uint64, damage *error) (more bool, _ error) {
+func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error) {
 	height := b.last.GetHeight() + 1
-	attestation, commitment := b.attestation(height, []route.TrustRoot{b.root}, damage)
+	roots := []route.TrustRoot{b.root}
+	if slices.ContainsFunc(b.lineage, func(f folder) bool { return f.generation.Height-height <= 1 }) {
+		roots = append(roots, b.roots...) // A generation.Reseating may have seated those that attested it.
+	}
+	attestation, commitment := b.attestation(height, roots, damage)
 	if attestation == nil {
 		var proved bool
-		if commitment, proved = b.vouchedLast(height, height <= signed, damage); !proved {
+		if commitment, proved = b.vouchedLast(height, signed, damage); !proved {
 			return false, nil
 		}
 	}
@@ -152,7 +159,7 @@ func (b *rebuilding) takeNext(signed uint64, damage *error) (more bool, _ error)
 }
 
 // vouchedLast returns the commitment of a block that an honest validator has run, and so a quorum has decided.
-func (b *rebuilding) vouchedLast(height uint64, oneWillDo bool, damage *error) (_ route.Hash, proved bool) {
+func (b *rebuilding) vouchedLast(height uint64, signed Signed, damage *error) (_ route.Hash, proved bool) {
 	signers := map[route.Hash][]identity.PublicKey{}
 	for c := range b.copies(height, damage) {
 		if count, _ := seated(b.root, []identity.PublicKey{c.validator}); count == 0 {
@@ -163,7 +170,9 @@ func (b *rebuilding) vouchedLast(height uint64, oneWillDo bool, damage *error) (
 		}
 	}
 	for commitment := range signers {
-		return commitment, oneWillDo && len(signers) == 1
+		if signed(height, commitment) {
+			return commitment, true
+		}
 	}
 	return route.Hash{}, false
 }

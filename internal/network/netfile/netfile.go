@@ -35,6 +35,8 @@ type Ledger struct {
 	Engine string `toml:"engine"`
 	// Site names the place where its nodes run. The relays there carry what it sends.
 	Site string `toml:"site,omitempty"`
+	// Sites names the site of each of its nodes' hosts. It is not published.
+	Sites map[string]string `toml:"sites,inline,omitempty"`
 	// Joined is the edition of the file that first had the ledger: zero for founders. Its genesis is
 	// the network as of that edition, so no later change to the file alters it.
 	Joined int `toml:"joined,omitempty"`

@@ -81,6 +81,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 		at, l := fmt.Sprintf("ledgers[%d].", i), &n.Ledgers[i]
 		c.name(at+"name", "ledger", l.Name)
 		c.site(at+"site", l.Site)
+		c.sites(at+"sites", l.Sites)
 		if c.blocks(at, l) {
 			c.terms(at+"terms.", l)
 		}

@@ -64,6 +64,7 @@ func (a *app) adminCommand() *cobra.Command {
 		a.paceCommand(),
 		a.keyWindowCommand(),
 		a.rotateCommand(),
+		a.reseatCommand(),
 		a.rekeyCommand(),
 		a.reencryptCommand(),
 		a.evidenceCommand(),

@@ -16,8 +16,8 @@ func (a *app) backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup LEDGER DIR",
 		Short: "Copy a running CometBFT ledger, and check the copy",
-		Long: `Copy the ledger's state and its whole history into DIR, or bring an earlier backup there up to date. Run it on
-the machine of one of the ledger's nodes. The copy is not encrypted.
+		Long: `Copy the ledger's state and its whole history into DIR, or bring an earlier backup there up to date.
+Run it on the machine of one of the ledger's nodes. The copy is not encrypted.
 
 "ferry restore" takes DIR, and "ferry calls" and "ferry proof" read it with --from.`,
 		GroupID: GroupAdmin,

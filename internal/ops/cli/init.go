@@ -35,6 +35,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.StringVar(&f.plan.Name, "name", "local", "the network's name, which every seal and transaction is bound to")
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
+	flags.StringToStringVar(&f.ledger.Sites, "sites", nil,
+		"`host=site` for hosts that can be lost together (default a site for each)")
 	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
 	flags.StringVar(&f.ledger.Engine, "engine", "",
 		"the ledger engine: sim, comet, or one that this binary adds (default comet with --hosts, and else sim)")

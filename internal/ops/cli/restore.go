@@ -16,6 +16,7 @@ import (
 func (a *app) restoreCommand() *cobra.Command {
 	var named process.Generation
 	var source process.Source
+	var order string
 	cmd := &cobra.Command{
 		Use:   "restore LEDGER [DIR]",
 		Short: "Bring a CometBFT ledger back from its archive, or from the data directory of one node",
@@ -31,6 +32,12 @@ This begins a generation, which must be the same on every machine.`,
 			if err != nil {
 				return err
 			}
+			if order != "" {
+				source.Order = new(process.Reseating)
+				if err := readJSON(order, source.Order); err != nil {
+					return err
+				}
+			}
 			source.From = strings.Join(args[1:], "")
 			done, err := process.Restore(cmd.Context(), a.recoveryConfig(), network, ledger, source, named)
 			if err != nil {
@@ -44,6 +51,9 @@ This begins a generation, which must be the same on every machine.`,
 		"go on with an archive that is damaged, or that may lack the last blocks")
 	cmd.Flags().BoolVar(&source.SkipHistory, "skip-history", false,
 		"do not read the archive's old blocks first, but leave them for the nodes to check")
+	cmd.Flags().StringVar(&order, "order", "",
+		"hand the ledger to new validators, by the order that \"ferry admin reseat\" wrote in this `file`")
+	cmd.Flags().StringSliceVar(&source.Without, "without", nil, "with --order, the `members` that are absent")
 	return cmd
 }
 

@@ -32,6 +32,12 @@ type checker func(*route.Verifiers, proof.Trust) (*proof.Block, error)
 func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, check checker) error {
 	first := known.trusting(known.roots[0])
 	block, err := check(a.verifiers(), first)
+	// No attested rotation leads to validators who were reseated, so only the network file vouches for those.
+	for i := 1; err != nil && i < len(known.roots); i++ {
+		if later, errLater := check(a.verifiers(), known.trusting(known.roots[i])); errLater == nil {
+			block, err = later, nil
+		}
+	}
 	var doubt error
 	if err == nil {
 		doubt = a.doubt(cmd, known, block.Root)

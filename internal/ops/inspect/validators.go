@@ -31,6 +31,7 @@ func (v *visit) validators(l *Ledger) {
 	if seen.Signing < seen.Total && v.watch(waitKey{LostRedundancy, l.Name}, 0, v.leg(l.Name)).late {
 		v.add(lostRedundancy(l))
 	}
+	v.Findings = append(v.Findings, crowdedSites(l, v.network.Ledger(l.Name))...)
 }
 
 // Margin says how many more failures the ledger survives.

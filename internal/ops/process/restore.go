@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Nodes names those of a ledger, by whether their keys are on this machine.
@@ -43,8 +44,11 @@ type Restored struct {
 
 // Source is what a ledger is restored from.
 type Source struct {
-	// From is a data directory, or else empty or the ledger's archive. The rest applies only to an archive.
+	// From is a data directory, or else empty or the ledger's archive.
 	From string
+	// Order, if set, is carried out on the data. Every member must then answer, but for those in Without.
+	Order   *Reseating
+	Without []string
 	// AcceptLoss is the operator's word to go on with an archive that may lack blocks.
 	AcceptLoss bool
 	// SkipHistory leaves the old spans to the nodes' scrubbers.
@@ -78,6 +82,9 @@ func Restore(
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
+	if err := prepareReseating(local[0], source); err != nil {
+		return nil, err
+	}
 	end, err := readSource(ctx, reader, local, source, named)
 	if err != nil {
 		return nil, err
@@ -100,7 +107,7 @@ func Restore(
 		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
 	}
 	// A proof says more than a trace, which may be of a false history.
-	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, done), remembered); err != nil {
+	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, source.Order != nil, done), remembered); err != nil {
 		return nil, err
 	}
 	if end.doubt != nil {
@@ -109,6 +116,13 @@ func Restore(
 				"restore from a node's data if any is left; otherwise add --accept-loss, and have apps send their "+
 					"latest calls again, under the same keys")
 		}
+	}
+	if source.Order != nil {
+		copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
+		if end.Place, err = reseat(reader, copied, source.Order, named); err != nil {
+			return nil, err
+		}
+		done.Height = end.Height
 	}
 	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
@@ -124,6 +138,11 @@ func Restore(
 		if isSameDir(node.Config.DataDir, from) {
 			if _, err := comet.EndOf(node.Config); err != nil {
 				return nil, fmt.Errorf("read the data of %s: %w", node.Name, err)
+			}
+			if source.Order != nil {
+				if _, err := reseat(reader, from, source.Order, done.Generation); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
@@ -148,17 +167,22 @@ func readSource(
 		return s, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
 			reader.Layout.NodeData(reader.Ledger.Nodes[0].Name))
 	}
-	signed := named.Height
+	known, remembered := map[uint64][]route.Hash{named.Height: {named.Commitment}}, uint64(0)
 	for _, p := range local {
-		mark, err := openWatermark(p)
+		file, err := openWatermark(p)
 		if err != nil {
 			return s, err
 		}
-		traced, err := tracedBy(p, mark)
-		signed = max(signed, mark.Mark().Height, traced)
-		if err := errors.Join(err, mark.Close()); err != nil {
+		traced, err := tracedBy(p, file)
+		mark := file.Mark()
+		known[mark.Height], remembered = append(known[mark.Height], mark.Digest), max(remembered, traced)
+		if err := errors.Join(err, file.Close()); err != nil {
 			return s, err
 		}
+	}
+	// A trace has only a height, so a lone copy of that block takes the operator's word.
+	signed := func(height uint64, commitment route.Hash) bool {
+		return slices.Contains(known[height], commitment) || source.AcceptLoss && height == remembered
 	}
 	cfg := storedConfig(reader)
 	cfg.DataDir, s.release = filepath.Join(cfg.DataDir, incomingDir), func() {}
@@ -300,7 +324,7 @@ func tracedBy(p *process, signed *watermark.File) (last uint64, _ error) {
 
 const findLater = "restore from data that has that block: going on from here could undo saved or executed calls"
 
-func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, done *Restored) error {
+func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, allMust bool, done *Restored) error {
 	past, err := historyOf(p)
 	if err != nil {
 		return err
@@ -321,6 +345,9 @@ func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, done *
 	})
 	if first.Proof != nil {
 		return hint.Next(errors.New(first.Proof.Explain(tip.Height)), findLater)
+	}
+	if allMust && first.Awaited != "" {
+		return errUnheard(first.Unknown)
 	}
 	for name, why := range first.Unknown {
 		done.Unasked[name] = why.Error()

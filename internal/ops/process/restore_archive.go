@@ -58,7 +58,7 @@ func isArchive(p *process, from string) (bool, error) {
 
 // rebuild makes a data directory from a node's archive. Its doubt is an offsite.Rebuilt's, unless that is of damage,
 // which fails it.
-func rebuild(ctx context.Context, p *process, dir string, signed uint64, options Source) (doubt, err error) {
+func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed, options Source) (doubt, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cfg := storedConfig(p)
@@ -68,6 +68,9 @@ func rebuild(ctx context.Context, p *process, dir string, signed uint64, options
 	roots, err := knownRoots(p)
 	if err := errors.Join(err, os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
+	}
+	if order := options.Order; order != nil && len(roots) > 1 {
+		roots = slices.DeleteFunc(roots, seatedBy(p, order).Equal) // They have yet to take office.
 	}
 	refuse := func(err error, next string) error {
 		return hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)

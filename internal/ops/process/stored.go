@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Stored is a ledger as a backup or its archive has it. It is a proof.Ledger, for one goroutine.
@@ -57,7 +58,8 @@ func ReadStored(
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(from)) }()
-		if s.Doubt, err = rebuild(ctx, p, from, 0, Source{SkipHistory: true}); err != nil {
+		unsigned := func(uint64, route.Hash) bool { return false }
+		if s.Doubt, err = rebuild(ctx, p, from, unsigned, Source{SkipHistory: true}); err != nil {
 			return err
 		}
 	}

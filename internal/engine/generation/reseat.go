@@ -1,0 +1,72 @@
+package generation
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// ReseatTopic is that of the statement in a block that carries out a Reseating, whose value is the order's digest.
+const ReseatTopic route.Topic = "ferry/reseat/v1"
+
+// A Reseating is the admins' order to hand a ledger to new validators without the present ones.
+//
+// A recovery carries it out in one more block, which rotates to the new validators and is the generation's base. They
+// attest that block themselves, so no peer and no reader follows the rotation unless it is told to trust them.
+type Reseating struct {
+	Network   string `json:"network"`
+	Ledger    string `json:"ledger"`
+	GenesisMs int64  `json:"genesis_unix_ms"`
+	// From is the fingerprint of the validators that it replaces, so it holds only while they are in office.
+	From       string               `json:"from"`
+	Validators []identity.PublicKey `json:"validators"`
+	// Signatures are the admins', by their keys.
+	Signatures map[identity.PublicKey][]byte `json:"signatures"`
+}
+
+func (r *Reseating) signedBytes() []byte {
+	out := codec.AppendBytes(codec.AppendBytes([]byte(ReseatTopic), r.Network), r.Ledger)
+	out = codec.AppendBytes(codec.AppendUints(out, uint64(r.GenesisMs)), r.From)
+	for _, key := range r.Validators {
+		out = append(out, key[:]...)
+	}
+	return out
+}
+
+// Sign adds a signature.
+func (r *Reseating) Sign(key ed25519.PrivateKey) {
+	if r.Signatures == nil {
+		r.Signatures = map[identity.PublicKey][]byte{}
+	}
+	r.Signatures[identity.Public(key)] = ed25519.Sign(key, r.signedBytes())
+}
+
+// SignedBy reports whether a key has signed the order as it is.
+func (r *Reseating) SignedBy(key identity.PublicKey) bool {
+	return ed25519.Verify(key[:], r.signedBytes(), r.Signatures[key])
+}
+
+// Statement is the one by which the block at a height says that it carries out the order.
+func (r *Reseating) Statement(height uint64) []byte {
+	digest := sha256.Sum256(r.signedBytes())
+	return route.Claim{
+		Topic: ReseatTopic, Network: r.Network, Ledger: r.Ledger, Height: height, Value: digest[:],
+	}.Statement()
+}
+
+// ReseatedBy returns the validators to which a block has handed the ledger by an order, if it has.
+func ReseatedBy(block *ledgerv1.Block) (_ route.TrustRoot, reseated bool) {
+	statements := block.GetStatements()
+	at := slices.IndexFunc(statements, route.RotationTopic.Matches)
+	if at < 0 || !slices.ContainsFunc(statements, ReseatTopic.Matches) {
+		return route.TrustRoot{}, false
+	}
+	claim, _ := route.DecodeClaim(route.RotationTopic, statements[at]) // It then has no value.
+	root, err := route.DecodeTrustRoot(claim.Value)
+	return root, err == nil
+}

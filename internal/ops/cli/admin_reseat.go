@@ -1,0 +1,114 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/network/textfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+)
+
+func (a *app) reseatCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reseat LEDGER FILE",
+		Short: "Order new validators for a ledger that has lost too many keys to rotate",
+		Long: `With --validators, write and sign an order that hands a halted CometBFT ledger to those keys. Without it,
+add this admin's signature to the order in FILE. Either way the network file gets the new validators.
+
+"ferry restore --order FILE" carries it out. No peer follows until its own admin runs "ferry admin peer trust".`,
+		Args: Arguments(2, 2),
+	}
+	texts := cmd.Flags().StringSlice("validators", nil, "the public `keys` of the whole new set")
+	return a.changeCommand(cmd, func(_ context.Context, s *session, args []string) error {
+		l, err := findLedger(s.network, args[0])
+		if err != nil {
+			return err
+		} else if !l.Traits().Consensus {
+			return hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name), "use `ferry admin rotate`")
+		}
+		order := new(process.Reseating)
+		if cmd.Flags().Changed("validators") {
+			order, err = s.newReseating(l, *texts, args[1])
+		} else {
+			err = readJSON(args[1], order)
+		}
+		if err != nil {
+			return err
+		} else if order.Ledger != l.Name || order.Network != s.network.Name {
+			return fmt.Errorf("%s is no order for %s", args[1], l.Name)
+		}
+		root := s.network.TrustRoot(l, order.Validators)
+		if err := s.verifiers().CheckRoot(root); err != nil {
+			return usageError{err}
+		}
+		sign := func(client *admin.Admin) error { order.Sign(client.Key()); return nil }
+		if err := s.asAdmin(l.Name, sign); err != nil {
+			return err
+		}
+		if err := writeJSON(args[1], order); err != nil {
+			return err
+		}
+		s.result.Details["order"], s.result.Details["signatures"] = args[1], len(order.Signatures)
+		s.result.Details["validators"], s.result.Details["fingerprint"] = order.Validators, light.Fingerprint(root)
+		s.result.Next = fmt.Sprintf("once enough admins have signed, give the order and the network file to the "+
+			"machine with the latest data, and there run `ferry restore %s DIR --order FILE`", l.Name)
+		if roots := l.Roots(); roots[len(roots)-1].Equal(root) {
+			return nil
+		}
+		return s.noteRotation(l.Name, order.Validators)
+	})
+}
+
+func (s *session) newReseating(l *netfile.Ledger, validators []string, path string) (*process.Reseating, error) {
+	if netfile.Has(path) {
+		return nil, hint.Next(fmt.Errorf("%s exists", path), "leave out --validators to sign it, or name another file")
+	}
+	keys, err := parseKeys(validators)
+	if err != nil {
+		return nil, err
+	}
+	origin := light.OriginOf(s.network.Name, l).KeptIn(s.layout())
+	anchor, err := origin.Anchor()
+	order := &process.Reseating{
+		Network: s.network.Name, Ledger: l.Name, GenesisMs: l.GenesisUnixMS, Validators: keys,
+		From: light.Fingerprint(anchor.Root),
+	}
+	return order, err
+}
+
+// readJSON reads a file that people pass around, and may have edited.
+func readJSON(path string, into any) error {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		content, err = textfile.Decode(content)
+	}
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	} else if decoder.More() {
+		return errors.New(path + " has more than one object")
+	}
+	return nil
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o600)
+}

@@ -1,0 +1,56 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Reseating is an order that a restore may carry out.
+type Reseating = generation.Reseating
+
+func seatedBy(p *process, order *Reseating) route.TrustRoot {
+	return p.Network.TrustRoot(p.Ledger, order.Validators)
+}
+
+// prepareReseating refuses a machine whose nodes would not trust the new validators, and notes the absent members.
+func prepareReseating(p *process, source Source) error {
+	if source.Order == nil {
+		return nil
+	}
+	if roots := p.Ledger.Roots(); !roots[len(roots)-1].Equal(seatedBy(p, source.Order)) {
+		return hint.Next(fmt.Errorf("the order's validators are not the latest in %s", p.Layout.File),
+			"give this machine the network file that `ferry admin reseat` has changed")
+	}
+	return p.proceed(source.Without)
+}
+
+// reseat carries out an order on a data directory, and returns where that then ends.
+func reseat(p *process, dir string, order *Reseating, named Generation) (comet.Place, error) {
+	cfg := storedConfig(p)
+	cfg.DataDir = dir
+	if err := comet.Reseat(cfg, order, seatedBy(p, order)); err != nil {
+		return comet.Place{}, hint.Next(fmt.Errorf("the order cannot be carried out: %w", err),
+			"have the ledger's admins make and sign one with `ferry admin reseat`")
+	}
+	end, err := comet.EndOf(cfg)
+	if err == nil && !named.IsZero() && !end.IsBaseOf(named) {
+		err = hint.Next(errors.New("this data ends at another block than that on which the generation was begun"),
+			"restore from that machine's data, without --order; or if this data is the later, from this everywhere")
+	}
+	return end.Place, err
+}
+
+// errUnheard refuses an order while a member may know of a later block. The new validators could not tell at their
+// start, since they take no attestation of the former ones for proof.
+func errUnheard(unknown map[string]error) error {
+	return hint.Next(fmt.Errorf("not every member has said that it saw no later block: there is no such word from %s",
+		hint.Some(slices.Sorted(maps.Keys(unknown)))),
+		"start or reconnect them, or name those that are absent with --without here, and again to `ferry proceed`")
+}
