@@ -102,6 +102,7 @@ func (c *chain) load() (err error) {
 	if err := c.cfg.checkGeneration(c.last); err != nil {
 		return err
 	}
+	c.followReseating()
 	return c.publish()
 }
 
