@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
@@ -76,7 +75,7 @@ func listStored(cmd *cobra.Command, s *process.Stored, req *ferryv1.ListCallsReq
 		} else if height < first {
 			continue
 		}
-		if page.Calls, err = gateway.EndedIn(s.Name(), req, block); err == nil {
+		if page.Calls, err = s.EndedIn(block, req); err == nil {
 			err = printCalls(cmd, page.Calls)
 		}
 		if err != nil {

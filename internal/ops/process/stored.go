@@ -9,8 +9,10 @@ import (
 	"sort"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
@@ -124,6 +126,11 @@ func (s *Stored) Since(ctx context.Context, timeMs int64) (height uint64, failur
 		return err != nil || block.GetTimeUnixMs() >= timeMs
 	})
 	return uint64(before) + 1, failure
+}
+
+// EndedIn lists those of a block's calls that a request asks for, which names its service alone.
+func (s *Stored) EndedIn(block *ledgerv1.Block, req *ferryv1.ListCallsRequest) ([]*ferryv1.EndedCall, error) {
+	return gateway.EndedIn(s.name, req, block)
 }
 
 // Name is the ledger's.
