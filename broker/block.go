@@ -57,6 +57,8 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
+	// Effects, if set, is filled in as handlers run.
+	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
 }
@@ -101,6 +103,8 @@ type Block struct {
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	// summonses are settled at the block's end.
+	summonses []summons
 
 	stats     Stats
 	rotation  *route.TrustRoot
@@ -259,6 +263,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 // nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
 	b.workQueued()
+	b.dismissUnheard()
 	if b.env.AfterHandlers != nil {
 		b.env.AfterHandlers()
 	}

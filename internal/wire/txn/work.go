@@ -51,6 +51,8 @@ const (
 	Passes
 	// Defers leaves a long call pending.
 	Defers
+	// Prepares is the only way to accept a deal's leg.
+	Prepares
 )
 
 // Cast is one vote.
@@ -67,6 +69,8 @@ func (c *Cast) MaxSize() int { return 16 + len(c.Result) }
 // Cast is the one vote of a Vote.
 func (op *Op) Cast() Cast {
 	switch {
+	case op.Deal:
+		return Cast{op.Index, Prepares, nil}
 	case op.Long:
 		return Cast{op.Index, Defers, nil}
 	case !op.Accept:
@@ -108,7 +112,7 @@ func (op *Op) appendWork(out []byte) []byte {
 	}
 	out = codec.AppendUints(out, op.Round)
 	if op.Kind == Leave {
-		return codec.AppendBool(out, op.Accept)
+		return codec.AppendUints(codec.AppendBool(out, op.Accept), op.Index)
 	}
 	if op.Kind == Sign {
 		out = codec.AppendBool(appendPeer(out, op.Peer, op.Lane), op.Accept)
@@ -137,7 +141,9 @@ func (op *Op) readWork(r *codec.Reader) {
 		return
 	}
 	if op.Round = r.Uint(); op.Kind == Join || op.Kind == Leave {
-		op.Accept = op.Kind == Leave && r.Bool()
+		if op.Kind == Leave {
+			op.Accept, op.Index = r.Bool(), r.Uint()
+		}
 		return
 	}
 	op.Peer, op.Lane = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte()
@@ -147,6 +153,6 @@ func (op *Op) readWork(r *codec.Reader) {
 	}
 	op.Votes = make([]Cast, r.UpTo(BallotVotes))
 	for i := range op.Votes {
-		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Defers))), r.Bytes()}
+		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Prepares))), r.Bytes()}
 	}
 }
