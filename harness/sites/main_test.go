@@ -69,7 +69,7 @@ func startMinIO(t *testing.T) string {
 	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + bucketUser, "MINIO_ROOT_PASSWORD=" + password,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off",
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_API_DELETE_CLEANUP_INTERVAL=2s",
 	}
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucketUser, password, "")})
 	if err := errors.Join(err, listener.Close(), server.Start()); err != nil {

@@ -35,11 +35,21 @@ func (w *world) reconnect(validators string) {
 
 func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 	t.Parallel()
-	w := start(t, func(*netfile.LedgerPlan) {})
+	w, archive := inDirectory(t, true)
 	out, in := w.flow("port", "bank", *burst), w.flow("bank", "port", *burst)
 	out.moves(*burst)
 	in.moves(*burst)
+	// The survivors have a block that is decided, and that the lost validators never attested.
+	w.Must(os.Rename(archive, archive+".away"))
+	for _, node := range []string{"port.node0", "port.node1"} {
+		w.Until(node+" cannot sign a block", func() bool {
+			log, _ := os.ReadFile(w.Layout.Log(node))
+			return strings.Contains(string(log), "cannot copy a block") ||
+				strings.Contains(string(log), "cannot write a checkpoint")
+		})
+	}
 	w.kill(w.processes("port"))
+	w.Must(os.Rename(archive+".away", archive))
 	for _, node := range []string{"port.node2", "port.node3"} {
 		w.Must(os.RemoveAll(w.Layout.NodeData(node)))
 		w.Must(os.RemoveAll(w.Layout.ProcessKeys(node)))

@@ -79,7 +79,8 @@ func (n *node) level() {
 	n.courier.Close()
 	n.ballot, n.whole, n.chain.started = nil, false, false
 	n.host.Unload()
-	atLeast := uint64(n.chain.attested() + 1)
+	// The generation's base may follow a block of this node's that is not attested yet.
+	atLeast := max(uint64(n.chain.attested()+1), n.cfg.generation.Height)
 	ctx, cancel := context.WithCancel(n.ctx)
 	n.stopCopying = cancel
 	n.workers.Go(func() {
