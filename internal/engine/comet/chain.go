@@ -103,6 +103,7 @@ func (c *chain) load() (err error) {
 	if err := c.cfg.checkGeneration(c.last); err != nil {
 		return err
 	}
+	c.followReseating()
 	return c.publish()
 }
 
