@@ -20,10 +20,14 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 		t.explainDeal()
 		return []Trace{t}, nil
 	}
-	if t.Call.Index > 0 {
+	if t.Call.Deal != nil {
+		t.explainDeal()
+	} else if t.Call.Index > 0 {
 		t.Steps = stepsOf(t.Call.Pair)
 	}
-	if t.Call.Index == 0 || t.Call.Stage == "settled" {
+	t.setTime("saved", t.Call.Saved)
+	t.setTime("settled", t.Call.Settled)
+	if t.Call.Index == 0 || t.Call.Deal != nil || t.Call.Stage == "settled" {
 		return []Trace{t}, nil
 	}
 	ends, err := gateway.Pairs(ctx, found.Pair)
