@@ -69,6 +69,8 @@ type Op struct {
 	Oversized bool
 	// Long marks a Send whose call may be deferred, and a Vote that defers one.
 	Long bool
+	// Deal goes with Long. It marks a Send that SetLegs has made, and a Vote that prepares a leg.
+	Deal bool
 	// Service is the local service, without the ledger's name.
 	Service    string
 	Key, After string
@@ -98,6 +100,11 @@ func (op *Op) Validate() error {
 		if op.Timeout < 0 || op.Timeout > limit.Timeout {
 			return errors.New("the timeout must be between 0 and 7 days")
 		}
+		if op.Deal {
+			if err := op.checkLegs(); err != nil {
+				return err
+			}
+		}
 		if op.After != "" {
 			if err := checkKey(op.After); err != nil {
 				return fmt.Errorf("after: %w", err)
@@ -115,8 +122,10 @@ func (op *Op) Validate() error {
 		return fmt.Errorf("service %.80q: a name is %s", op.Service, route.NameRule)
 	}
 	namesPeer := op.Kind == Send || op.Kind == Vote || op.Kind == Ballot || op.Kind == Sign || op.Kind == Complete
-	if namesPeer && (!route.ValidName(op.Peer.Ledger) || !route.ValidName(op.Peer.Service)) {
-		return fmt.Errorf("%.140q is not ledger/service, where each name is %s", op.Peer.String(), route.NameRule)
+	if namesPeer {
+		if err := checkAddress(op.Peer); err != nil {
+			return err
+		}
 	}
 	if op.Kind == Vote || op.Kind >= Ballot && op.Kind != Invoke {
 		return nil
@@ -126,6 +135,13 @@ func (op *Op) Validate() error {
 			BrokerKeyPrefix, DatedKeyPrefix)
 	}
 	return checkKey(op.Key)
+}
+
+func checkAddress(a contract.Address) error {
+	if !route.ValidName(a.Ledger) || !route.ValidName(a.Service) {
+		return fmt.Errorf("%.140q is not ledger/service, where each name is %s", a.String(), route.NameRule)
+	}
+	return nil
 }
 
 func checkKey(key string) error {
@@ -146,7 +162,9 @@ func (op *Op) MaxSize() int {
 }
 
 func (op *Op) append(out []byte) []byte {
-	if op.Kind == Send && op.Long {
+	if op.Kind == Send && op.Deal {
+		out = append(out, dealPrefix)
+	} else if op.Kind == Send && op.Long {
 		out = append(out, longPrefix)
 	}
 	if op.Kind == Send && op.InSeries() {
@@ -180,7 +198,8 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix {
+	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix || op.Kind == dealPrefix {
+		op.Deal = op.Kind == dealPrefix
 		if op.Long, op.Kind = true, Kind(r.Byte()); op.Kind != Send && op.Kind != sendInSeries {
 			r.Fail()
 		}
@@ -200,8 +219,8 @@ func (op *Op) read(r *codec.Reader) {
 		op.Service, op.Key = r.Text(), r.Text()
 	case Vote:
 		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
-		answer := Answer(r.UpTo(uint64(Defers)))
-		if op.Long = answer == Defers; answer == Passes {
+		answer := Answer(r.UpTo(uint64(Prepares)))
+		if op.Long, op.Deal = answer >= Defers, answer == Prepares; answer == Passes {
 			r.Fail()
 		}
 		op.Accept, op.Oversized = answer != Refuses, answer == AcceptsOversized
