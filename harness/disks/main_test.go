@@ -61,7 +61,8 @@ func atBothPaces(t *testing.T, test func(*testing.T, *testnet.Net)) {
 		defer stop()
 		calling.Go(func() {
 			for ; ctx.Err() == nil; wake.Sleep(ctx, 300*time.Millisecond) {
-				if _, err := bank.Call(ctx, client.Call{From: "echo", To: "port/echo"}); err != nil && ctx.Err() == nil {
+				_, err := bank.Call(ctx, client.Call{From: "echo", To: "port/echo"})
+				if err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}
 			}
