@@ -63,6 +63,11 @@ func TestCallsGoOnWhileADeadValidatorIsReplaced(t *testing.T) {
 	}
 
 	change(add("port.node5"))
+	// A node that hears of both changes at once never lets the spare fetch a key.
+	n.Until("node0 would share its key with the spare", func() bool {
+		siblings, _ := os.ReadDir(o.Layout.DecryptionKeys("port.node0") + "-shared-with")
+		return len(siblings) == 4
+	})
 	shared := secrets()
 	change("admin node remove port port.node5")
 	n.Until("the key that the spare could fetch is gone", func() bool { return !slices.Contains(secrets(), shared[0]) })
