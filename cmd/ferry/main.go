@@ -10,13 +10,14 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/bench"
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/ops/demo"
 	"tidewater.example/ferry/node"
 )
 
 func main() {
 	contracts := trade.Contracts()
-	contracts[app.Name] = app.Contract()
+	contracts[app.Name], contracts[deal.Name] = app.Contract(), deal.Contract()
 	node.Run(node.Options{
 		Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()},
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
@@ -31,6 +32,8 @@ type findings struct {
 	Ledgers []*record.Ledger
 	Stores  []record.Store
 	ShownUs map[int]map[uint32]int64
+	// deals is the leader's alone.
+	deals *deal.Report
 }
 
 // conclude gathers the parts' findings and the ledgers' histories, and judges them.
@@ -72,7 +75,8 @@ func (p *part) conclude(own *findings) (*report.Report, error) {
 	p.logf("checking")
 	judged := check.Check(p.record)
 	result := report.Build(run, judged)
-	return result, errors.Join(judged.Err(), p.checkLies(result), p.keep(result))
+	result.Deals = own.deals
+	return result, errors.Join(judged.Err(), own.deals.Err(), p.checkLies(result), p.keep(result))
 }
 
 func (p *part) hasLiars() bool {

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/load"
 	"tidewater.example/ferry/harness/record"
@@ -54,6 +55,8 @@ type part struct {
 	injector *fault.Injector
 	record   *record.Record
 	drivers  []*load.Driver
+	// deals is nil unless this machine makes some.
+	deals *deal.Load
 }
 
 // run returns a report to the leader alone.
@@ -107,6 +110,11 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if err := p.bed.StartWorkers(ctx); err != nil {
 		return nil, err
 	}
+	closeClients, err := p.openDeals(ctx)
+	defer closeClients()
+	if err != nil {
+		return nil, err
+	}
 	own, err := p.offerLoad(ctx, fail)
 	if err != nil {
 		return nil, err
@@ -124,6 +132,9 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if !p.team.leads() {
 		p.logf("sending the record to the leader")
 		return nil, p.team.handIn(own, p.drivers)
+	}
+	if own.deals, err = p.judgeDeals(ctx); err != nil {
+		return nil, err
 	}
 	return p.conclude(own)
 }
@@ -248,6 +259,9 @@ func (p *part) offerLoad(ctx context.Context, fail func(error)) (*findings, erro
 	p.setStart(start)
 	var samples []testbed.Sample
 	work(func() error { return p.injector.Run(working, start) })
+	if p.deals != nil {
+		work(func() error { return p.deals.Run(working, start) })
+	}
 	work(func() error { return p.profile(working, start) })
 	workers.Go(func() { samples = p.sample(working, start) })
 	if err := p.drain(ctx, start); err != nil {
@@ -304,7 +318,7 @@ func (p *part) drain(ctx context.Context, start time.Time) error {
 			continue
 		}
 	}
-	if ctx.Err() != nil {
+	if p.drainDeals(draining); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return p.team.stop(func() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/harness/fault"
 	"tidewater.example/ferry/harness/liar"
 	"tidewater.example/ferry/harness/load"
@@ -62,6 +63,7 @@ type Report struct {
 	Refusals map[string]load.Refusal `json:"refusals"`
 	Timeline []Second                `json:"timeline"`
 	Check    *check.Report           `json:"check"`
+	Deals    *deal.Report            `json:"deals,omitempty"`
 }
 
 // Window is the figures for the calls scheduled in a stretch of time.

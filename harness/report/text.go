@@ -124,7 +124,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	if r.Check.Err() != nil {
+	if r.Deals.WriteText(out); r.Check.Err() != nil || r.Deals.Err() != nil {
 		return r.Check.WriteText(out)
 	}
 	_, err := fmt.Fprintln(out, "no violation, nothing unresolved")

@@ -64,7 +64,7 @@ func Parse(name string, text []byte) (*Scenario, error) {
 	}
 	c := &checker{Scenario: s, file: file}
 	// Each step relies on those before it.
-	for _, step := range []func(){c.network, c.sites, c.flows, c.load, c.faults, c.size} {
+	for _, step := range []func(){c.network, c.sites, c.flows, c.load, c.deals, c.faults, c.size} {
 		if step(); c.errors != nil {
 			return nil, errors.Join(c.errors...)
 		}

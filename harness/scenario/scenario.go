@@ -28,6 +28,7 @@ type Scenario struct {
 	Classes []Class `toml:"routes"`
 	Hot     []Hot   `toml:"hot"`
 	Bursts  []Burst `toml:"bursts"`
+	Deals   Deals   `toml:"deals"`
 	Traffic
 	Popularity Popularity  `toml:"popularity"`
 	Rate       [][]float64 `toml:"rate"`

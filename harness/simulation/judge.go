@@ -16,6 +16,8 @@ import (
 // unfinished describes the work that is left among the honest ledgers that are present.
 func (w *world) unfinished(absent *ledger) (left []string) {
 	counts := func(name string) bool { l := w.ledger(name); return l != absent && !w.excused(l) }
+	// A deal with a third ledger that does not count may stay open.
+	left, mayPend := w.openDeals(absent), w.deals() && w.excusedFromDeals(absent) != nil
 	for _, c := range w.traffic.calls {
 		if counts(c.source.name) && counts(c.op.Peer.Ledger) && !c.resolved() {
 			left = append(left, fmt.Sprint("call ", c, " is open"))
@@ -41,7 +43,7 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 			back, _, _ := w.ledger(status.GetPeer()).finalized().Receiver(l.name)
 			if status.GetSaved() != status.GetSettled() || status.GetUndecided()+status.GetUnsealed() > 0 ||
 				status.GetHead() != back.Cursor.Segment || status.GetFrozen() != "" ||
-				status.GetLongCalls()+status.GetPending()+status.GetDeferred() > 0 {
+				status.GetLongCalls()+status.GetPending()+status.GetDeferred()+status.GetInDoubt() > 0 && !mayPend {
 				left = append(left,
 					fmt.Sprint(l, " has {", status, "}, and its peer has segment ", back.Cursor.Segment))
 			} else if window := status.GetOutbound(); window.GetCalls()+window.GetBytes() > 0 {

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -69,7 +70,7 @@ func (l *ledger) finalized() *broker.View { return l.chain[l.final].view }
 func (l *ledger) target() txn.Target { return txn.Target{Network: networkName, Ledger: l.name} }
 
 func (l *ledger) newBroker() *broker.Broker {
-	contracts := map[string]contract.Contract{app.Name: app.Contract()}
+	contracts := map[string]contract.Contract{app.Name: app.Contract(), deal.Name: deal.Contract()}
 	return broker.New(broker.Config{Network: networkName, Ledger: l.name, Contracts: contracts, Verifier: l.verifiers})
 }
 

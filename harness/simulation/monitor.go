@@ -6,6 +6,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -69,18 +70,27 @@ func (m *monitor) finalized(l *ledger, b *block) {
 	if m.excused(l) {
 		return
 	}
-	// The last handler of a block may add its follow-on call, and a timer its completion too.
-	if over := b.Stats.Steps - l.blockSteps; over > 2 || over > 1 && !m.defers() {
+	allowed := 1 // The last handler of a block may add its follow-on call, and a timer its completion too.
+	if m.defers() {
+		allowed++
+	}
+	if m.deals() {
+		m.finalizedDeals(l, b)
+		allowed = maxLedgers // A deal takes a step for each leg.
+	}
+	if b.Stats.Steps-l.blockSteps > allowed {
 		m.fail("block %d of %s takes %d steps, and holds %d", b.env.Height, l, b.Stats.Steps, l.blockSteps)
 	}
 	m.results(l, b)
 	for verdict, err := range event.Verdicts(b.Events.Verdicts) {
-		m.must(err)
-		m.verdict(l, b, verdict)
+		if m.must(err); verdict.Pair.To != deal.Name {
+			m.verdict(l, b, verdict)
+		}
 	}
 	for outcome, err := range event.Outcomes(b.Events.Outcomes) {
-		m.must(err)
-		m.outcome(l, outcome)
+		if m.must(err); outcome.Pair.From != deal.Name {
+			m.outcome(l, outcome)
+		}
 	}
 	for notice, err := range event.Notices(b.Events.Notices) {
 		m.must(err)
@@ -91,7 +101,9 @@ func (m *monitor) finalized(l *ledger, b *block) {
 
 func (m *monitor) logs(l *ledger, b *block) {
 	for log, err := range event.Logs(b.Events.Logs) {
-		m.must(err)
+		if m.must(err); log.Service == deal.Name {
+			continue
+		}
 		entry, err := app.ParseEntry(log.Data)
 		m.must(err)
 		p := m.tagged(entry.Tag)
@@ -176,7 +188,7 @@ func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
 	}
 	p := m.pair(contract.Pair{From: contract.Address{Ledger: l.name, Service: op.Service}, To: op.Peer, Lane: op.Lane})
 	p.long[index] = op.Long
-	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit &&
+	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit && !op.Deal &&
 		!m.excused(m.ledger(op.Peer.Ledger)) {
 		m.fail("R8: %s saved index %d with %d decided and a window of %d", l, index, len(p.verdicts), limit)
 	}

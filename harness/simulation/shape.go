@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -46,6 +47,9 @@ func publicKey(key ed25519.PrivateKey) registry.Key { return registry.Key(key[ed
 // build draws the network. Most limits are tiny, so that a few dozen calls reach them.
 func (w *world) build() {
 	genesis := make([]registry.Genesis, oneOf(w, 2, 3, 3, 3, maxLedgers))
+	if w.deals() {
+		genesis = make([]registry.Genesis, oneOf(w, 3, maxLedgers, maxLedgers))
+	}
 	accepts := make([]registry.Terms, len(genesis))
 	for i := range genesis {
 		keys := keyring()[i]
@@ -68,6 +72,12 @@ func (w *world) build() {
 		// The seed's bits choose the rules, so that peers have each mix of them.
 		const versions = broker.NewestRules - broker.OldestRules + 1
 		genesis[i].Versions.Rules = broker.OldestRules + uint32(w.seed>>i%versions)
+		if w.deals() {
+			genesis[i].Services = append(genesis[i].Services, l.service(deal.Name, deal.Name))
+			if w.chance(0.95) {
+				genesis[i].Versions.Rules = broker.NewestRules
+			}
+		}
 		for _, name := range appServices {
 			genesis[i].Services = append(genesis[i].Services, l.service(name, app.Name))
 		}
@@ -98,7 +108,9 @@ func (w *world) build() {
 		world: w, pairs: map[app.Tag]*watched{}, keys: map[sentKey]keyFate{}, convictions: map[string]int{},
 	}
 	w.drawLiar()
-	w.drawTraffic()
+	if w.drawTraffic(); w.deals() {
+		w.drawDeals()
+	}
 }
 
 func (l *ledger) service(name, contract string) registry.Service {

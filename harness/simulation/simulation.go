@@ -21,6 +21,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
@@ -42,10 +43,13 @@ type Result struct {
 
 // Run plays one seed. It returns an error if a promise broke or calls did not settle. It writes what
 // happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, nil) }
+
+func run(seed uint64, trace io.Writer, dealJudge *deal.Judge) (result Result, err error) {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}, digest: sha256.New(),
-		seed: seed, verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		dealJudge: dealJudge,
+		seed:      seed, verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 	}
 	defer func() {
 		switch cause := recover().(type) {
@@ -85,6 +89,8 @@ type world struct {
 	liar      liar
 	traffic   traffic
 	monitor   monitor
+	// dealJudge is nil in a world that has no deals.
+	dealJudge *deal.Judge
 
 	trace  io.Writer
 	seen   map[string]int

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -20,9 +21,11 @@ var (
 )
 
 // R1 to R16.
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, simulation.Run, *seeds, mustSee) }
+
+func playSeeds(t *testing.T, run func(uint64, io.Writer) (simulation.Result, error), count uint64, mustSee []string) {
 	if *seed != 0 {
-		if _, err := simulation.Run(*seed, os.Stdout); err != nil {
+		if _, err := run(*seed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -35,11 +38,11 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			for n := played.Add(1); n <= *seeds && failed.Load() < 5; n = played.Add(1) {
-				result, err := simulation.Run(*first+n-1, nil)
+			for n := played.Add(1); n <= count && failed.Load() < 5; n = played.Add(1) {
+				result, err := run(*first+n-1, nil)
 				if err != nil {
 					failed.Add(1)
-					t.Errorf("%v\nreplay: go test ./harness/simulation -run TestSeeds -seed %d", err, *first+n-1)
+					t.Errorf("%v\nreplay: go test ./harness/simulation -run %s -seed %d", err, t.Name(), *first+n-1)
 				}
 				mu.Lock()
 				for what, count := range result.Seen {

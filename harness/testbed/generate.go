@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -39,6 +40,9 @@ func Generate(
 			Name: service.Name, Contract: contract, Callers: []string{"*"},
 			StallLimitMS: scenario.Seconds(service.StallLimitS).Milliseconds(),
 		})
+	}
+	if plan.Deals.Any() {
+		services = append(services, netfile.Service{Name: deal.Name, Contract: deal.Name, Callers: []string{"*"}})
 	}
 	terms := netfile.Terms{
 		PairCalls: uint64(plan.Terms.PairCalls), PairBytes: uint64(plan.Terms.PairMiB) << 20,

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/bench"
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/node"
 )
 
@@ -17,7 +18,7 @@ func main() {
 	engine := local.Engine()
 	node.Run(node.Options{
 		// The payment contract's handlers are in the chain. An adapter needs only its name.
-		Contracts: map[string]contract.Contract{payment.Name: {}, app.Name: app.Contract()},
+		Contracts: map[string]contract.Contract{payment.Name: {}, app.Name: app.Contract(), deal.Name: deal.Contract()},
 		Engines:   []chain.Engine{engine},
 		Commands:  append(local.Commands(), adapter.Command(), bench.Command(engine), check.Command()),
 	})
