@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/check"
+	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/ops/cli"
@@ -35,7 +36,7 @@ const asFerry = "FERRY_TEST_COMMAND"
 func TestMain(m *testing.M) {
 	if os.Getenv(asFerry) != "" {
 		cli.Main(cli.Options{
-			Contracts: map[string]contract.Contract{app.Name: app.Contract()},
+			Contracts: map[string]contract.Contract{app.Name: app.Contract(), deal.Name: deal.Contract()},
 			Commands:  []*cobra.Command{Command(), check.Command()},
 		})
 	}
