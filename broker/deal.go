@@ -43,14 +43,6 @@ func (s *state) legPair(d *deal, position int) *pair {
 	return s.pair(s.routesWith(d.Legs[position].To.Ledger), true, d.Pair(position))
 }
 
-// reserveAny is reserve for a call or a deal.
-func (h *handlerContext) reserveAny(op *txn.Op, t *target) (contract.Call, event.Result) {
-	if op.Deal {
-		return h.reserveDeal(op, t)
-	}
-	return h.reserve(op, t)
-}
-
 // reserveDeal reserves every leg or none (D1). After a refusal, the target has the pair that was refused.
 func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call, refusal event.Result) {
 	b, before := h.block, len(h.sends)
@@ -68,7 +60,8 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 		salts[i] = b.env.Proposal.Seed.LegSalt(place.Append(nil))
 		d.Legs[i].Digest = route.LegDigest(salts[i], leg.Payload)
 	}
-	d.id = d.ID()
+	d.id, t.deal = d.ID(), d
+	defer func() { t.deal = nil }()
 	for i, leg := range legs {
 		part, body := *op, route.LegBody{Manifest: d.Manifest, Salt: salts[i], Payload: leg.Payload}
 		if part.Peer, part.Lane, part.Body = leg.To, leg.Lane, body.Encode(); i > 0 {
@@ -86,7 +79,7 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 		if i == 0 {
 			call = reserved
 		}
-		h.sends[before+i].deal, h.sends[before+i].parent = d, h.sends[before].parent
+		h.sends[before+i].parent = h.sends[before].parent
 	}
 	call.Payload, call.Deal = nil, d.Manifest.Deal()
 	return call, event.Result{}

@@ -128,8 +128,8 @@ func (s *story) lies(hearer *brokertest.Ledger, early bool) (messages []route.Me
 		case roll < 12 && !early:
 			word(m, []route.Stance{
 				route.SaysLocked, route.SaysLocked, route.SaysDoubt, route.SaysSure, route.SaysNever, route.SaysNever,
-				route.Stance(s.IntN(128)),
-			}[s.IntN(7)])
+				route.SaysCommit, route.Stance(s.IntN(128)),
+			}[s.IntN(8)])
 		}
 	}
 	return messages

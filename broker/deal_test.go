@@ -20,7 +20,7 @@ import (
 )
 
 // dealing is a source and its legs' ledgers. Their service "app" notes each run. Prepare does what its payload says,
-// an invocation completes the leg with index 1, and while failing is set Commit fails.
+// an invocation completes the leg with index 1, and while failing is set Commit and Abort fail.
 type dealing struct {
 	*fixture
 	source *brokertest.Ledger
@@ -32,7 +32,7 @@ func (f *fixture) dealer() contract.Contract {
 	noting := func(what string) func(contract.Context, contract.Call) error {
 		return func(ctx contract.Context, call contract.Call) error {
 			switch note(ctx, what+":"+string(call.Payload), call.Index); {
-			case what == "prepare" && string(call.Payload) == "refuse", what == "commit" && f.failing:
+			case what == "prepare" && string(call.Payload) == "refuse", f.failing && (what == "commit" || what == "abort"):
 				return errors.New("no")
 			case what == "prepare" && string(call.Payload) == "defer":
 				return ctx.Defer()
@@ -416,4 +416,79 @@ func TestD2WordsThatAreNotAckedAreBounded(t *testing.T) {
 	f.equal(string(outcomes[len(outcomes)-1].Result)[:len("window_full")], "window_full")
 	f.rounds(5, f.all...)
 	f.tidy(f.all...)
+}
+
+func TestD2ALegDoesNotVoteUntilItCanSpeakToTheOthers(t *testing.T) {
+	f := strangers(t, brokertest.Terms(), 2, 0)
+	f.source.Do(f.deal("x", "x"))
+	f.rounds(2, f.all...)
+	f.codes(f.source.Do(f.deal("x", "x")), event.Saved)
+	for range 70 {
+		f.rounds(1, f.source, f.legs[0])
+		f.rounds(1, f.source, f.legs[1])
+	}
+	f.ended(contract.Expired, "")
+	f.tidy(f.all...)
+}
+
+func TestD5ALegWhoseAbortFailsStillAnswers(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	f.failing = true
+	f.source.Do(f.deal("x", "x"))
+	f.rounds(1, f.all...)
+	f.source.Do(txn.Op{Kind: txn.Cancel, Service: "app", Key: "k1"})
+	f.legs[0].Receive(f.source)
+	f.wait(2 * time.Minute)
+	f.rounds(4, f.legs...)
+	listed, _ := f.legs[1].View().Pending("app", 0)
+	f.equal(listed[0].Failure, "Abort: no")
+}
+
+// BenchmarkDeal is all the steps of a deal of four legs, over state in memory.
+func BenchmarkDeal(b *testing.B) {
+	const perBlock = 1000
+	var specs []brokertest.Spec
+	var legs []contract.Leg
+	for _, name := range strings.Fields("s a b c d") {
+		specs = append(specs, brokertest.Spec{Name: name})
+		legs = append(legs, contract.Leg{To: txn.AddressOf(name + "/echo"), Payload: make([]byte, 300)})
+	}
+	all, ops := brokertest.New(b, brokertest.Terms(), specs...), make([]txn.Op, perBlock)
+	carry := func() (applied int) {
+		for i := range ops {
+			ops[i] = txn.Op{Kind: txn.Send, Service: "echo", Key: fmt.Sprint(all[0].Env.Height, ".", i)}
+			ops[i].SetLegs(legs[1:])
+		}
+		all[0].Do(ops...)
+		for range 5 {
+			for _, l := range all {
+				applied += l.Receive(all...).Stats.Applied
+			}
+		}
+		return applied
+	}
+	for range 3 { // The ledgers greet each other meanwhile.
+		carry()
+	}
+	b.ResetTimer()
+	for sent := 0; sent < b.N; sent += perBlock {
+		if applied := carry(); applied != perBlock {
+			b.Fatalf("%d outcomes for %d deals", applied, perBlock)
+		}
+	}
+}
+
+func TestD4AFullLedgerCommitsLegsAsFastAsItPreparesThem(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	f.legs[0].Env.Steps = 40
+	for range 30 {
+		var ops []txn.Op
+		for range 40 {
+			ops = append(ops, f.deal("x", "x"))
+		}
+		f.source.Do(ops...)
+		f.rounds(1, f.all...)
+	}
+	// Three blocks pass between a leg's two steps.
+	f.equal(f.legs[0].View().Routes()[0].Deferred <= 4*40, true)
 }

@@ -286,7 +286,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	var busy bool
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
-		call, refusal = h.reserveAny(&op, t)
+		call, refusal = h.reserve(&op, t)
 		busy = refusal.Code == event.Full && h.mustNotWait(t.pair)
 	})
 	if busy {

@@ -231,6 +231,10 @@ func (b *Block) wakeLeg(p *pair, index uint64, d *deferred) {
 	case !l.open():
 		if b.finishLeg(p, index, l) {
 			b.endDeferred(&ending{p, index, l.verdict, l.explanation()})
+			// Two take one turn, so these may have half of a block. With less, a full ledger would prepare more legs
+			// than it ends.
+			b.schedule().legsEnded++
+			b.appointmentTurns += b.schedule().legsEnded % 2
 			return
 		}
 		b.markOverdue(p, index, d)

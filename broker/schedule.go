@@ -18,6 +18,7 @@ type schedule struct {
 
 	// The rest lasts for one block.
 	loaded, dirty bool
+	legsEnded     int
 }
 
 type calendar struct {

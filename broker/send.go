@@ -35,11 +35,13 @@ type send struct {
 type target struct {
 	key  keyID
 	pair *pair
+	// deal is set while that is reserving a leg.
+	deal *deal
 }
 
 func (b *Block) targetOf(op *txn.Op) *target {
 	p, _ := b.findPair(true, op.Peer.Ledger, pairNameOf(op))
-	return &target{idOf(op.Service, op.Key), p}
+	return &target{key: idOf(op.Service, op.Key), pair: p}
 }
 
 func pairNameOf(op *txn.Op) route.Pair {
@@ -77,7 +79,7 @@ func (b *Block) send(op *txn.Op, t *target) event.Result {
 		}
 	}
 	h := b.open(op.Service, false)
-	call, refusal := h.reserveAny(op, t)
+	call, refusal := h.reserve(op, t)
 	if refusal.Code.Refusal() {
 		return refusal
 	}
@@ -135,6 +137,9 @@ func (b *Block) postdated(id *keyID) bool { return id.dateMs > b.nowMs+limit.Key
 
 // reserve gives a call its index and slots, or refuses it (R8).
 func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Result) {
+	if op.Deal && t.deal == nil {
+		return h.reserveDeal(op, t)
+	}
 	b, size := h.block, uint64(len(op.Body))
 	routes := b.routesWith(op.Peer.Ledger)
 	switch {
@@ -184,7 +189,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		Body: op.Body,
 	}
 	shown := h.showGain(size)
-	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, nil})
+	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, t.deal})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
