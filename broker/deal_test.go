@@ -31,8 +31,9 @@ type dealing struct {
 func (f *fixture) dealer() contract.Contract {
 	noting := func(what string) func(contract.Context, contract.Call) error {
 		return func(ctx contract.Context, call contract.Call) error {
+			ends := what == "commit" || what == "abort"
 			switch note(ctx, what+":"+string(call.Payload), call.Index); {
-			case what == "prepare" && string(call.Payload) == "refuse", f.failing && (what == "commit" || what == "abort"):
+			case what == "prepare" && string(call.Payload) == "refuse", ends && f.failing:
 				return errors.New("no")
 			case what == "prepare" && string(call.Payload) == "defer":
 				return ctx.Defer()

@@ -189,7 +189,8 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 		Body: op.Body,
 	}
 	shown := h.showGain(size)
-	h.sends = append(h.sends, send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, t.deal})
+	h.sends = append(h.sends,
+		send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, t.deal})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
