@@ -46,6 +46,8 @@ func (b *Block) makeChange(change registry.Change, field string) event.Result {
 		return b.askReseal(change.Reseal)
 	case change.Waive != nil:
 		err = b.waive(change.Waive)
+	case change.Settle != nil:
+		err = b.takeSettlement(change.Settle, field)
 	case change.VoidOrder != nil:
 		b.voidOrder(*change.VoidOrder, field)
 	case change.Rotate != nil:

@@ -91,6 +91,8 @@ func freezeCode(contradiction error) string {
 // whyFrozen words a stored code. A record from before there were codes holds its own sentence.
 func whyFrozen(stored string) string {
 	switch stored {
+	case frozenForGood:
+		return "" // That is no fault, and has a field of its own.
 	case frozenForFork:
 		return route.ErrFork.Error()
 	case frozenForAck:

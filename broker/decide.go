@@ -82,7 +82,7 @@ func (b *Block) decide(p *pair) bool {
 // awaitsAck reports whether the pair's or its route's unacked results are over the window (R8).
 func (p *pair) awaitsAck() bool {
 	terms := &p.routes.peer.Accept
-	return p.window().resultBytes > terms.PairBytes || p.routes.owesResults()
+	return !p.routes.gone() && (p.window().resultBytes > terms.PairBytes || p.routes.owesResults())
 }
 
 // waited is how long the pair's head has been not ready.

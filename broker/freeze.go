@@ -2,6 +2,7 @@ package broker
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 
@@ -24,6 +25,9 @@ func (b *Block) thaw(peer string) error {
 	r := b.routesWith(peer)
 	if r == nil || r.frozen == "" {
 		return fmt.Errorf("%.80q is not a frozen peer", peer)
+	}
+	if r.gone() {
+		return errors.New(goneForGood(r))
 	}
 	r.frozen, r.dirty = "", true
 	b.noteMoved(r.peer.Name)

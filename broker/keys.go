@@ -59,6 +59,7 @@ const (
 	tagLeg         = '5' // deal: a destination's record, until its leg has ended
 	tagLegPayload  = '6' // deal: that leg's payload
 	tagAdminLog    = '@' // see admin_log.go
+	tagAgreed      = '7' // pair, index: a settlement gave the call its outcome, until that is applied
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

@@ -39,7 +39,7 @@ func closures(ledger string, r *registry.Registry) map[string]string {
 
 // admits reports whether the service takes calls from the pair's caller.
 func (s *service) admits(p *pair) bool {
-	return !p.routes.peer.Suspended && s.Allows(p.routes.peer.Name, p.name.From)
+	return !p.routes.peer.Suspended && !p.routes.gone() && s.Allows(p.routes.peer.Name, p.name.From)
 }
 
 // Drained reports whether this ledger has no open call to a peer that is leaving and no pending one from it, and will

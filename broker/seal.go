@@ -17,6 +17,10 @@ type Sealed struct {
 
 // seal cuts the route's segments for this block.
 func (b *Block) seal(r *peerRoutes, out *Output) {
+	if r.gone() {
+		b.discard(r)
+		return
+	}
 	debt := b.debtOf(r)
 	b.unpark(r)
 	b.pace(r)

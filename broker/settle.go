@@ -33,7 +33,7 @@ func (b *Block) settle(p *pair) bool {
 // apply runs the handler of an outcome and reports the outcome, or else holds the pair.
 func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waived bool, deal *event.Deal) bool {
 	handlers := &b.service(p.name.From).handlers
-	handler, name := handlers.Rollback, "Rollback"
+	handler, name, agreed := handlers.Rollback, "Rollback", b.isAgreed(p, receipt.Index, deal)
 	if receipt.Reason == contract.Executed {
 		handler, name = handlers.Callback, "Callback"
 	}
@@ -42,7 +42,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		h.running, h.index = name, receipt.Index
 		outcome := contract.Outcome{
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
-			Result: h.lend(receipt.Body),
+			Result: h.lend(receipt.Body), Agreed: agreed,
 		}
 		if deal != nil {
 			outcome.Deal = deal.Deal()
@@ -59,7 +59,10 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
 		Reason: receipt.Reason, Waived: waived, Parent: record.parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
-		TimeoutMs: record.deadlineMs - record.savedMs, Deal: deal,
+		TimeoutMs: record.deadlineMs - record.savedMs, Deal: deal, Agreed: agreed,
+	}
+	if agreed && deal == nil {
+		b.store.Delete(b.agreedKey(p, receipt.Index))
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
 	b.settledChild = b.settledChild || record.parent != nil

@@ -265,7 +265,7 @@ func (v *View) Routes() []*ferryv1.RouteStatus {
 			Inbound:  r.inbound.window(false, peer.Accept.RouteCalls, peer.Accept.RouteBytes),
 			Saved:    r.saved, Settled: r.settled, Decided: r.decided, Unsealed: r.unsealedMessages + r.waitlist.calls,
 			Undecided: r.undecided, Answered: r.outbound.outcomes,
-			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen),
+			ReceivedUnixMs: r.receivedMs, Frozen: whyFrozen(r.frozen), Gone: r.gone(),
 		}
 		if r.told.reads.Has(route.ReadsLong) {
 			long := v.longTally(r.id)

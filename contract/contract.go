@@ -157,6 +157,8 @@ type Outcome struct {
 	Result []byte
 	// Deal is set for a deal. If a leg refused it, Reason and Result are that leg's.
 	Deal *Deal
+	// Agreed says that a destination is gone for good, and that the outcome rests on a settlement between the admins.
+	Agreed bool
 }
 
 // Reason is a verdict: Executed, or a cause of rollback.

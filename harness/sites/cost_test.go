@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
 var costFor = flag.Duration("cost", 0, "measure what the archive and off-site blocks cost, under load for so long")
@@ -52,8 +53,11 @@ func TestWhatOffSiteBlocksCost(t *testing.T) {
 					port.Archive = bucket
 				}
 			})
+			// Until its first span is whole, a ledger with an archive makes blocks at its pace, and saves no slot.
+			w.Until("the ledger is idle", func() bool { return !c.archive || w.height() > catalog.SpanBlocks })
+			time.Sleep(time.Second)
 			var lone []time.Duration
-			for caller := w.Client("port"); len(lone) < 30; time.Sleep(250 * time.Millisecond) {
+			for caller := w.Client("port"); len(lone) < 15; time.Sleep(330 * time.Millisecond) {
 				began := time.Now()
 				_, err := caller.Call(w.Ctx, client.Call{From: "echo", To: "bank/echo"})
 				w.Must(err)

@@ -2,6 +2,7 @@
 package sites_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,7 +33,9 @@ func TestMain(m *testing.M) {
 		_ = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", bucketUser), os.Setenv("AWS_SECRET_ACCESS_KEY", rand.Text()),
 			os.Unsetenv("AWS_SESSION_TOKEN"), os.Unsetenv("AWS_REGION"))
 	}
-	testnet.Main(m, map[string]contract.Contract{"books": books()})
+	contracts := testnet.Troublesome()
+	contracts["books"] = books()
+	testnet.Main(m, contracts)
 }
 
 // books counts each handler's runs, and refuses every seventh call.
@@ -144,19 +147,19 @@ func (w *world) lose(processes []netfile.Process, keepMachines bool) {
 		if keepMachines {
 			continue
 		}
-		traces, _ := filepath.Glob(filepath.Join(memoryDir(), "ferry-*", p.Key.String()+"-*"))
-		for _, path := range append(traces, w.Layout.ProcessKeys(p.Name), w.Layout.AnchorFile("port")) {
-			w.Must(os.RemoveAll(path))
-		}
+		w.forget(p)
+		w.Must(errors.Join(os.RemoveAll(w.Layout.ProcessKeys(p.Name)), os.RemoveAll(w.Layout.AnchorFile("port"))))
 		w.copy(netfile.Layout{Keys: w.saved}.ProcessKeys(p.Name), w.Layout.ProcessKeys(p.Name))
 	}
 }
 
-func memoryDir() string {
-	if dir := os.Getenv("FERRY_MEMORY"); dir != "" {
-		return dir
+// forget does to a node what a boot of its machine does.
+func (w *world) forget(p netfile.Process) {
+	memory := cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm")
+	traces, _ := filepath.Glob(filepath.Join(memory, "ferry-*", p.Key.String()+"-*"))
+	for _, path := range traces {
+		w.Must(os.Remove(path))
 	}
-	return "/dev/shm"
 }
 
 func (w *world) height() uint64 { return uint64(w.Metric("port.node0", "ferry_ledger_height")) }

@@ -62,7 +62,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			o := res.Outcome
 			o.Index, o.Key, o.SavedHeight, o.Verdict, o.Reason, o.Waived = status.Index, status.Key, status.SavedHeight,
 				status.Verdict, status.Reason, status.Waived
-			o.Deal = status.Deal
+			o.Deal, o.Agreed = status.Deal, status.Agreed
 			o.Result, o.Text, o.Json = content.Render(status.Result, encoding)
 			return res, nil
 		}

@@ -200,7 +200,7 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	// The key shares the block's memory, which a page must not keep.
 	return &ferryv1.EndedCall{
 		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
-		Waived: ended.Waived,
+		Waived: ended.Waived, Agreed: ended.Agreed,
 		Parent: event.ParentOf(p.name, ended.Parent), Token: event.TokenOf(ended.Parent),
 	}
 }

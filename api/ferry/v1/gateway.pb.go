@@ -727,7 +727,9 @@ type Outcome struct {
 	// Set if a handler made the call.
 	Parent *Parent `protobuf:"bytes,12,opt,name=parent,proto3" json:"parent,omitempty"`
 	// Set for a deal. If a leg refused it, the reason and the result are that leg's.
-	Deal          *Deal `protobuf:"bytes,13,opt,name=deal,proto3" json:"deal,omitempty"`
+	Deal *Deal `protobuf:"bytes,13,opt,name=deal,proto3" json:"deal,omitempty"`
+	// The destination is gone for good, and this is the outcome that both ledgers' admins agreed.
+	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Outcome) GetDeal() *Deal {
 		return x.Deal
 	}
 	return nil
+}
+
+func (x *Outcome) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
 }
 
 type CallRequest struct {
@@ -2127,6 +2136,7 @@ type EndedCall struct {
 	Parent *Parent `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
 	// As in CallStatus.
 	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	Agreed        bool   `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2229,6 +2239,13 @@ func (x *EndedCall) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *EndedCall) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
 }
 
 type ListPendingRequest struct {
@@ -4451,7 +4468,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x05 \x01(\bR\tduplicate\x12+\n" +
 	"\afailure\x18\x06 \x01(\v2\x11.ferry.v1.FailureR\afailure\x12\x14\n" +
-	"\x05waits\x18\a \x01(\bR\x05waits\"\xa9\x03\n" +
+	"\x05waits\x18\a \x01(\bR\x05waits\"\xc1\x03\n" +
 	"\aOutcome\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
@@ -4466,7 +4483,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	" \x01(\rR\bposition\x12!\n" +
 	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\x12(\n" +
 	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\"\n" +
-	"\x04deal\x18\r \x01(\v2\x0e.ferry.v1.DealR\x04deal\"E\n" +
+	"\x04deal\x18\r \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x16\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"E\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +
@@ -4551,7 +4569,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x04next\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xc0\x02\n" +
+	"timeUnixMs\"\xd8\x02\n" +
 	"\tEndedCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4563,7 +4581,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\a \x01(\tR\x03key\x12\x16\n" +
 	"\x06waived\x18\b \x01(\bR\x06waived\x12(\n" +
 	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x14\n" +
-	"\x05token\x18\x1e \x01(\tR\x05token\"B\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"B\n" +
 	"\x12ListPendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"n\n" +

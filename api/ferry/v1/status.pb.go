@@ -419,7 +419,9 @@ type CallStatus struct {
 	// Set for a deal. Any of its legs gives this same record, whose pair and index are the first leg's.
 	Deal *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
-	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	// As in Outcome, and set once the call has settled.
+	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +587,13 @@ func (x *CallStatus) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *CallStatus) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
 }
 
 // Deal is a call to several ledgers, all of which commit or none.
@@ -1072,7 +1081,9 @@ type RouteStatus struct {
 	// Legs to or from the peer whose deals are open past their deadlines.
 	InDoubt uint64 `protobuf:"varint,30,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// The peer has yet to ack the end of a pending call, or a word about a deal.
-	OwesEnding    bool `protobuf:"varint,31,opt,name=owes_ending,json=owesEnding,proto3" json:"owes_ending,omitempty"`
+	OwesEnding bool `protobuf:"varint,31,opt,name=owes_ending,json=owesEnding,proto3" json:"owes_ending,omitempty"`
+	// A settlement has closed both routes for ever.
+	Gone          bool `protobuf:"varint,40,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1286,13 @@ func (x *RouteStatus) GetOwesEnding() bool {
 	return false
 }
 
+func (x *RouteStatus) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
 // WaitingCall is an undecided call in a pair's inbox.
 type WaitingCall struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1448,7 +1466,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\x8c\x05\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xa4\x05\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1471,7 +1489,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
 	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x14\n" +
-	"\x05token\x18\x1e \x01(\tR\x05token\"z\n" +
+	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"z\n" +
 	"\x04Deal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +
@@ -1514,7 +1533,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfirst_pending\x18\x10 \x01(\x04R\ffirstPending\x12\x1d\n" +
 	"\n" +
-	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xdb\x05\n" +
+	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xef\x05\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
@@ -1543,7 +1562,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\aoverdue\x18\x16 \x01(\x04R\aoverdue\x12\x19\n" +
 	"\bin_doubt\x18\x1e \x01(\x04R\ainDoubt\x12\x1f\n" +
 	"\vowes_ending\x18\x1f \x01(\bR\n" +
-	"owesEnding\"\x9f\x01\n" +
+	"owesEnding\x12\x12\n" +
+	"\x04gone\x18( \x01(\bR\x04gone\"\x9f\x01\n" +
 	"\vWaitingCall\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +

@@ -52,7 +52,7 @@ func (t Tip) awaited(sources []Source, unknown map[string]error) string {
 	cold := t.IsCold()
 	for _, source := range sources {
 		switch why := unknown[source.Name]; {
-		case why == nil || answers[source.Of] >= source.Of.Quorum:
+		case why == nil || answers[source.Of] >= source.Of.Quorum || t.Heads[source.Of.Name] == goneHead:
 		case errors.Is(why, sighting.ErrTookMore):
 			objecting = append(objecting, source)
 		case cold:

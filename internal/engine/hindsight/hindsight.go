@@ -14,6 +14,7 @@ package hindsight
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"tidewater.example/ferry/broker"
@@ -34,12 +35,17 @@ type Tip struct {
 	watermark.Start
 }
 
+// goneHead is that of a peer which is gone for good. No start waits for it.
+const goneHead = math.MaxUint64
+
 // HeadsIn returns a Tip's Heads.
 func HeadsIn(state *broker.View) map[string]uint64 {
 	heads := map[string]uint64{}
 	for _, peer := range state.Registry().Peers {
 		head, _, _ := state.Outgoing(peer.Name)
-		heads[peer.Name] = head.Segment
+		if heads[peer.Name] = head.Segment; state.Gone(peer.Name) {
+			heads[peer.Name] = goneHead
+		}
 	}
 	return heads
 }

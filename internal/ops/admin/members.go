@@ -63,32 +63,47 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 
 // OpenCalls lists this ledger's calls to a peer for which no verdict has come.
 func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.CallStatus, err error) {
+	err = a.eachUnanswered(ctx, peer, func(_ *ledgerv1.CallRef, _ bool, call *ferryv1.CallStatus) {
+		if call.GetStage() == ferryv1.Stage_STAGE_SAVED {
+			calls = append(calls, call)
+		}
+	})
+	return calls, err
+}
+
+// eachUnanswered looks up the calls to a peer that have no receipt, and those with one that may be pending.
+func (a *Admin) eachUnanswered(
+	ctx context.Context, peer string, use func(ref *ledgerv1.CallRef, answered bool, call *ferryv1.CallStatus),
+) error {
 	pairs, err := a.openPairs(ctx, peer)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var wanted []*ledgerv1.CallRef
+	received := map[*ferryv1.Pair]uint64{}
 	for chunk := range slices.Chunk(pairs, lookupsAtOnce) {
 		response, err := a.Pairs(ctx, &ledgerv1.PairsRequest{Pairs: chunk})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, pair := range response.GetPairs() {
-			for index := cmp.Or(pair.GetFirstPending(), pair.GetReceived()+1); index <= pair.GetOutbound(); index++ {
+			first := pair.GetReceived() + 1
+			for index := min(first, cmp.Or(pair.GetFirstPending(), first)); index <= pair.GetOutbound(); index++ {
 				wanted = append(wanted, &ledgerv1.CallRef{Pair: pair.GetPair(), Index: index})
 			}
+			received[pair.GetPair()] = pair.GetReceived()
 		}
 	}
 	for chunk := range slices.Chunk(wanted, lookupsAtOnce) {
 		response, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: chunk})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		calls = append(calls, response.GetCalls()...)
+		for i, call := range response.GetCalls()[:min(len(chunk), len(response.GetCalls()))] {
+			use(chunk[i], chunk[i].Index <= received[chunk[i].Pair], call)
+		}
 	}
-	return slices.DeleteFunc(calls, func(call *ferryv1.CallStatus) bool {
-		return call.GetStage() != ferryv1.Stage_STAGE_SAVED
-	}), nil
+	return nil
 }
 
 // openPairs lists the pairs that a sound node says have such calls. Faulty nodes can neither add one nor hide one.

@@ -65,6 +65,7 @@ func (a *app) adminCommand() *cobra.Command {
 		a.keyWindowCommand(),
 		a.rotateCommand(),
 		a.reseatCommand(),
+		a.settlementCommand(),
 		a.rekeyCommand(),
 		a.reencryptCommand(),
 		a.evidenceCommand(),

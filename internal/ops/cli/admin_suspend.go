@@ -59,7 +59,7 @@ func (a *app) peerCallsCommand() *cobra.Command {
 		Short: "List the calls to a peer that have no verdict",
 		Long: `List the calls to a peer that have no verdict, as when that peer is gone.
 
-The peer may have executed any of them. Only it can say, so no command gives them an outcome.`,
+The peer may have executed any of them. Only it can say, so a settlement needs its admin too.`,
 		Args: Arguments(2, 2),
 	}
 	return a.readCommand(cmd, longRead, func(ctx context.Context, client *admin.Admin, args []string) error {

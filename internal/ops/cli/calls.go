@@ -149,6 +149,9 @@ func writeEnded(w io.Writer, call inspect.EndedCall) {
 	if call.Token != "" {
 		fmt.Fprintf(w, "  token %s", inspect.Data(call.Token).Printable())
 	}
+	if call.Agreed {
+		fmt.Fprint(w, "  by agreement")
+	}
 	if call.Waived {
 		fmt.Fprint(w, "  handler waived")
 	}

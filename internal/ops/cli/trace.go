@@ -92,6 +92,9 @@ func writeTrace(w io.Writer, t inspect.Trace) {
 			}
 		case step.Name == "settled" && t.Call.SettledHeight > 0:
 			note = fmt.Sprintf("height %d, %s", t.Call.SettledHeight, t.Call.Settled.Format(time.RFC3339Nano))
+			if t.Call.Agreed {
+				note += ", by agreement"
+			}
 			if t.Call.Waived {
 				note += ", handler waived"
 			}

@@ -27,6 +27,7 @@ type verified struct {
 	provenCall
 	Result inspect.Data `json:"result"`
 	Waived bool         `json:"waived"`
+	Agreed bool         `json:"agreed,omitempty"`
 	Height uint64       `json:"settled_height"`
 	Time   time.Time    `json:"time"`
 	// Parent is set if the proof discloses it.
@@ -123,7 +124,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		}
 		result := verified{
 			provenCall: provenCallOf(source.Name, proven.Peer, proven.Pair, proven.Index, proven.Reason),
-			Key:        proven.Key, Result: proven.Result, Waived: proven.Waived,
+			Key:        proven.Key, Result: proven.Result, Waived: proven.Waived, Agreed: proven.Agreed,
 			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
 			PayloadChecked: withPayload, Deal: inspect.DealOf(proven.Deal.Status()),
 		}
@@ -155,6 +156,9 @@ func checkPayloads(proven *proof.Proven, files []string) error {
 
 func (v verified) write(w io.Writer) {
 	verdict := ending(v.Verdict, v.Reason)
+	if v.Agreed {
+		verdict += ", by agreement"
+	}
 	if v.Waived {
 		verdict += ", handler waived"
 	}

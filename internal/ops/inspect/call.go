@@ -87,6 +87,7 @@ type Call struct {
 	Pending       bool      `json:"pending,omitempty"`
 	CancelSent    bool      `json:"cancel_sent,omitempty"`
 	Waived        bool      `json:"waived,omitempty"`
+	Agreed        bool      `json:"agreed,omitempty"`
 	Parent        *Parent   `json:"parent,omitempty"`
 	Token         string    `json:"token,omitempty"`
 }
@@ -114,7 +115,7 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		Stage: words(s.Stage), Verdict: words(s.Verdict), Reason: words(s.Reason), Result: s.Result,
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
-		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token,
+		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token, Agreed: s.Agreed,
 	}
 }
 

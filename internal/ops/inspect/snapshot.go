@@ -244,13 +244,23 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	return s
 }
 
-const retired = "it has retired"
+const retired, gone = "it has retired", "it was settled with as gone for good, and no thaw undoes that"
 
-// dropRetired leaves out each ledger that has retired, with its routes, unless calls to it are still open.
+// whyShut says why a ledger takes nothing from a peer, or is empty.
+func whyShut(status *ferryv1.RouteStatus) string {
+	if status.Gone {
+		return gone
+	}
+	return status.Frozen
+}
+
+// dropRetired leaves out each ledger that has retired or is gone, with its routes, unless calls to it are still open.
 func (s *Snapshot) dropRetired() {
 	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
 		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Unanswered() > 0 }
-		if l.Unreachable != retired || slices.ContainsFunc(s.Routes, owed) {
+		closed := func(r Route) bool { return r.From == l.Name && r.Destination != nil && r.Destination.Frozen == gone }
+		if l.Unreachable != retired && (l.Read() || !slices.ContainsFunc(s.Routes, closed)) ||
+			slices.ContainsFunc(s.Routes, owed) {
 			return false
 		}
 		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool { return r.From == l.Name || r.To == l.Name })
@@ -349,7 +359,7 @@ func (s *Snapshot) merge(readings []*reading) {
 			}
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,
-				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: status.Frozen,
+				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: whyShut(status),
 				Deferred: status.Deferred, Overdue: status.Overdue, InDoubt: status.InDoubt,
 			}
 		}

@@ -81,6 +81,8 @@ type Outcome struct {
 	Reason      contract.Reason
 	// Waived means that the handler did not run.
 	Waived bool
+	// Agreed means that it rests on a settlement, and not on a verdict that the ledger has verified.
+	Agreed bool
 	// Timed says that the next three are set, as they are from rules version 2 on.
 	Timed      bool
 	CancelSent bool
@@ -101,6 +103,7 @@ const (
 	timedFlag
 	parentFlag
 	dealFlag
+	agreedFlag
 )
 
 func flag(set bool, bit byte) byte {
@@ -115,7 +118,7 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
-		flags |= flag(len(o.Parent) > 0, parentFlag) | flag(o.Deal != nil, dealFlag)
+		flags |= flag(len(o.Parent) > 0, parentFlag) | flag(o.Deal != nil, dealFlag) | flag(o.Agreed, agreedFlag)
 		out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags)
 		if o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
@@ -135,7 +138,8 @@ func ReadOutcome(r *codec.Reader) Outcome {
 	o := Outcome{
 		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
 	}
-	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag)
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag | agreedFlag)
+	o.Agreed = flags&agreedFlag != 0
 	o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
 		flags&timedFlag != 0
 	if o.Timed {

@@ -18,7 +18,7 @@ func (o *Outcome) Status(ledger string, height uint64, timeMs int64) *ferryv1.Ca
 		SettledHeight: height, SettledUnixMs: timeMs, Waived: o.Waived, Parent: ParentOf(ledger, o.Parent),
 		Token:   TokenOf(o.Parent),
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
-		Deal: o.Deal.Status(),
+		Deal: o.Deal.Status(), Agreed: o.Agreed,
 	}
 	if o.Reason == contract.Executed {
 		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED

@@ -62,6 +62,8 @@ type Change struct {
 	Upgrade *Upgrade  `json:"upgrade,omitempty"`
 	SetPace *PacePlan `json:"set_pace,omitempty"`
 	Waive   *Waiver   `json:"waive,omitempty"`
+	// Settle closes the routes with a peer that is gone for good (R29).
+	Settle *Settlement `json:"settle,omitempty"`
 	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
 	VoidOrder *OrderID `json:"void_order,omitempty"`
 
@@ -108,6 +110,9 @@ func (c Change) Rules() uint32 {
 	}
 	if c.SetEndorsers != nil {
 		return EndorserRules
+	}
+	if c.Settle != nil {
+		return SettlementRules
 	}
 	if c.SetPace != nil {
 		return PaceRules

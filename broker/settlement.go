@@ -1,0 +1,238 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A settlement speaks for a peer that is gone for good (R29). Its outcomes are taken as the peer's receipts and endings
+// would be, so they keep their order, their handlers and their windows. See journal/settlements.md.
+
+// frozenForGood is a route's reason for being frozen once it is closed. No thaw ends that.
+const frozenForGood = "gone"
+
+func (r *peerRoutes) gone() bool { return r.frozen == frozenForGood }
+
+// Gone reports whether a settlement has closed the routes with a peer.
+func (v *View) Gone(peer string) bool {
+	r := v.routesWith(peer)
+	return r != nil && r.gone()
+}
+
+func goneForGood(r *peerRoutes) string { return r.peer.Name + " is gone for good" }
+
+// takeSettlement passes over the calls that have their verdicts, so it can be made twice.
+func (b *Block) takeSettlement(s *registry.Settlement, field string) error {
+	config := &b.broker.config
+	if err := b.settings.CheckSettlement(config.Network, config.Ledger, s); err != nil {
+		return err
+	}
+	r := b.routesWith(s.Peer)
+	if err := b.vetSettlement(r, s); err != nil {
+		return err
+	}
+	if !r.gone() {
+		b.closeRoutes(r, field)
+	}
+	for _, id := range s.Committed {
+		if l := b.leg(id); l != nil && l.Find(s.Peer) >= 0 {
+			b.hearLeg(l, l.Find(s.Peer), route.SaysSure)
+		}
+	}
+	for i := range s.Calls {
+		calls := &s.Calls[i]
+		p := b.pair(r, true, calls.Pair())
+		for index := calls.First; index < calls.First+calls.Count; index++ {
+			b.agree(p, index, calls)
+		}
+	}
+	return nil
+}
+
+func (b *Block) vetSettlement(r *peerRoutes, s *registry.Settlement) error {
+	if s.Heard != r.cursor.Link {
+		return fmt.Errorf("%s has been heard from since the settlement was drafted, so draft another", s.Peer)
+	}
+	if !r.gone() && !r.peer.Suspended {
+		return errors.New("the peer must be suspended first, so that no call is saved which the settlement lacks")
+	}
+	answered := map[*pair]uint64{}
+	for _, calls := range s.Calls {
+		p := b.pair(r, true, calls.Pair())
+		last := calls.First + calls.Count - 1
+		if answered[p] = max(answered[p], p.received); calls.First > answered[p]+1 || last > p.outbound {
+			return fmt.Errorf("%s to %s, lane %d, has verdicts up to %d and calls up to %d, so %d to %d are not next",
+				calls.From, calls.To, calls.Lane, answered[p], p.outbound, calls.First, last)
+		}
+		answered[p] = max(answered[p], last)
+	}
+	return nil
+}
+
+// closeRoutes deletes all that waits for the peer, so that no relay carries any more of it. The closing takes the place
+// of the suspension, which could be ended.
+func (b *Block) closeRoutes(r *peerRoutes, field string) {
+	r.frozen, r.dirty = frozenForGood, true
+	for number := r.acked.Segment + 1; number <= r.head.Segment; number++ {
+		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
+		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
+	}
+	for _, waiting := range [...]*queue{&r.unsealed.calls, &r.unsealed.answers, &r.unsealed.parked} {
+		for waiting.len() > 0 {
+			p := b.pairByID(b.pop(waiting))
+			for b.touch(p); p.outbox.len() > 0; {
+				b.pop(&p.outbox)
+			}
+		}
+	}
+	for r.waitlist.pairs.len() > 0 {
+		b.pop(&r.waitlist.pairs)
+	}
+	r.acked, r.ackedCalls, r.unsealedMessages, r.flight = r.head, r.sealedCalls, 0, flight{}
+	b.noteMoved(r.peer.Name)
+
+	next := *b.settings.Registry
+	next.Peers = slices.Clone(next.Peers)
+	next.Peer(r.peer.Name).Suspended = false
+	b.setRegistry(&next, field)
+}
+
+// discard takes the place of seal. Nothing is owed an ack, since none will come.
+func (b *Block) discard(r *peerRoutes) {
+	b.draftOf(r)
+	b.takeBack(r, func(*outgoing) {})
+	r.inbound, r.owedMessages, r.owedBytes = usage{}, 0, 0
+}
+
+// agree gives one call its outcome, unless it has a verdict.
+func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
+	message := arrival{pair: p, kind: route.Ending, index: index, reason: outcome.Reason, body: outcome.Result}
+	c, pending := b.pendingCall(p, index)
+	if index > p.received {
+		b.placeForReceipt(p, index)
+		message.kind = route.Receipt
+	} else if !pending || c.reason != contract.Pending {
+		return
+	}
+	// Once a deal is committing, its outcome is that of its other legs, which may have committed.
+	var committing *deal
+	if !c.call.leg {
+		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
+	} else if d := b.deal(c.deal); d.committing && !d.ended && !outcome.Attested {
+		committing, message.reason, message.body = d, contract.Pending, nil
+	} else if !d.committing && message.reason == contract.Executed {
+		message.reason, message.body = contract.Failed, nil
+	}
+	if committing == nil || message.kind == route.Receipt {
+		b.arrivals = append(b.arrivals, message)
+		b.take(p.routes, uint32(len(b.arrivals)-1))
+	}
+	if committing != nil {
+		b.endWithoutGoneLegs(committing, outcome)
+	}
+}
+
+// placeForReceipt gives a waitlisted call the place that its receipt frees.
+func (b *Block) placeForReceipt(p *pair, index uint64) {
+	if b.windows(p); index > p.received+p.usage.calls {
+		size := decodeCall(b.storedCall(p, index)).size
+		b.store.Delete(b.keys.numbered(tagWaitlisted, p.id, index))
+		p.unlist(size)
+		b.noteMove(p.callee)
+		b.takePlace(p, size)
+	}
+}
+
+// isAgreed reports whether the outcome that is being applied is a settlement's, or of a deal with a leg that is gone.
+func (b *Block) isAgreed(p *pair, index uint64, deal *event.Deal) bool {
+	if deal != nil {
+		return slices.ContainsFunc(deal.Legs, func(leg route.LegEntry) bool {
+			return b.routesWith(leg.To.Ledger).gone()
+		})
+	}
+	return p.routes.gone() && b.store.Get(b.agreedKey(p, index)) != nil
+}
+
+func (b *Block) agreedKey(p *pair, index uint64) []byte {
+	if p.early != nil {
+		p = p.early
+	}
+	return b.keys.numbered(tagAgreed, p.id, index)
+}
+
+// witnessesOf is how many of a committing deal's legs must end alike. Those that are gone will say no more.
+func (b *Block) witnessesOf(d *deal) (count int) {
+	for i, leg := range d.Legs {
+		if (d.Committed | d.RolledBack).Has(i) || !b.routesWith(leg.To.Ledger).gone() {
+			count++
+		}
+	}
+	return min(count, witnesses)
+}
+
+// endWithoutGoneLegs ends a committing deal if it has heard all that it still can. If every leg is gone and has said
+// nothing, the admins' outcome is the deal's.
+func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
+	switch needed := b.witnessesOf(d); {
+	case needed == 0:
+		b.endDeal(d, agreed.Reason, nil)
+	case d.Committed.Len() >= needed:
+		b.endDeal(d, contract.Executed, nil)
+	case d.RolledBack.Len() >= needed:
+		b.endDeal(d, contract.Failed, []byte(codeDisowned))
+	}
+}
+
+// hearTheGone has a leg that is past its deadline take a source that is gone to have aborted, and each such leg to have
+// disowned the deal. The others agree whatever one ledger says, and each of them needs a settlement of its own.
+// It reports whether that has ended the leg, which then has its next appointment.
+func (b *Block) hearTheGone(l *leg) (ended bool) {
+	if b.routesWith(l.Source.Ledger).gone() {
+		b.takeAbort(l)
+	}
+	for i, other := range l.Legs {
+		if i != l.own && b.routesWith(other.To.Ledger).gone() {
+			b.hearLeg(l, i, route.SaysNever)
+		}
+	}
+	return !l.open()
+}
+
+// Unacked yields the messages for a peer that it may lack: those that are sealed and not acked, and those that wait in
+// the outboxes of some pairs from it and of the route's words. They are a gone ledger's last words.
+func (v *View) Unacked(peer string, pairs []route.Pair) iter.Seq[route.Message] {
+	return func(yield func(route.Message) bool) {
+		r := v.routesWith(peer)
+		if r == nil {
+			return
+		}
+		for number := r.acked.Segment + 1; number <= r.head.Segment; number++ {
+			body := codec.NewReader(route.Unsalted(v.reader.Get(v.keys.numbered(tagBody, r.id, number))))
+			for body.Len() > 0 {
+				message := route.ReadMessage(&body)
+				if mustDecode("segment", body.Err()); !yield(message) {
+					return
+				}
+			}
+		}
+		for _, name := range append(slices.Clip(pairs), route.Pair{}) {
+			p := v.pair(r, false, name)
+			for position := p.outbox.head; position < p.outbox.tail; position++ {
+				stored := codec.NewReader(v.reader.Get(v.keys.numbered(tagOutbox, p.id, position)))
+				stored.Uint() // the size of the call that it answers
+				message := route.ReadMessage(&stored)
+				if mustDecode("outbox", stored.Done()); !yield(message) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package broker_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+func (f *fixture) suspendPeer(l *brokertest.Ledger, peer string) {
+	f.Helper()
+	entry := *l.View().Registry().Peer(peer)
+	entry.Suspended = true
+	f.admin(l, registry.Change{SetPeer: &entry})
+}
+
+func signedFor(l *brokertest.Ledger, s registry.Settlement) registry.Change {
+	receiver, _, _ := l.View().Receiver(s.Peer)
+	s.Heard = receiver.Cursor.Link
+	s.Sign(receiver.Network, l.Name, brokertest.Key("the admin of the gone ledger"))
+	return registry.Change{Settle: &s}
+}
+
+func withB(l *brokertest.Ledger, calls ...registry.Agreed) registry.Change {
+	return signedFor(l, registry.Settlement{Peer: "b", Calls: calls})
+}
+
+func (f *fixture) settle(l *brokertest.Ledger, gone string, calls ...registry.Agreed) {
+	f.Helper()
+	f.suspendPeer(l, gone)
+	f.admin(l, signedFor(l, registry.Settlement{Peer: gone, Calls: calls}))
+}
+
+func agreed(first, count uint64, reason contract.Reason) registry.Agreed {
+	return registry.Agreed{From: "app", To: "app", First: first, Count: count, Reason: reason}
+}
+
+func (f *fixture) rejects(l *brokertest.Ledger, change registry.Change, why string) {
+	f.Helper()
+	if result := l.Admin(change); result.Code != event.Rejected || !strings.Contains(result.Detail, why) {
+		f.Fatalf("got %v, want a refusal with %q", result, why)
+	}
+}
+
+func TestR29ASettlementEndsEachOpenCallOnceAndClosesTheRoutes(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "heard")...)
+	f.roundTrip()
+	f.a.Do(f.calls(0, "unheard", "refuse")...)
+	f.b.Receive(f.a)
+	f.a.Do(f.calls(0, "undelivered", "undelivered")...)
+	late := f.b.Pending(f.a)
+
+	var unheard []string
+	for m := range f.b.View().Unacked("a", []route.Pair{{From: "app", To: "app"}}) {
+		if m.Kind == route.Receipt && m.Index > 1 {
+			unheard = append(unheard, fmt.Sprint(m.Index, " ", m.Reason, " ", string(m.Body)))
+		}
+	}
+	f.equal(unheard, []string{"2 executed unheard", "3 refused no"})
+
+	calls := []registry.Agreed{
+		agreed(2, 1, contract.Executed), agreed(3, 1, contract.Refused), agreed(4, 2, contract.Cancelled),
+	}
+	f.settle(f.a, "b", calls...)
+	f.admin(f.a, withB(f.a, agreed(1, 5, contract.Executed))) // A second one changes no outcome.
+	f.runs(f.a, "lock1 pay1 lock2 lock3 lock4 lock5 pay2 refund3 refund4 refund5")
+	var marked []bool
+	for _, outcome := range f.a.Outcomes() {
+		marked = append(marked, outcome.Agreed)
+	}
+	f.equal(marked, []bool{false, true, true, true, true})
+
+	f.unchanged(f.a, late[0], broker.ErrFrozen)
+	f.rejects(f.a, registry.Change{Thaw: &registry.Thaw{Peer: "b"}}, "gone for good")
+	f.codes(f.a.Do(f.calls(0, "new")...), event.PeerClosed)
+	status := f.a.View().Routes()[0]
+	f.equal([]any{status.Gone, status.Frozen, status.Head - status.Acked, status.Saved - status.Settled},
+		[]any{true, "", uint64(0), uint64(0)})
+	f.equal(f.a.View().Due(), false)
+}
+
+func TestR29OneSideAloneSettlesNothing(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.calls(0, "one", "two")...)
+	whole := registry.Settlement{Peer: "b", Calls: []registry.Agreed{agreed(1, 2, contract.Cancelled)}}
+	f.rejects(f.a, signedFor(f.a, whole), "must be suspended")
+	f.suspendPeer(f.a, "b")
+
+	altered := signedFor(f.a, whole)
+	altered.Settle.Calls = []registry.Agreed{agreed(1, 2, contract.Executed)}
+	f.rejects(f.a, altered, "not as it was signed")
+	f.rejects(f.c, signedFor(f.a, whole), "another ledger")
+	own := signedFor(f.a, whole)
+	own.Settle.Signer = f.a.View().Registry().Admin
+	f.rejects(f.a, own, "must be signed by b")
+	for _, calls := range [][]registry.Agreed{{agreed(2, 1, 0)}, {agreed(1, 1, 0), agreed(2, 2, 0)}} {
+		f.rejects(f.a, withB(f.a, calls...), "are not next")
+	}
+	f.rejects(f.a, withB(f.a, agreed(1, 1, contract.Pending)), "an outcome")
+
+	// The peer turns out to be there, and its own verdicts stand.
+	stale := signedFor(f.a, whole)
+	f.roundTrip()
+	f.rejects(f.a, stale, "has been heard from")
+	f.runs(f.a, "lock1 lock2 pay1 pay2")
+	f.equal(f.a.View().Gone("b"), false)
+
+	old := newFixtureUnder(t, brokertest.Terms(), registry.SettlementRules-1)
+	old.rejects(old.a, signedFor(old.a, whole), registry.ErrNotAChange.Error())
+}
+
+// The windows are full both ways: calls wait in outboxes and on the waitlist, and the peer's wait for an ack.
+func TestR29ASettlementLeavesNothingWaiting(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.PairCalls, terms.PairBytes, terms.PayloadBytes, terms.IntakeMessages = 8, 4096, 1024, 1
+	f := newFixture(t, terms)
+	incoming := slices.Repeat([]string{"large+back"}, 7)
+	for lane := range uint8(3) {
+		for _, op := range f.calls(lane, incoming...) {
+			op.Peer.Ledger = "a"
+			f.b.Do(op)
+			f.a.Receive(f.b)
+		}
+	}
+	status := f.a.View().Routes()[0]
+	if status.Undecided == 0 || status.Unsealed == 0 || status.Saved <= terms.PairCalls {
+		t.Fatalf("nothing waits: %v", status)
+	}
+	f.suspendPeer(f.a, "b")
+	open := f.pair(f.a, 0).Outbound
+	f.admin(f.a, withB(f.a, agreed(1, 2, contract.Expired)))
+	f.admin(f.a, withB(f.a, agreed(3, open-2, contract.Cancelled)))
+	for range 5 {
+		f.a.Step()
+	}
+	status = f.a.View().Routes()[0]
+	f.equal([]any{status.Undecided, status.Unsealed, status.Settled, f.a.View().Due()},
+		[]any{uint64(0), uint64(0), open, false})
+	for key := range maps.Keys(f.a.State) {
+		f.equal([]any{key, strings.ContainsAny(key[:1], "7bgijosw")}, []any{key, false})
+	}
+}
+
+func TestR29APendingCallEndsByAgreement(t *testing.T) {
+	f := &dealing{fixture: &fixture{T: t}}
+	waits := contract.Contract{Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) {
+		return nil, ctx.Defer()
+	}}
+	f.all = brokertest.New(t, brokertest.Terms(),
+		brokertest.Spec{Name: "s", Services: map[string]contract.Contract{"app": f.dealer()}},
+		brokertest.Spec{Name: "a", Services: map[string]contract.Contract{"app": waits}})
+	f.source = f.all[0]
+	for range 2 { // The first only greets.
+		f.source.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "long", Peer: appOf("a"), Long: true})
+		f.rounds(4, f.all...)
+	}
+	f.equal(f.source.View().Routes()[0].Pending, uint64(1))
+	f.settle(f.source, "a", agreed(1, 1, contract.Executed))
+	f.ended(contract.Executed, "")
+	f.equal(f.source.Outcomes()[0].Agreed, true)
+	f.tidy(f.source)
+}
+
+// One ledger of a deal goes after each round in turn, with the last of its words unheard.
+func TestR29ADealIsSettledWholeAndAsTheGoneLedgerHadIt(t *testing.T) {
+	committedAtAll := map[bool]int{}
+	for legs := 2; legs <= 3; legs++ {
+		for victim := range legs + 1 {
+			for rounds := range 8 {
+				t.Run(fmt.Sprint(legs, " legs, ledger ", victim, ", round ", rounds), func(t *testing.T) {
+					committedAtAll[settleDeal(t, legs, victim, rounds)]++
+				})
+			}
+		}
+	}
+	if committedAtAll[true] == 0 || committedAtAll[false] == 0 {
+		t.Errorf("the deals all ended alike: %v", committedAtAll)
+	}
+}
+
+func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
+	f := newDealing(t, brokertest.Terms(), legs)
+	f.codes(f.source.Do(f.deal(slices.Repeat([]string{"ok"}, legs)...)), event.Saved)
+	f.rounds(rounds, f.all...)
+	gone := f.all[victim]
+	survivors := f.without(gone)
+	for _, l := range survivors {
+		s := registry.Settlement{Peer: gone.Name}
+		if l == f.source {
+			s.Calls = []registry.Agreed{agreed(1, 1, contract.Cancelled)}
+		}
+		for m := range gone.View().Unacked(l.Name, []route.Pair{{From: "app", To: "app"}}) {
+			if word, _ := route.DecodeDealWord(m.Body); m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
+				s.Committed = append(s.Committed, word.ID)
+			} else if m.Kind == route.Ending {
+				s.Calls[0].Reason, s.Calls[0].Attested = m.Reason, true
+			}
+		}
+		f.suspendPeer(l, gone.Name)
+		f.admin(l, signedFor(l, s))
+	}
+	for range 6 {
+		f.rounds(3, survivors...)
+		f.wait(time.Minute)
+	}
+	f.tidy(survivors...)
+	var ends []string
+	for _, l := range f.all {
+		runs, _ := l.View().QueryContract("app", nil)
+		if ran := string(runs); strings.Contains(ran, "commit") || strings.Contains(ran, "pay") {
+			ends = append(ends, "done")
+		} else if l != gone || strings.Contains(ran, "abort") || strings.Contains(ran, "refund") {
+			ends = append(ends, "undone")
+		}
+	}
+	f.equal(len(slices.Compact(slices.Clone(ends))), 1)
+	if gone != f.source {
+		f.equal(len(f.source.Outcomes()), 1)
+	}
+	return ends[0] == "done"
+}

@@ -1,0 +1,103 @@
+package sites_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/ops/admin"
+)
+
+func (w *world) editSettlement(from, to string, edit func(*admin.Settlement)) {
+	w.Helper()
+	var s admin.Settlement
+	content, err := os.ReadFile(from)
+	w.Must(err)
+	w.Decode(string(content), &s)
+	edit(&s)
+	content, err = json.Marshal(s)
+	w.Must(err)
+	w.Must(os.WriteFile(to, content, 0o600))
+}
+
+func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	dir := t.TempDir()
+	file, edited := filepath.Join(dir, "settlement.json"), filepath.Join(dir, "edited.json")
+	in, out := w.flow("bank", "port", *burst), w.flow("port", "bank", *burst)
+	in.moves(*burst)
+	out.stop()
+
+	// Port decides a call of which bank never hears, since bank is down by then. Another never reaches port.
+	w.Expect("admin service add port/desk stuck --callers bank/echo", 0)
+	w.Expect("admin service set port/desk --stall-limit 1h", 0)
+	w.Expect("call bank/echo port/desk --detach --key unheard", 0, "saved")
+	w.Eventually("status", "bank/echo -> port/desk")
+	w.Stop("bank.node0")
+	w.Expect("admin service set port/desk --stall-limit 1s", 0)
+	w.Eventually("calls port/desk --incoming", "stalled")
+	w.Stop("relay-0", "relay-1")
+	w.Start("bank.node0")
+	w.Eventually("call bank/echo port/echo --detach --key undelivered", "saved")
+	w.Eventually("call bank/echo port/echo --detach --key by-hand", "saved")
+	w.Expect("admin settlement draft bank port "+file, 1, "peer suspend")
+	w.Expect("admin peer suspend bank port", 0)
+	in.stop()
+	w.Expect("admin settlement draft bank port "+file, 0, "open calls from bank to port")
+	w.Expect("admin settlement sign port "+file, 1, "still runs")
+	w.destroy(false)
+	w.Start("relay-0", "relay-1")
+
+	outcome := func(key, outcome string) func(*admin.Settlement) {
+		return func(s *admin.Settlement) {
+			for i := range s.Calls {
+				if s.Calls[i].Key == key {
+					s.Calls[i].Outcome = outcome
+				}
+			}
+		}
+	}
+	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
+	w.editSettlement(file, edited, outcome("unheard", "executed"))
+	w.Expect("admin settlement sign port "+edited, 1, "own verdict on it is: stalled")
+	w.editSettlement(file, file, outcome("by-hand", "executed"))
+	w.Expect("admin settlement sign port "+file, 0, "Rolled back")
+	w.editSettlement(file, edited, outcome("undelivered", "executed"))
+	w.Expect("admin settlement apply bank "+edited, 1, "not as it was signed")
+	w.Expect("admin settlement apply bank "+file, 0, "final at height")
+	w.Expect("admin settlement apply bank "+file, 0, "already so")
+
+	w.Eventually("calls bank/echo", `stalled key "unheard" token app by agreement`,
+		`cancelled key "undelivered" token app by agreement`, `executed key "by-hand" token app by agreement`)
+	proof := filepath.Join(dir, "proof")
+	w.OK("proof", "bank/echo", "by-hand", "--out", proof)
+	w.Expect("verify "+proof, 0, "executed, by agreement")
+	w.Expect("call bank/echo port/echo", 1, "port is gone for good")
+	w.Eventually("doctor", "Found 0 problems")
+
+	// Every escrow is freed, and bank has paid for just what port executed.
+	var paid int
+	w.Until("every call has ended", func() bool {
+		paid = w.tally(in.client, "paid")
+		return w.tally(in.client, "sent") == paid+w.tally(in.client, "refunded")
+	})
+	listed := w.OK("calls", "port/books", "--incoming", "--verdict", "executed", "--from", "archive")
+	if executed := strings.Count(listed, "\n"); executed != paid {
+		t.Errorf("port has executed %d calls, and bank has paid for %d", executed, paid)
+	}
+
+	// A cold start of the survivor does not wait for the gone ledger, which it refuses if that is restored.
+	w.kill(w.named("bank.node0"))
+	w.forget(w.named("bank.node0")[0])
+	w.Start("bank.node0")
+	w.Eventually("call bank/echo port/echo", "port is gone for good")
+	w.Expect("restore port", 0)
+	w.Start()
+	w.Eventually("call port/echo bank/echo --detach --key ghost", "saved")
+	w.Expect("call port/echo bank/echo --key ghost --wait 2s", 1)
+	w.Expect("admin thaw bank port", 1)
+	w.Eventually("doctor", "settled with as gone for good")
+}

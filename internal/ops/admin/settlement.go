@@ -1,0 +1,190 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"iter"
+	"slices"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// These are the outcomes that admins write. A call that they leave open is rolled back, unless a copy says
+	// otherwise.
+	outcomeOpen, outcomeRolledBack = "open", "rolled-back"
+	// partBytes leaves a part room for its other fields, and callBytes is the most that a call takes beside its result.
+	partBytes, callBytes = limit.PayloadBytes - 1<<10, 256
+)
+
+// Settlement is the file that two members' admins pass between them. It stands for one registry.Settlement or more.
+type Settlement struct {
+	Network string `json:"network"`
+	// Ledger is the one that survives.
+	Ledger string        `json:"ledger"`
+	Gone   string        `json:"gone"`
+	Heard  registry.Key  `json:"heard"`
+	Calls  []SettledCall `json:"calls"`
+
+	// The gone member's admin adds the rest.
+	Committed  []registry.Key `json:"committed_deals,omitempty"`
+	Signer     registry.Key   `json:"signer,omitzero"`
+	Signatures [][]byte       `json:"signatures,omitempty"`
+}
+
+// SettledCall is a call from a service of the survivor to one of the gone ledger's.
+type SettledCall struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Lane  uint8  `json:"lane"`
+	Index uint64 `json:"index"`
+	// Key only helps the admins to find the call, and is not signed.
+	Key string `json:"key"`
+	// Outcome is "open", "executed", "rolled-back", or the reason for a rollback.
+	Outcome  string `json:"outcome"`
+	Result   []byte `json:"result,omitempty"`
+	Attested bool   `json:"attested,omitempty"`
+}
+
+func (c *SettledCall) pair() route.Pair { return route.Pair{From: c.From, To: c.To, Lane: c.Lane} }
+
+func (c *SettledCall) String() string {
+	return fmt.Sprintf("the call from %.70q to %.70q, lane %d, index %d", c.From, c.To, c.Lane, c.Index)
+}
+
+func (c *SettledCall) reason() (contract.Reason, error) {
+	if c.Outcome == outcomeRolledBack {
+		return contract.Cancelled, nil
+	}
+	for reason := range contract.Pending {
+		if reason.String() == c.Outcome {
+			return reason, nil
+		}
+	}
+	return 0, fmt.Errorf("%v has the outcome %.40q, which is neither executed nor rolled-back", c, c.Outcome)
+}
+
+func (c *SettledCall) size() int { return callBytes + base64.StdEncoding.EncodedLen(len(c.Result)) }
+
+// Pairs lists those of the calls.
+func (s *Settlement) Pairs() (pairs []route.Pair) {
+	for _, call := range s.Calls {
+		pairs = append(pairs, call.pair())
+	}
+	return slices.Compact(pairs)
+}
+
+// Heed gives each call the verdict that a copy of the gone ledger has for it. It fails if the call has another outcome.
+func (s *Settlement) Heed(unacked iter.Seq[route.Message]) error {
+	type place struct {
+		route.Pair
+		index uint64
+	}
+	calls := map[place]*SettledCall{}
+	for i, call := range s.Calls {
+		calls[place{call.pair(), call.Index}] = &s.Calls[i]
+	}
+	for m := range unacked {
+		call := calls[place{m.Pair, m.Index}]
+		if m.Kind == route.Word {
+			word, _ := route.DecodeDealWord(m.Body) // The gone ledger's own broker made it.
+			if word.Stance&route.SaysSure != 0 && !slices.Contains(s.Committed, word.ID) {
+				s.Committed = append(s.Committed, word.ID)
+			}
+		} else if call != nil && (m.Kind == route.Receipt || m.Kind == route.Ending) && m.Reason != contract.Pending {
+			if err := call.heed(&m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *SettledCall) heed(verdict *route.Message) error {
+	written := c.Outcome != outcomeOpen
+	if reason, err := c.reason(); written && err != nil {
+		return err
+	} else if written && (reason == contract.Executed) != (verdict.Reason == contract.Executed) {
+		return fmt.Errorf("%v is to be %s, and the ledger's own verdict on it is: %s", c, c.Outcome, verdict.Reason)
+	}
+	// The admins must write the outcome of a call whose result no change can hold, and it then has theirs.
+	if whole := (SettledCall{Result: verdict.Body}); whole.size() <= partBytes || !written {
+		c.Result = slices.Clone(verdict.Body)
+	}
+	c.Outcome, c.Attested = verdict.Reason.String(), true
+	return nil
+}
+
+// Sign rolls back the calls that are still open, and gives the gone member's word for all.
+func (s *Settlement) Sign(key ed25519.PrivateKey) error {
+	for i := range s.Calls {
+		if s.Calls[i].Outcome == outcomeOpen {
+			s.Calls[i].Outcome = outcomeRolledBack
+		}
+	}
+	s.Signatures = nil
+	parts, err := s.Parts()
+	for _, part := range parts {
+		part.Sign(s.Network, s.Ledger, key)
+		s.Signer, s.Signatures = part.Signer, append(s.Signatures, part.Signature)
+	}
+	return err
+}
+
+// Parts returns the changes that carry the settlement out, in order, with any signatures that it has.
+func (s *Settlement) Parts() ([]*registry.Settlement, error) {
+	part := &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Committed: s.Committed, Signer: s.Signer}
+	const idBytes = len(`"",`) + 2*len(registry.Key{})
+	parts, size, count := []*registry.Settlement{part}, len(s.Committed)*idBytes, 0
+	if size > partBytes {
+		return nil, fmt.Errorf("it has %d committed deals, and a settlement holds %d", len(s.Committed),
+			partBytes/idBytes)
+	}
+	for _, call := range slices.SortedStableFunc(slices.Values(s.Calls), byPlace) {
+		reason, err := call.reason()
+		if err != nil {
+			return nil, err
+		} else if call.size() > partBytes {
+			return nil, fmt.Errorf("%v has a result of %d bytes, which is too long: write its outcome in the file, "+
+				"with a shorter one", &call, len(call.Result))
+		}
+		next := registry.Agreed{
+			From: call.From, To: call.To, Lane: call.Lane, First: call.Index, Count: 1, Reason: reason,
+			Result: call.Result, Attested: call.Attested,
+		}
+		count++
+		if count <= registry.MostSettled && len(part.Calls) > 0 && extend(&part.Calls[len(part.Calls)-1], &next) {
+			continue
+		}
+		if size += call.size(); size > partBytes || count > registry.MostSettled {
+			part = &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Signer: s.Signer}
+			parts, size, count = append(parts, part), call.size(), 1
+		}
+		part.Calls = append(part.Calls, next)
+	}
+	for i, signature := range s.Signatures[:min(len(s.Signatures), len(parts))] {
+		parts[i].Signature = signature
+	}
+	return parts, nil
+}
+
+func byPlace(a, b SettledCall) int {
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Lane, b.Lane),
+		cmp.Compare(a.Index, b.Index))
+}
+
+// extend adds a call to a run that it follows and ends like.
+func extend(run, next *registry.Agreed) bool {
+	follows := run.Pair() == next.Pair() && run.First+run.Count == next.First
+	if !follows || run.Reason != next.Reason || run.Attested != next.Attested || !bytes.Equal(run.Result, next.Result) {
+		return false
+	}
+	run.Count++
+	return true
+}

@@ -1,0 +1,86 @@
+package registry
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// SettlementRules is the first version of the rules that has settlements.
+	SettlementRules = 5
+	// MostSettled bounds the calls of one Settlement, and so the work of its block. More take several.
+	MostSettled = 20_000
+
+	settlementDomain = "ferry/settlement/v1"
+)
+
+// Settlement closes the routes with a peer that is gone for good, and gives open calls to it their outcomes (R29). The
+// peer's admin signs it, and the ledger's own admins make it as they do any change.
+type Settlement struct {
+	Peer string `json:"peer"`
+	// Heard is the link of the last segment that the ledger has taken from the peer. So a settlement holds for one
+	// ledger, and only while that has heard no verdict which it might contradict.
+	Heard Key `json:"heard"`
+	// Committed lists the deals of which the peer has committed its leg, and may not have said so.
+	Committed []Key `json:"committed,omitempty"`
+	// Calls are in the order of their indices, on each pair.
+	Calls []Agreed `json:"calls,omitempty"`
+
+	// Signer is the key of the peer's record. In a network without records, it is the peer's admin key.
+	Signer    Key    `json:"signer"`
+	Signature []byte `json:"signature"`
+}
+
+// Agreed is the outcome of consecutive calls from a service of the ledger to one of the peer's.
+type Agreed struct {
+	From   string          `json:"from"`
+	To     string          `json:"to"`
+	Lane   uint8           `json:"lane,omitempty"`
+	First  uint64          `json:"first"`
+	Count  uint64          `json:"count"`
+	Reason contract.Reason `json:"reason,omitempty"`
+	Result []byte          `json:"result,omitempty"`
+	// Attested says that this is the peer's own verdict, as a copy of its ledger has it.
+	Attested bool `json:"attested,omitempty"`
+}
+
+// Pair is that of the calls.
+func (a *Agreed) Pair() route.Pair { return route.Pair{From: a.From, To: a.To, Lane: a.Lane} }
+
+func (s Settlement) signedBytes(network, ledger string) []byte {
+	s.Signature = nil
+	return append(codec.AppendBytes(codec.AppendBytes([]byte(settlementDomain), network), ledger), mustMarshal(s)...)
+}
+
+// Sign gives the peer's word, for the ledger that survives it.
+func (s *Settlement) Sign(network, ledger string, key ed25519.PrivateKey) {
+	s.Signer = Key(key.Public().(ed25519.PublicKey))
+	s.Signature = ed25519.Sign(key, s.signedBytes(network, ledger))
+}
+
+// CheckSettlement returns nil if a settlement is well formed, and signed for a ledger by the peer that it names.
+func (r *Registry) CheckSettlement(network, ledger string, s *Settlement) error {
+	switch record := r.Member(s.Peer); {
+	case r.Peer(s.Peer) == nil:
+		return fmt.Errorf("%.80q is not a peer", s.Peer)
+	case record != nil && s.Signer != record.Key || r.Holder(s.Signer) != NamedKey{}:
+		return fmt.Errorf("the settlement must be signed by %s, with the key of its record if it has one", s.Peer)
+	case !ed25519.Verify(s.Signer[:], s.signedBytes(network, ledger), s.Signature):
+		return errors.New("the settlement is not as it was signed, or is for another ledger")
+	}
+	left := uint64(MostSettled)
+	for _, calls := range s.Calls {
+		if calls.Count > left || calls.First == 0 || calls.First > 1<<62 || calls.Reason >= contract.Pending ||
+			!route.ValidName(calls.From) || !route.ValidName(calls.To) {
+			return fmt.Errorf("a settlement has at most %d calls, each with a pair, an index and an outcome",
+				MostSettled)
+		}
+		left -= calls.Count
+	}
+	return nil
+}
