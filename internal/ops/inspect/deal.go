@@ -51,7 +51,7 @@ func (t *Trace) explainDeal() {
 		} else if otherwise == Waiting && ledger != source {
 			awaited = append(awaited, ledger)
 		}
-		t.Steps = append(t.Steps, Step{name, ledger, otherwise})
+		t.Steps = append(t.Steps, Step{Name: name, Ledger: ledger, State: otherwise})
 	}
 	step("saved", source, true, Done)
 	for _, leg := range call.Deal.Legs {
