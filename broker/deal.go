@@ -180,7 +180,7 @@ func (b *Block) takeLegsEnd(message *arrival) {
 		alike = &d.Committed
 	}
 	switch alike.Add(position); {
-	case d.committing && alike.Len() < witnesses:
+	case d.committing && alike.Len() < b.witnessesOf(d):
 		b.setDeal(d)
 	case reason == contract.Executed:
 		b.endDeal(d, reason, nil)

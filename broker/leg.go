@@ -239,6 +239,9 @@ func (b *Block) wakeLeg(p *pair, index uint64, d *deferred) {
 	case l.stage == willing:
 		b.tryVote(l)
 	case l.stage >= prepared && expired:
+		if b.hearTheGone(l) {
+			return
+		}
 		b.askOthers(l)
 		if !l.inDoubt {
 			l.inDoubt = true

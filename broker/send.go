@@ -146,6 +146,8 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			op.Peer.Ledger, routes.peer.Send.PayloadBytes)
 	case b.settings.closed[op.Peer.Ledger] != "":
 		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
+	case routes.gone():
+		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: goneForGood(routes)}
 	case routes.frozen != "":
 		return contract.Call{},
 			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
