@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -294,8 +293,13 @@ func (p *part) awaitQuiet(ctx context.Context, ready *atomic.Int64) error {
 // drain returns once every part's clients have heard all that they will, or time is up.
 func (p *part) drain(ctx context.Context, start time.Time) error {
 	loadEnd := start.Add(scenario.Seconds(p.plan.LoadS))
-	if err := cmp.Or(sleepUntil(ctx, loadEnd), p.injector.AwaitPools(ctx, start)); err != nil {
+	if err := sleepUntil(ctx, loadEnd); err != nil {
 		return err
+	}
+	if p.host != "" {
+		if err := p.injector.AwaitPools(ctx, start); err != nil {
+			return err
+		}
 	}
 	draining, cancel := context.WithDeadline(ctx, loadEnd.Add(scenario.Seconds(p.plan.DrainS)))
 	defer cancel()
