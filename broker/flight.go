@@ -85,8 +85,8 @@ func (b *Block) pace(r *peerRoutes) {
 	}
 }
 
-// targetMs is the age at which calls should be acked. It leaves the peer a block of them to go on with.
-func (f *flight) targetMs(blockMs uint64) uint64 { return f.tripMs + max(blockMs, f.tripMs/8) }
+// targetMs is the age at which calls should be acked. It leaves the peer half a block of them to go on with.
+func (f *flight) targetMs(blockMs uint64) uint64 { return f.tripMs + max(blockMs/2, f.tripMs/8) }
 
 // land puts more or less load in the place of what was acked: as many times more as the peer's block had room for, or
 // if that was full, as much as would be acked on target.

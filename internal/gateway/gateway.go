@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/front"
 	"tidewater.example/ferry/internal/gateway/offer"
@@ -133,7 +134,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Logger: log, Metrics: cfg.Metrics,
 	})
 
-	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats)
+	services := connect.NewServer(g.admit, withAnswerLimit, front.WithHeartbeats, content.WithLentCalls)
 	ferryv1connect.RegisterGatewayServiceHandler(services, g)
 
 	group, running := errgroup.WithContext(ctx)

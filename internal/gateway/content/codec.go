@@ -39,5 +39,10 @@ func UnmarshalJSON(encoded []byte, message proto.Message) error {
 func newBinaryCodec() *rpc.BinaryCodec {
 	// A JSON object takes three levels of messages.
 	options := proto.UnmarshalOptions{RecursionLimit: envelopeDepth + 3*maxJSONDepth, DiscardUnknown: true}
-	return &rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, options)}
+	return &rpc.BinaryCodec{Decode: rpc.Bounded(MaxItems, func(encoded []byte, message proto.Message) error {
+		if lent, is := message.(*lentRequest); is {
+			return lent.decode(encoded, options)
+		}
+		return options.Unmarshal(encoded, message)
+	})}
 }

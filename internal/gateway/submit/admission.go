@@ -116,11 +116,11 @@ func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) 
 	case !a.hasRoom(t):
 		a.ledger.spill()
 		return a.full
-	case t.peer != nil && a.ledger.refuses(t.service, now):
+	case t.peer != nil && a.ledger.refuses(t.service, t.peer.lags(a.ledger.limit(now)/2, a.limits), now):
 		return a.refusal(&a.ledger)
-	case t.peer != nil && t.peer.refuses(t.service, now):
+	case t.peer != nil && t.peer.refuses(t.service, false, now):
 		return a.refusal(&t.peer.flow, op.Peer.Ledger)
-	case t.callee != nil && t.callee.refuses(t.service, now):
+	case t.callee != nil && t.callee.refuses(t.service, false, now):
 		return a.refusal(&t.callee.flow, op.Peer.Ledger, op.Peer.Service)
 	}
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {

@@ -64,7 +64,8 @@ type jam struct {
 	suspected bool
 	// limit is zero until the flow is overloaded. So many open calls are earlier, and their queue says nothing of it.
 	limit, earlier int
-	refused        time.Time
+	// refused is when it last refused a call, and refusedPrompt one that did not lag.
+	refused, refusedPrompt time.Time
 	callers
 }
 
@@ -134,6 +135,9 @@ func (f *flow) judge(now time.Time, r reading, span time.Duration, limits Limits
 	case gone && binds:
 		// It is now the limit that sets the pace, so it must open by itself.
 		j.limit = max(least, j.limit+j.step(least*3/2, least))
+	case j.earlier > 0 && r.utmost.passed > 0:
+		// The limit came from the speed of one block, before the calls of other ledgers took their part.
+		j.limit = least
 	case j.earlier > 0:
 		j.limit = max(least, j.limit)
 	case j.limit > 0:
@@ -186,16 +190,22 @@ func (f *flow) spill() {
 	}
 }
 
-// refuses counts a service's call, and reports whether it is one too many.
-func (f *flow) refuses(service *Usage, now time.Time) bool {
+// refuses counts a service's call, and reports whether it is one too many. One that lags gives way: it has only
+// half of the limit while others are being refused.
+func (f *flow) refuses(service *Usage, lags bool, now time.Time) bool {
 	j := f.jam
 	if j == nil {
 		return false
 	}
 	limit := f.limit(now)
+	if lags && now.Sub(j.refusedPrompt) < f.stay {
+		limit -= limit / 2
+	}
 	if spared := j.offer(service, f.open, j.passing(f.stay)); spared || limit == 0 || f.open < limit {
 		return false
 	}
-	j.refused = now
+	if j.refused = now; !lags {
+		j.refusedPrompt = now
+	}
 	return true
 }

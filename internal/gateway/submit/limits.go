@@ -51,6 +51,8 @@ const (
 	// A token, however many services it has, leaves free one part in so many.
 	tokenParts   = 8
 	maxIdleNames = 1 << 16
+	// refusalGap is the longest that a stream's refusal waits to share a response with others.
+	refusalGap = 100 * time.Millisecond
 
 	// toleratedWait is the queue that an overloaded flow keeps, and one under shortWait counts as none.
 	toleratedWait = 1500 * time.Millisecond
@@ -67,6 +69,8 @@ const (
 	standingParts = 16
 	// Each period moves a limit by this part of what the queue is too long or too short.
 	correctionParts = 4
+	// A block of fewer steps than this takes its time whatever it holds, and so does not tell the ledger's speed.
+	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.

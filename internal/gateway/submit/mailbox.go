@@ -3,6 +3,7 @@ package submit
 import (
 	"context"
 	"sync"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
@@ -52,6 +53,8 @@ type Mailbox struct {
 	token   *Usage
 	mu      sync.Mutex
 	replies []Reply
+	// refusalsDue is when the reader was last woken for refusals, or is next to be.
+	refusalsDue time.Time
 }
 
 // NewMailbox returns one for a reader whose token has the given usage.
@@ -61,6 +64,21 @@ func (m *Mailbox) put(replies ...Reply) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replies = append(m.replies, replies...)
+}
+
+// putRefusals wakes the reader once in a refusalGap at most. A write to the app costs as much as refusing ten calls.
+func (m *Mailbox) putRefusals(refusals []Reply, now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replies = append(m.replies, refusals...)
+	switch since := now.Sub(m.refusalsDue); {
+	case since >= refusalGap:
+		m.refusalsDue = now
+		m.Signal()
+	case since >= 0:
+		m.refusalsDue = m.refusalsDue.Add(refusalGap)
+		time.AfterFunc(refusalGap-since, m.Signal)
+	}
 }
 
 // Signal wakes the reader. It is apart from put so that a block wakes each reader once.

@@ -35,6 +35,17 @@ func (f *remoteFlow) answer(saved bool) {
 	}
 }
 
+// lags reports whether the saved calls are over a least number, and far more than the peer has lately answered. That
+// may be an outage, distance or an overload which the peer has been too slow to state, so it refuses no call by itself.
+// But a ledger that is overloaded does better to spend its blocks on other peers.
+func (f *remoteFlow) lags(least int, limits Limits) bool {
+	pace := &f.usual
+	if f.jam != nil {
+		pace = &f.jam.throughput
+	}
+	return !f.heard.IsZero() && f.open-f.unsaved > max(least, pace.passing(2*limits.longWait()))
+}
+
 func (f *remoteFlow) hear(q event.Queue, now time.Time, limits Limits) {
 	f.open = int(q.Open) + f.unsaved
 	f.read(now, reading{waiting: int(q.Waiting), passed: int(q.Passed)}, limits)

@@ -10,6 +10,7 @@
 package submit
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -137,6 +138,7 @@ type Entry struct {
 }
 
 // Add admits the entries in order, numbered from first. Each gets one reply in box, now or later.
+// It copies the payloads of the calls that it admits.
 func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused int) {
 	var refusals []Reply
 	s.mu.Lock()
@@ -159,6 +161,9 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 			refusals = append(refusals, Reply{Position: position, Failure: failure})
 			continue
 		}
+		if op.Kind == txn.Send {
+			op.Body = bytes.Clone(op.Body)
+		}
 		q.holding.add(op, t)
 		q.bytes += t.size
 	}
@@ -172,8 +177,7 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 	s.mu.Unlock()
 	if len(refusals) > 0 {
 		s.metrics.refusedByGateway.Add(float64(len(refusals)))
-		box.put(refusals...)
-		box.Signal()
+		box.putRefusals(refusals, now)
 	}
 	return len(refusals)
 }
@@ -266,7 +270,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.queue.window.busy = time.Duration(block.BusyUs) * time.Microsecond
 	s.queue.learnLead(first, last)
 	own := reading{waiting: s.waiting(now), passed: answered}
-	if s.isStrained() {
+	if s.isStrained() && block.Steps >= tellingSteps {
 		own.utmost = throughput{float64(block.Steps) / sourceSteps, s.queue.window.busy.Seconds()}
 	}
 	if err := s.admission.observe(block, own, now); err != nil {
@@ -296,15 +300,12 @@ func (s *Submitter) isStrained() bool { return s.queue.window.busy > s.cfg.Limit
 // waiting counts the operations that a ledger with room and time for them would have answered by now.
 func (s *Submitter) waiting(now time.Time) int {
 	waiting, saving := s.admission.ledger.open, s.cfg.Limits.saving()
-	// Fewer calls would not hasten blocks that are slow for another reason than their work.
-	if spacing := now.Sub(s.admission.ledger.heard); spacing > s.cfg.Limits.lateAfter() && !s.isStrained() {
-		saving = s.cfg.Limits.Finality + mempoolBlocks*min(spacing, stallWait)
-	}
 	if now.Sub(s.queue.heldSince) <= saving {
 		waiting -= len(s.queue.holding.ops)
 	}
 	for _, b := range s.session.open {
-		if now.Sub(b.signed) <= saving {
+		// Fewer calls would not hasten a ledger that is late for another reason than its work.
+		if now.Sub(b.signed) <= saving || !s.isStrained() {
 			waiting -= len(b.tickets)
 		}
 	}

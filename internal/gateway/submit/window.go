@@ -48,7 +48,7 @@ func (w *window) room(now aim, backlog bool) (room, passing int) {
 	// An overdue ledger may have paused, or be overloaded, which only its next blocks can show. Until then calls
 	// stay unsigned, so that they can still be refused.
 	if len(w.waiting) > 0 && now.signed.Sub(w.waiting[0].signed) > w.patience {
-		size, extra = min(size, overdueBlocks*w.lastTaken), min(extra, w.lastTaken/2)
+		size, extra = min(size, max(w.least, overdueBlocks*w.lastTaken)), min(extra, w.lastTaken/2)
 	}
 	// While there is a backlog the window opens gradually, until a quarter of the interval before the cut, so that a
 	// quiet call is not behind a whole block's flood. A ledger that is seldom idle does not keep to its plan.

@@ -30,7 +30,7 @@ func (decode Decoder) UnmarshalRead(_ context.Context, from io.Reader, message a
 // Bounded returns a decoder of binary protobuf that counts a message's fields first. Two bytes can encode
 // an item of a list that takes a hundred once decoded. Only the top level is counted, since that is where
 // Ferry's messages have their lists of structures.
-func Bounded(maxFields int, options proto.UnmarshalOptions) Decoder {
+func Bounded(maxFields int, decode Decoder) Decoder {
 	return func(encoded []byte, message proto.Message) error {
 		for rest, fields := encoded, 1; len(rest) > 0; fields++ {
 			_, _, length := protowire.ConsumeField(rest)
@@ -42,7 +42,7 @@ func Bounded(maxFields int, options proto.UnmarshalOptions) Decoder {
 				return fmt.Errorf("the message has over %d items", maxFields)
 			}
 		}
-		return options.Unmarshal(encoded, message)
+		return decode(encoded, message)
 	}
 }
 
@@ -50,7 +50,7 @@ func Bounded(maxFields int, options proto.UnmarshalOptions) Decoder {
 const MaxLedgerFields = 1 << 16
 
 // DecodeLedgerMessage decodes within that bound.
-var DecodeLedgerMessage = Bounded(MaxLedgerFields, proto.UnmarshalOptions{})
+var DecodeLedgerMessage = Bounded(MaxLedgerFields, proto.Unmarshal)
 
 // BinaryCodec is Connect's codec for binary protobuf, with another decoder.
 type BinaryCodec struct {
