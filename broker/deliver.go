@@ -280,7 +280,8 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 
 // takeAck prunes what the peer has (R13).
 func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
-	if ack.Segment <= r.acked.Segment {
+	// A peer states its load in the last of a block's segments, which may repeat the ack of an earlier delivery.
+	if r.landed = b.intake.landed; ack.Segment <= r.acked.Segment {
 		return
 	}
 	for _, freed := range b.releases {
@@ -292,7 +293,7 @@ func (b *Block) takeAck(r *peerRoutes, ack route.Cursor) {
 		b.store.Delete(b.keys.numbered(tagSegment, r.id, number))
 		b.store.Delete(b.keys.numbered(tagBody, r.id, number))
 	}
-	r.acked, r.ackedCalls, r.landed = ack, b.intake.ackedCalls, b.intake.landed
+	r.acked, r.ackedCalls = ack, b.intake.ackedCalls
 }
 
 // take puts a vetted message in its pair's inbox.

@@ -101,8 +101,12 @@ func (f *flight) land(acked *landing, blockMs uint64) {
 	}
 	if f.limit > 0 {
 		next := min(max(acked.load*f.targetMs(blockMs)/ageMs, acked.load/2), 2*acked.load)
+		// Only what the peer has left behind in a full block is a queue in front of receipts.
+		if !full || acked.load == f.load {
+			next = max(next, acked.load)
+		}
 		if !full {
-			next = max(next, acked.load) * route.FullBlock / max(1, acked.fill)
+			next = next * route.FullBlock / max(1, acked.fill)
 		}
 		used := min(f.limit, f.load)
 		f.limit = max(leastFlight, used-min(used, acked.load)+next)

@@ -34,8 +34,10 @@ type star struct {
 
 const starBlockCalls = 1000
 
-func newStar(t *testing.T, members, blockSteps, blockBytes int, delay uint64) star {
-	sink := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) { return nil, nil }}
+func newStar(t *testing.T, members, blockSteps, blockBytes int, delay uint64, resultBytes int) star {
+	sink := contract.Contract{Execute: func(contract.Context, contract.Call) ([]byte, error) {
+		return make([]byte, resultBytes), nil
+	}}
 	var specs []brokertest.Spec
 	for _, name := range "abcde"[:1+members] {
 		specs = append(specs, brokertest.Spec{Name: string(name), Services: map[string]contract.Contract{"app": sink}})
@@ -94,15 +96,18 @@ func TestR27ABacklogDrainsAtFullSpeedAndHoldsUpNoReceipt(t *testing.T) {
 	for name, c := range map[string]struct {
 		members, steps, bytes int
 		delay                 uint64
+		resultBytes           int
 	}{
-		"short of steps": {4, starBlockCalls, 32 << 20, 0},
-		"short of bytes": {4, 20 * starBlockCalls, starBlockCalls * size, 0},
-		"one source":     {1, starBlockCalls, 32 << 20, 1},
-		"far away":       {3, starBlockCalls, 32 << 20, 2},
+		"short of steps": {4, starBlockCalls, 32 << 20, 0, 0},
+		"short of bytes": {4, 20 * starBlockCalls, starBlockCalls * size, 0, 0},
+		"one source":     {1, starBlockCalls, 32 << 20, 1, 0},
+		"far away":       {3, starBlockCalls, 32 << 20, 2, 0},
+		// A block's receipts then fill several segments.
+		"large results": {1, starBlockCalls, 32 << 20, 1, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newStar(t, c.members, c.steps, c.bytes, c.delay)
+			s := newStar(t, c.members, c.steps, c.bytes, c.delay, c.resultBytes)
 			for range 20 {
 				s.tick(1, size, 1)
 			}
