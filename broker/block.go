@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
@@ -87,6 +88,8 @@ type Output struct {
 	// Due means that work is left, so the engine must make another block even with no transactions.
 	Due   bool
 	Stats Stats
+	// Timing is for operators, and may be nil.
+	Timing *ledgerv1.Timing
 }
 
 // Block is a block being made. It is for one goroutine.
@@ -107,6 +110,7 @@ type Block struct {
 	summonses []summons
 
 	stats     Stats
+	timing    *ledgerv1.Timing
 	rotation  *route.TrustRoot
 	adopted   *route.Key
 	resealing []*peerRoutes
@@ -280,6 +284,7 @@ func (b *Block) End() Output {
 		b.surveyLag(r)
 		b.seal(r, &out)
 		b.reportBacklog(r)
+		b.timeSealing(r)
 		if r.held.len() > 0 && !slices.Contains(b.agenda.holding, r) {
 			b.agenda.holding = append(b.agenda.holding, r)
 		}
@@ -320,7 +325,7 @@ func (b *Block) End() Output {
 		out.Statements = append(out.Statements, b.claim(route.FreezeTopic, freeze.Encode()))
 	}
 	b.stats.Backlog = b.agenda.backlog
-	out.Events, out.Stats = b.takeEvents(), b.stats
+	out.Events, out.Stats, out.Timing = b.takeEvents(), b.stats, b.timing
 	if len(out.Events.Outcomes) > 0 || len(out.Events.Verdicts) > 0 {
 		out.Events.Seed = slices.Clone(b.env.Proposal.Seed[:])
 	}
