@@ -85,8 +85,8 @@ func (b *Block) pace(r *peerRoutes) {
 	}
 }
 
-// targetMs is the age at which calls should be acked. It leaves the peer a block of them to go on with.
-func (f *flight) targetMs(blockMs uint64) uint64 { return f.tripMs + max(blockMs, f.tripMs/8) }
+// targetMs is the age at which calls should be acked. It leaves the peer half a block of them to go on with.
+func (f *flight) targetMs(blockMs uint64) uint64 { return f.tripMs + max(blockMs/2, f.tripMs/8) }
 
 // land puts more or less load in the place of what was acked: as many times more as the peer's block had room for, or
 // if that was full, as much as would be acked on target.
@@ -101,8 +101,12 @@ func (f *flight) land(acked *landing, blockMs uint64) {
 	}
 	if f.limit > 0 {
 		next := min(max(acked.load*f.targetMs(blockMs)/ageMs, acked.load/2), 2*acked.load)
+		// Only what the peer has left behind in a full block is a queue in front of receipts.
+		if !full || acked.load == f.load {
+			next = max(next, acked.load)
+		}
 		if !full {
-			next = max(next, acked.load) * route.FullBlock / max(1, acked.fill)
+			next = next * route.FullBlock / max(1, acked.fill)
 		}
 		used := min(f.limit, f.load)
 		f.limit = max(leastFlight, used-min(used, acked.load)+next)
