@@ -46,6 +46,8 @@ func (b *Block) makeChange(change registry.Change, field string) event.Result {
 		return b.askReseal(change.Reseal)
 	case change.Waive != nil:
 		err = b.waive(change.Waive)
+	case change.Settle != nil:
+		err = b.takeSettlement(change.Settle, field)
 	case change.VoidOrder != nil:
 		b.voidOrder(*change.VoidOrder, field)
 	case change.Rotate != nil:
@@ -154,6 +156,9 @@ func (b *Block) waive(w *registry.Waiver) error {
 	switch {
 	case b.waivePending(p, w.Index):
 	case w.Index <= p.done || w.Index > p.received:
+		if b.waiveLeg(b.pair(r, false, p.name), w.Index) {
+			break
+		}
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
 	default:

@@ -30,7 +30,12 @@ const (
 	codeOlderRules      = "older_rules"
 	codeTooManyTimers   = "too_many_timers"
 	codePeerClosed      = "peer_closed"
+
+	codeNoDeals  = "no_deals"
+	codeDisowned = "disowned"
 )
+
+var errNoDeals = errors.New(codeNoDeals)
 
 // sendError is what a handler hears when its call is refused.
 func sendError(refusal event.Result) error {
@@ -86,6 +91,8 @@ func freezeCode(contradiction error) string {
 // whyFrozen words a stored code. A record from before there were codes holds its own sentence.
 func whyFrozen(stored string) string {
 	switch stored {
+	case frozenForGood:
+		return "" // That is no fault, and has a field of its own.
 	case frozenForFork:
 		return route.ErrFork.Error()
 	case frozenForAck:

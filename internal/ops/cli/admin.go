@@ -64,6 +64,8 @@ func (a *app) adminCommand() *cobra.Command {
 		a.paceCommand(),
 		a.keyWindowCommand(),
 		a.rotateCommand(),
+		a.reseatCommand(),
+		a.settlementCommand(),
 		a.rekeyCommand(),
 		a.reencryptCommand(),
 		a.evidenceCommand(),

@@ -92,11 +92,18 @@ func writeTrace(w io.Writer, t inspect.Trace) {
 			}
 		case step.Name == "settled" && t.Call.SettledHeight > 0:
 			note = fmt.Sprintf("height %d, %s", t.Call.SettledHeight, t.Call.Settled.Format(time.RFC3339Nano))
+			if t.Call.Agreed {
+				note += ", by agreement"
+			}
 			if t.Call.Waived {
 				note += ", handler waived"
 			}
 		}
-		fmt.Fprintf(w, "  %s\t%s\ton %s\t%s\n", step.State, step.Name, step.Ledger, note)
+		after := ""
+		if !step.Time.IsZero() {
+			after = fmt.Sprintf("%+.3fs", step.Time.Sub(t.Call.Saved).Seconds())
+		}
+		fmt.Fprintf(w, "  %s\t%s\ton %s\t%s\t%s\n", step.State, step.Name, step.Ledger, after, note)
 	}
 	if t.WaitsFor != "" {
 		fmt.Fprintf(w, "\nwaits for: %s\nnext: %s\n", t.WaitsFor, t.Next)

@@ -81,6 +81,8 @@ type Outcome struct {
 	Reason      contract.Reason
 	// Waived means that the handler did not run.
 	Waived bool
+	// Agreed means that it rests on a settlement, and not on a verdict that the ledger has verified.
+	Agreed bool
 	// Timed says that the next three are set, as they are from rules version 2 on.
 	Timed      bool
 	CancelSent bool
@@ -89,6 +91,8 @@ type Outcome struct {
 	// Parent is what AppendParent wrote, if a handler made the call, or else what AppendToken did.
 	// See ConcealParents for its form in a proof.
 	Parent []byte
+	// Deal is set for a deal, whose Place is its first leg's. No other leg has an outcome.
+	Deal   *Deal
 	Result []byte
 }
 
@@ -98,6 +102,8 @@ const (
 	cancelSentFlag
 	timedFlag
 	parentFlag
+	dealFlag
+	agreedFlag
 )
 
 func flag(set bool, bit byte) byte {
@@ -112,13 +118,16 @@ func (o *Outcome) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		out = append(codec.AppendBytes(o.Append(out), o.Key), o.Digest[:]...)
 		flags := flag(o.Waived, waivedFlag) | flag(o.CancelSent, cancelSentFlag) | flag(o.Timed, timedFlag)
-		flags |= flag(len(o.Parent) > 0, parentFlag)
+		flags |= flag(len(o.Parent) > 0, parentFlag) | flag(o.Deal != nil, dealFlag) | flag(o.Agreed, agreedFlag)
 		out = append(codec.AppendUints(out, o.SavedHeight), byte(o.Reason), flags)
 		if o.Timed {
 			out = codec.AppendUints(out, uint64(o.AgeMs), uint64(o.TimeoutMs))
 		}
 		if len(o.Parent) > 0 {
 			out = codec.AppendBytes(out, o.Parent)
+		}
+		if o.Deal != nil {
+			out = o.Deal.Append(out)
 		}
 		return append(out, o.Result...)
 	})
@@ -129,7 +138,8 @@ func ReadOutcome(r *codec.Reader) Outcome {
 	o := Outcome{
 		Place: ReadPlace(r), Key: r.Text(), Digest: r.Hash(), SavedHeight: r.Uint(), Reason: contract.Reason(r.Byte()),
 	}
-	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag)
+	flags := r.UpTo(waivedFlag | cancelSentFlag | timedFlag | parentFlag | dealFlag | agreedFlag)
+	o.Agreed = flags&agreedFlag != 0
 	o.Waived, o.CancelSent, o.Timed = flags&waivedFlag != 0, flags&cancelSentFlag != 0,
 		flags&timedFlag != 0
 	if o.Timed {
@@ -140,6 +150,9 @@ func ReadOutcome(r *codec.Reader) Outcome {
 		if len(o.Parent) == 0 {
 			r.Fail()
 		}
+	}
+	if flags&dealFlag != 0 {
+		o.Deal = new(ReadDeal(r))
 	}
 	o.Result = r.Rest()
 	return o
@@ -156,11 +169,14 @@ type Verdict struct {
 	Payload, Result []byte
 	// WasPending marks the second verdict of a call whose first was Pending. These come in any order.
 	WasPending bool
+	// Deal is the deal's ID, in both verdicts of a leg that was not refused.
+	Deal []byte
 }
 
 const (
-	// wasPendingBit is added to a verdict's reason.
+	// These are added to a verdict's reason.
 	wasPendingBit = 0x80
+	legBit        = 0x40
 	// longMark follows the reason in both verdicts of a call that was deferred. It is no length, so a program of the
 	// fourth release fails there, where it would take either verdict for a rollback.
 	longMark = "\x80\x00"
@@ -169,9 +185,9 @@ const (
 // AppendTo adds the verdict to its section.
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
-		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit)
+		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit) | flag(v.Deal != nil, legBit)
 		if out = append(v.Append(out), reason); reason >= byte(contract.Pending) {
-			out = append(out, longMark...)
+			out = append(append(out, longMark...), v.Deal...)
 		}
 		return append(codec.AppendBytes(out, v.Payload), v.Result...)
 	})
@@ -183,7 +199,12 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	if reason >= byte(contract.Pending) {
 		r.Expect(longMark)
 	}
-	return Verdict{place, contract.Reason(reason &^ wasPendingBit), r.Bytes(), r.Rest(), reason&wasPendingBit != 0}
+	var deal []byte
+	if reason&legBit != 0 {
+		deal = r.Take(uint64(len(route.Hash{})))
+	}
+	bare := contract.Reason(reason &^ (wasPendingBit | legBit))
+	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal}
 }
 
 // Verdicts decodes a section.
