@@ -18,6 +18,7 @@ type events struct {
 	heights, indexes                        []uint64
 	positions                               []uint32
 	pairs, keys, verdicts, reasons, details []string
+	dealIDs                                 []string
 	payloads, results                       [][]byte
 	lates                                   []bool
 }
@@ -27,6 +28,7 @@ func (e *events) add(pair, key string, d *ferryv1.Decision) {
 	e.pairs, e.indexes, e.keys = append(e.pairs, pair), append(e.indexes, d.Index), append(e.keys, text(key))
 	e.verdicts, e.reasons = append(e.verdicts, connect.Word(d.Verdict)), append(e.reasons, connect.Word(d.Reason))
 	e.details, e.lates = append(e.details, detail(d.Verdict, d.Result)), append(e.lates, d.WasPending)
+	e.dealIDs = append(e.dealIDs, d.DealId)
 	e.payloads, e.results = append(e.payloads, d.Payload), append(e.results, d.Result)
 }
 
@@ -61,9 +63,10 @@ func (t *term) takeOutcomes(ctx context.Context, cursor *ferryv1.Cursor) error {
 
 func (t *term) take(ctx context.Context, stream string, e *events, next *ferryv1.Cursor) error {
 	const query = `SELECT ferry.take($1, ROW($2, $3, $4, $5, $6)::ferry.cursors,
-		$7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17)`
+		$7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18)`
 	_, err := t.own.Exec(ctx, query, t.id, t.Service, stream, next.Height, next.Position, next.Mark, e.heights,
-		e.positions, e.pairs, e.indexes, e.keys, e.verdicts, e.reasons, e.details, e.payloads, e.results, e.lates)
+		e.positions, e.pairs, e.indexes, e.keys, e.verdicts, e.reasons, e.details, e.payloads, e.results, e.lates,
+		e.dealIDs)
 	if err == nil {
 		slices.Sort(e.pairs)
 		t.wake(slices.Compact(e.pairs)...)

@@ -51,6 +51,22 @@ type row struct {
 	TimeoutMS int64
 	Long      bool
 	Horizon   uint64
+	// Total is the size of the page so far.
+	Total           int
+	LegDestinations []string
+	LegLanes        []int
+	LegBodies       [][]byte
+}
+
+func (r *row) call(pair *ferryv1.Pair) client.Call {
+	call := client.Call{From: pair.From, Key: r.Key, Timeout: time.Duration(r.TimeoutMS) * time.Millisecond}
+	for i, to := range r.LegDestinations {
+		call.Legs = append(call.Legs, client.Leg{To: to, Lane: uint8(r.LegLanes[i]), Payload: r.LegBodies[i]})
+	}
+	if call.Legs == nil {
+		call.To, call.Lane, call.Payload, call.Long = pair.To, uint8(pair.Lane), r.Body, r.Long
+	}
+	return call
 }
 
 // flight is a row on its way. A call has what Send returned.
@@ -157,11 +173,8 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 		for _, r := range rows {
 			f := flight{row: r}
 			if r.Verb == "call" {
-				f.pending, f.err = sender.Send(ctx, client.Call{
-					From: l.pair.From, To: l.pair.To, Lane: uint8(l.pair.Lane), Key: r.Key, Payload: r.Body,
-					Timeout: time.Duration(r.TimeoutMS) * time.Millisecond, Long: r.Long,
-				})
-				f.Body = nil
+				f.pending, f.err = sender.Send(ctx, r.call(l.pair))
+				f.Body, f.LegBodies = nil, nil
 			}
 			page = append(page, f)
 		}
@@ -181,17 +194,16 @@ func (l *line) read(ctx context.Context, most int) (fresh []row, _ error) {
 	result, _ := l.work.Query(ctx, "SELECT * FROM ferry.read($1, $2, $3, $4::text::pg_snapshot, $5)",
 		l.id, l.name, first, seen, most)
 	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
-	size := 0
 	l.mu.Lock()
 	for _, r := range rows {
-		if size += len(r.Body); !l.flying[r.Ordinal] {
+		if !l.flying[r.Ordinal] {
 			l.flying[r.Ordinal], fresh = true, append(fresh, r)
 		}
 	}
 	l.mu.Unlock()
-	// A page that was cut at 4 MiB is within one payload of that.
-	if len(rows) == most || size > 3<<20 {
-		l.tell(rows[len(rows)-1].Ordinal+1, "")
+	// A page that was cut at 4 MiB is within one row of that.
+	if n := len(rows); n == most || n > 0 && rows[n-1].Total > 3<<20 {
+		l.tell(rows[n-1].Ordinal+1, "")
 	}
 	return fresh, err
 }

@@ -79,7 +79,7 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 	// An offer that comes after its verdict reserves nothing.
 	b.exec("INSERT INTO ferry.copies VALUES ('late', 'another', '')")
 	b.exec(`CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
-		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', NULL, NULL, NULL)`)
+		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`)
 	b.is(accounts, "ann 300 0, bob 1000 0")
 }
 

@@ -106,7 +106,7 @@ func BenchmarkDatabaseAlone(t *testing.B) {
 	took := both(banks, func(b, other *bank) {
 		b.exec("ALTER TABLE ferry.calls DISABLE TRIGGER post_call, DISABLE TRIGGER check_call, " +
 			"ALTER source SET DEFAULT ''")
-		const call = "(ferry.new_incoming('a from b lane 0', 1, $1, false, NULL))"
+		const call = "(ferry.new_incoming('a from b lane 0', 1, $1, false, NULL, NULL))"
 		const hasty = ", set_config('synchronous_commit', 'off', true)"
 		b.flood(n, func(random *rand.Rand) error {
 			var key string

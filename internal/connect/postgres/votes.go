@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -59,14 +60,19 @@ func (t *term) catchUp(ctx context.Context) error {
 func (t *term) reserve(ctx context.Context, pair string, offers []*ferryv1.Offer) ([]client.Vote, error) {
 	n := len(offers)
 	indexes, payloads, longs, deadlines := make([]uint64, n), make([][]byte, n), make([]bool, n), make([]time.Time, n)
+	deals := make([]string, n)
 	for i, o := range offers {
+		if deal := connect.DealOf(o.Deal); deal != nil {
+			text, _ := json.Marshal(deal) // It has only strings.
+			deals[i] = string(text)
+		}
 		indexes[i], payloads[i], longs[i], deadlines[i] = o.Index, o.Payload, o.Long, time.UnixMilli(o.DeadlineUnixMs)
 	}
 	var answers []string
 	var results [][]byte
 	var failure *string
-	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, NULL, NULL, NULL)",
-		t.id, pair, indexes, payloads, longs, deadlines).Scan(&answers, &results, &failure)
+	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, NULL, NULL, NULL)",
+		t.id, pair, indexes, payloads, longs, deadlines, deals).Scan(&answers, &results, &failure)
 	if err == nil && failure != nil && len(answers) == 0 {
 		err = errors.New(*failure)
 	}
@@ -75,7 +81,7 @@ func (t *term) reserve(ctx context.Context, pair string, offers []*ferryv1.Offer
 	}
 	votes := make([]client.Vote, len(answers))
 	for i, answer := range answers {
-		votes[i] = client.Vote{Refuse: answer == "refuse", Defer: answer == "defer", Result: results[i]}
+		votes[i] = connect.VoteOn(offers[i], answer, results[i])
 	}
 	return votes, nil
 }

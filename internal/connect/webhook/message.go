@@ -22,21 +22,22 @@ type message struct {
 
 // data describes a call. Content is text if it is UTF-8, and otherwise base64.
 type data struct {
-	Call          string    `json:"call"`
-	From          string    `json:"from"`
-	To            string    `json:"to"`
-	Lane          uint32    `json:"lane"`
-	Index         uint64    `json:"index"`
-	Key           string    `json:"key,omitempty"`
-	Long          bool      `json:"long,omitempty"`
-	Deadline      time.Time `json:"deadline,omitzero"`
-	Verdict       string    `json:"verdict,omitempty"`
-	Reason        string    `json:"reason,omitempty"`
-	WasPending    bool      `json:"was_pending,omitempty"`
-	Payload       string    `json:"payload,omitempty"`
-	PayloadBase64 []byte    `json:"payload_base64,omitempty"`
-	Result        string    `json:"result,omitempty"`
-	ResultBase64  []byte    `json:"result_base64,omitempty"`
+	Call          string        `json:"call"`
+	From          string        `json:"from"`
+	To            string        `json:"to"`
+	Lane          uint32        `json:"lane"`
+	Index         uint64        `json:"index"`
+	Key           string        `json:"key,omitempty"`
+	Long          bool          `json:"long,omitempty"`
+	Deadline      time.Time     `json:"deadline,omitzero"`
+	Deal          *connect.Deal `json:"deal,omitempty"`
+	Verdict       string        `json:"verdict,omitempty"`
+	Reason        string        `json:"reason,omitempty"`
+	WasPending    bool          `json:"was_pending,omitempty"`
+	Payload       string        `json:"payload,omitempty"`
+	PayloadBase64 []byte        `json:"payload_base64,omitempty"`
+	Result        string        `json:"result,omitempty"`
+	ResultBase64  []byte        `json:"result_base64,omitempty"`
 }
 
 func render(content []byte) (text string, other []byte) {
@@ -66,13 +67,16 @@ func (d data) message(kind, name string, pair *ferryv1.Pair, happened time.Time)
 func offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
 	const lastMs = 253402300799_000
 	d := data{Index: o.Index, Long: o.Long, Deadline: time.UnixMilli(min(max(o.DeadlineUnixMs, 0), lastMs)).UTC()}
+	d.Deal = connect.DealOf(o.Deal)
 	d.Payload, d.PayloadBase64 = render(o.Payload)
 	return d.message("offer", connect.Incoming(pair), pair, time.Now())
 }
 
 func verdictMessage(v *ferryv1.Decision) message {
 	d := data{Index: v.Index, Verdict: connect.Word(v.Verdict), Reason: connect.Word(v.Reason)}
-	d.WasPending = v.WasPending
+	if d.WasPending = v.WasPending; v.DealId != "" {
+		d.Deal = &connect.Deal{ID: v.DealId}
+	}
 	d.Payload, d.PayloadBase64 = render(v.Payload)
 	d.Result, d.ResultBase64 = render(v.Result)
 	return d.message("verdict", connect.Incoming(v.Pair), v.Pair, time.Now())
@@ -80,12 +84,13 @@ func verdictMessage(v *ferryv1.Decision) message {
 
 func outcomeMessage(o *ferryv1.Outcome, happened time.Time) message {
 	d := data{Index: o.Index, Key: o.Key, Verdict: connect.Word(o.Verdict), Reason: connect.Word(o.Reason)}
+	d.Deal = connect.DealOf(o.Deal)
 	d.Result, d.ResultBase64 = render(o.Result)
 	return d.message("outcome", connect.Outgoing(o.Pair), o.Pair, happened)
 }
 
 // parseVote takes nothing for a yes but a yes, since a server may answer 200 to requests that it does not know.
-func parseVote(answer []byte) (client.Vote, error) {
+func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 	var said struct {
 		Vote         string  `json:"vote"`
 		Result       *string `json:"result"`
@@ -94,7 +99,7 @@ func parseVote(answer []byte) (client.Vote, error) {
 	if err := json.Unmarshal(answer, &said); err != nil {
 		return client.Vote{}, fmt.Errorf("the answer to an offer is no vote: %w", err)
 	}
-	vote := client.Vote{Refuse: said.Vote == "refuse", Defer: said.Vote == "defer", Result: said.ResultBase64}
+	vote := connect.VoteOn(offer, said.Vote, said.ResultBase64)
 	if said.Result != nil {
 		vote.Result = []byte(*said.Result)
 	}

@@ -71,7 +71,7 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, 
 		// The request goes on if the run becomes void. The call's verdict might otherwise overtake it.
 		answer, err := k.endpoint.post(k.ctx, offerMessage(run.Pair, offer))
 		if err == nil {
-			vote, err = parseVote(answer)
+			vote, err = parseVote(offer, answer)
 		}
 		return err
 	})

@@ -22,6 +22,8 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -40,6 +42,7 @@ type event struct {
 		Call, From, Key, Verdict, Reason, Payload, Result string
 		Lane, Index                                       uint64
 		Long                                              bool
+		Deal                                              connect.Deal
 		WasPending                                        bool   `json:"was_pending"`
 		PayloadBase64                                     []byte `json:"payload_base64"`
 		ResultBase64                                      []byte `json:"result_base64"`
@@ -64,8 +67,9 @@ type desk struct {
 	lanes map[uint64][]*event
 }
 
-func newDesk(t testing.TB) *desk {
-	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"desk", "worker"}))
+func newDesk(t testing.TB, more ...netfile.LedgerPlan) *desk {
+	n := testnet.Start(t,
+		append(more, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"desk", "worker"}))...)
 	d := &desk{Net: n, taken: map[string]bool{}, lanes: map[uint64][]*event{}}
 	d.secrets = filepath.Join(t.TempDir(), "secret")
 	// The desk knows only the second of the connector's secrets, whose file is as Windows would save it.
@@ -97,7 +101,7 @@ func (d *desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	d.mu.Unlock()
 	vote := map[string]any{"vote": "accept", "result": "cleared"}
 	switch {
-	case e.Data.Long:
+	case e.Data.Long && e.Data.Deal.ID == "":
 		vote["vote"] = "defer"
 	case e.Data.Payload == "guns":
 		vote = map[string]any{"vote": "refuse", "result": "banned"}

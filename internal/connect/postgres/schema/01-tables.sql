@@ -12,6 +12,8 @@ CREATE TABLE ferry.calls (
   lane integer NOT NULL DEFAULT 0,
   payload jsonb,
   bytes bytea,
+  -- A deal has these in place of its content. Its destination and lane are its first leg's.
+  legs jsonb,
   timeout interval NOT NULL DEFAULT '10 minutes',
   long boolean NOT NULL DEFAULT false,
   cancel boolean NOT NULL DEFAULT false,
@@ -38,6 +40,8 @@ CREATE TABLE ferry.incoming (
   bytes bytea,
   long boolean NOT NULL,
   deadline timestamptz,
+  -- A deal's leg has the deal's id, and the services of all its legs.
+  deal jsonb,
   vote text NOT NULL,
   result bytea,
   -- This says why the call is released.
@@ -100,6 +104,7 @@ CREATE TABLE ferry.inbox (
   result bytea,
   -- This marks the second verdict of a deferred call, and an outcome that came by a look-up.
   late boolean NOT NULL,
+  deal_id text,
   came_at timestamptz NOT NULL,
   PRIMARY KEY (pair, ordinal)
 ) WITH (vacuum_truncate = false);

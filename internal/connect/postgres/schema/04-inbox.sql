@@ -17,14 +17,15 @@ BEGIN
   INSERT INTO ferry.inbox
   SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
       - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
-    index, key, verdict, reason, detail, payload, result, late, now()
+    index, key, verdict, reason, detail, payload, result, late, deal_id, now()
   FROM unnest(events) e;
 END $$;
 
 -- Every copy gets every event, and the first to come stores it.
 CREATE FUNCTION ferry.take(
   copy text, next ferry.cursors, heights bigint[], positions bigint[], pairs text[], indexes bigint[], keys text[],
-  verdicts text[], reasons text[], details text[], payloads bytea[], results bytea[], lates boolean[]
+  verdicts text[], reasons text[], details text[], payloads bytea[], results bytea[], lates boolean[],
+  deal_ids text[]
 ) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored ferry.cursors;
@@ -34,9 +35,10 @@ BEGIN
   IF (next.height, next.position) > (stored.height, stored.position) THEN
     PERFORM ferry.enqueue(ARRAY(
       SELECT ROW(pair, n, index, nullif(key, ''), verdict, nullif(reason, ''), nullif(detail, ''), payload, result,
-        late, NULL)::ferry.inbox
-      FROM unnest(heights, positions, pairs, indexes, keys, verdicts, reasons, details, payloads, results, lates)
-        WITH ORDINALITY e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, n)
+        late, nullif(deal_id, ''), NULL)::ferry.inbox
+      FROM unnest(heights, positions, pairs, indexes, keys, verdicts, reasons, details, payloads, results, lates,
+        deal_ids) WITH ORDINALITY
+        e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, n)
       WHERE (e.height, e.position) >= (stored.height, stored.position)));
     UPDATE ferry.cursors SET height = next.height, position = next.position, mark = next.mark
     WHERE service = next.service AND stream = next.stream;
@@ -72,10 +74,11 @@ BEGIN
   RETURN true;
 END $$;
 
-CREATE FUNCTION ferry.new_incoming(pair text, index bigint, bytes bytea, long boolean, deadline timestamptz)
-RETURNS ferry.incoming LANGUAGE sql STABLE AS $$
+CREATE FUNCTION ferry.new_incoming(
+  pair text, index bigint, bytes bytea, long boolean, deadline timestamptz, deal jsonb
+) RETURNS ferry.incoming LANGUAGE sql STABLE AS $$
   SELECT ROW(pair || ' #' || index, split_part(pair, ' ', 3), split_part(pair, ' ', 1),
-    split_part(pair, ' ', 5)::integer, index, ferry.json(bytes), coalesce(bytes, ''), long, deadline,
+    split_part(pair, ' ', 5)::integer, index, ferry.json(bytes), coalesce(bytes, ''), long, deadline, deal,
     NULL, NULL, NULL, false, NULL)::ferry.incoming
 $$;
 
@@ -91,19 +94,23 @@ BEGIN
   IF NOT FOUND OR c.vote = 'refuse' THEN
     IF e.verdict = 'rolled_back' THEN
       RETURN true;
-    ELSIF e.late THEN
+    ELSIF e.late AND e.deal_id IS NULL THEN
       RAISE EXCEPTION 'call % was executed, but the connector has never seen its payload', e.index;
     END IF;
     -- The vote that counted was lost with the database's last transactions, or was not this database's.
-    c := ferry.new_incoming(e.pair, e.index, e.payload, e.verdict = 'pending', NULL);
+    c := ferry.new_incoming(e.pair, e.index, e.payload, e.verdict = 'pending' OR e.late, NULL,
+      CASE WHEN e.deal_id IS NOT NULL THEN jsonb_build_object('id', e.deal_id) END);
     v := reserve(c);
     IF coalesce(v.answer, 'refuse') = 'refuse' THEN
       RAISE EXCEPTION 'call % was %, but its reservation is lost, and reserve now refuses it: %',
         e.index, e.verdict, encode(v.result, 'escape');
     END IF;
+    -- If the lost vote deferred the call and this one does not, nobody else will complete it.
+    c.vote := v.answer;
+    c.result := v.result;
+    c.completion := nullif(v.answer, 'defer');
   END IF;
   IF e.verdict = 'pending' THEN
-    c.vote := 'defer';
     c.pending := true;
     INSERT INTO ferry.incoming SELECT c.*;
     PERFORM ferry.post_completion(c);

@@ -1,7 +1,7 @@
 -- This votes on a run's first calls, for a short while. A call keeps the vote that it first got, whichever copy asks
 -- and whether or not that vote has counted. Only the call's verdict ends its reservation.
 CREATE PROCEDURE ferry.vote_on(
-  copy text, line text, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[],
+  copy text, line text, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[], deals text[],
   INOUT answers text[], INOUT results bytea[], INOUT failure text
 ) LANGUAGE plpgsql AS $$
 DECLARE
@@ -20,7 +20,7 @@ BEGIN
     RETURN;
   END IF;
   FOR i IN 1 .. cardinality(indexes) LOOP
-    c := ferry.new_incoming(line, indexes[i], payloads[i], longs[i], deadlines[i]);
+    c := ferry.new_incoming(line, indexes[i], payloads[i], longs[i], deadlines[i], nullif(deals[i], '')::jsonb);
     locked := ferry.lock_call(c.id);
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line) INTO v.answer, v.result, decided
     FROM (SELECT) one LEFT JOIN ferry.incoming r ON r.id = c.id;

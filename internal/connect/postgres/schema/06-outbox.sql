@@ -16,7 +16,8 @@ END $$;
 -- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on.
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
 RETURNS TABLE (
-  ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint
+  ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint,
+  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[]
 ) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   service_name text := split_part(line, ' ', 1);
@@ -27,11 +28,16 @@ BEGIN
   RETURN QUERY
   SELECT o.ordinal, o.verb, coalesce(o.key, ''), coalesce(o.index, 0),
     coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
-    coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon
+    coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
+    o.total, l.destinations, l.lanes, l.bodies
   FROM (
     SELECT b.*, sum(b.size) OVER (ORDER BY b.ordinal ROWS UNBOUNDED PRECEDING) AS total FROM ferry.outbox b
     WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most
   ) o LEFT JOIN LATERAL (SELECT * FROM ferry.calls k WHERE k.source = service_name AND k.key = o.key LIMIT 1) c ON true
+  LEFT JOIN LATERAL (
+    SELECT array_agg(g.destination ORDER BY place), array_agg(g.lane ORDER BY place), array_agg(g.body ORDER BY place)
+    FROM ferry.legs(c.legs) g WHERE c.legs IS NOT NULL
+  ) l (destinations, lanes, bodies) ON true
   WHERE o.total <= 4 << 20 ORDER BY o.ordinal;
 END $$;
 
@@ -57,7 +63,7 @@ BEGIN
     END IF;
     IF verdicts[i] <> '' THEN
       ended := ended || ROW(line, i, nullif(indexes[i], 0), answered.key, verdicts[i], nullif(reasons[i], ''),
-        nullif(details[i], ''), NULL, results[i], true, NULL)::ferry.inbox;
+        nullif(details[i], ''), NULL, results[i], true, NULL, NULL)::ferry.inbox;
     END IF;
   END LOOP;
   IF ended IS NOT NULL THEN

@@ -1,0 +1,34 @@
+package connect
+
+import (
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+)
+
+// Deal is what an app learns of the deal that a call is a leg of.
+type Deal struct {
+	ID string `json:"id"`
+	// Legs are the services that take part.
+	Legs []string `json:"legs,omitempty"`
+}
+
+// DealOf returns nil for no deal.
+func DealOf(deal *ferryv1.Deal) *Deal {
+	if deal == nil {
+		return nil
+	}
+	shown := &Deal{ID: deal.Id}
+	for _, leg := range deal.Legs {
+		shown.Legs = append(shown.Legs, leg.Pair.GetTo())
+	}
+	return shown
+}
+
+// VoteOn turns an app's accept, refuse or defer into a vote. An app that accepts has reserved durably, and will obey
+// the verdict. That is all that a deal asks of a leg that prepares.
+func VoteOn(offer *ferryv1.Offer, answer string, result []byte) client.Vote {
+	return client.Vote{
+		Refuse: answer == "refuse", Defer: answer == "defer", Prepare: answer == "accept" && offer.Deal != nil,
+		Result: result,
+	}
+}

@@ -1,0 +1,30 @@
+package webhook_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+func TestAnAcceptedLegIsPreparedAndEndsWithItsDeal(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, testnet.Ledger("bank"))
+	d.start("hook")
+	port := d.Client("port")
+	status, err := port.Call(d.Ctx, client.Call{
+		From: "echo", Legs: []client.Leg{{To: "bank/echo"}, {To: "customs/desk", Payload: []byte("box")}},
+	})
+	d.Must(err)
+	d.hears(0, "offer 1 box", "verdict 1 pending box", "verdict 1 executed box")
+	offered, ended := d.lane(0)[0].Data.Deal, d.lane(0)[2].Data.Deal
+	if offered.ID != status.Deal.Id || ended.ID != offered.ID || fmt.Sprint(offered.Legs) != "[bank/echo customs/desk]" {
+		t.Errorf("the deal %s was offered as %v, and ended as %v", status.Deal.Id, offered, ended)
+	}
+
+	_, err = d.Client("customs").Call(d.Ctx,
+		client.Call{From: "desk", Key: "sale", Legs: []client.Leg{{To: "bank/echo", Lane: 1}, {To: "port/absent"}}})
+	d.Must(err)
+	d.hears(1, "outcome 1 sale rolled_back unknown_service")
+}
