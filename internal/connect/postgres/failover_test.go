@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"tidewater.example/ferry/internal/connect/postgres"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
@@ -77,4 +78,17 @@ func TestAnUpgradeOfTheSchemaKeepsItsRowsAndStopsOlderCopies(t *testing.T) {
 	if failure := p.Failure().Error(); !strings.Contains(failure, "a newer release") {
 		t.Error(failure)
 	}
+}
+
+func TestAVoteIsDurableBeforeItIsCast(t *testing.T) {
+	t.Parallel()
+	// This server leaves a commit that does not wait for the disk in memory for long.
+	b := open(testnet.Start(t, ledger("north"), ledger("south")), "south", "wal_writer_delay=10s", "autovacuum=off")
+	b.exec("INSERT INTO bank.accounts VALUES ('ann', 1000)")
+	p := b.connect()
+	b.send(payment(0, "ann", -700))("executed")
+	p.Kill()
+	b.server.Kill()
+	b.server.Start()
+	b.becomes("SELECT cents - held FROM bank.accounts", "300")
 }
