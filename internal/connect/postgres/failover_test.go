@@ -32,7 +32,8 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.use(behind)
 	b.is(accounts, "ann 1000 1, bob 1000 0")
 	b.exec("UPDATE bank.accounts SET cents = 500 WHERE name = 'bob'")
-	// The money for this comes only with a verdict that is replayed.
+	// The money for this comes only with a verdict that is replayed, and slowly.
+	b.prefix("commit", "PERFORM pg_sleep(0.5);")
 	ends := b.send(payment(2, "ann", -1019))
 	b.Must(p.Signal(syscall.SIGCONT))
 	ends("executed")

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
@@ -78,8 +80,12 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 
 	// An offer that comes after its verdict reserves nothing.
 	b.exec("INSERT INTO ferry.copies VALUES ('late', 'another', '')")
-	b.exec(`CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
+	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank")
+	b.Must(err)
+	defer late.Close(b.Ctx)
+	_, err = late.Exec(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
 		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`)
+	b.Must(err)
 	b.is(accounts, "ann 300 0, bob 1000 0")
 }
 
