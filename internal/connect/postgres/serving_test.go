@@ -80,12 +80,16 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 
 	// An offer that comes after its verdict reserves nothing.
 	b.exec("INSERT INTO ferry.copies VALUES ('late', 'another', '')")
-	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank")
+	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank,public")
 	b.Must(err)
 	defer late.Close(b.Ctx)
-	_, err = late.Exec(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
-		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`)
-	b.Must(err)
+	var votes []string
+	err = late.QueryRow(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
+		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`,
+	).Scan(&votes, nil, nil)
+	if b.Must(err); fmt.Sprint(votes) != "[refuse]" {
+		t.Errorf("the late offer got %v", votes)
+	}
 	b.is(accounts, "ann 300 0, bob 1000 0")
 }
 
