@@ -80,7 +80,7 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 
 	// An offer that comes after its verdict reserves nothing.
 	b.exec("INSERT INTO ferry.copies VALUES ('late', 'another', '')")
-	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank,public")
+	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank,ferry")
 	b.Must(err)
 	defer late.Close(b.Ctx)
 	var votes []string

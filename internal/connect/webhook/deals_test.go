@@ -19,7 +19,8 @@ func TestAnAcceptedLegIsPreparedAndEndsWithItsDeal(t *testing.T) {
 	d.Must(err)
 	d.hears(0, "offer 1 box", "verdict 1 pending box", "verdict 1 executed box")
 	offered, ended := d.lane(0)[0].Data.Deal, d.lane(0)[2].Data.Deal
-	if offered.ID != status.Deal.Id || ended.ID != offered.ID || fmt.Sprint(offered.Legs) != "[bank/echo customs/desk]" {
+	if offered.ID != status.Deal.Id || ended.ID != offered.ID ||
+		fmt.Sprint(offered.Legs) != "[bank/echo customs/desk]" {
 		t.Errorf("the deal %s was offered as %v, and ended as %v", status.Deal.Id, offered, ended)
 	}
 
