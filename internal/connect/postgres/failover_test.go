@@ -50,6 +50,30 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.becomes(accounts, "ann 0 0, bob 300 0")
 }
 
+func TestAFailoverToASynchronousStandbyCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	const each = 1000
+	banks := twoBanks(t, 40)
+	b := banks[1]
+	standby := b.server.Backup("--write-recovery-conf")
+	standby.Start()
+	b.exec("ALTER SYSTEM SET synchronous_standby_names = '*'")
+	b.exec("SELECT pg_reload_conf()")
+	b.becomes("SELECT sync_state FROM pg_stat_replication", "sync")
+	banks[0].connect()
+	b.connect("--database",
+		fmt.Sprintf("host=%s,%s user=ferry dbname=postgres target_session_attrs=read-write", standby.Dir, b.server.Dir))
+	both(banks, func(b, other *bank) {
+		b.exec("SELECT bank.pay(n::text, $1, (n % 50)::text, n % 2000 - 700, n % 8) FROM generate_series(1, $2) n",
+			other.name+"/bank", each)
+	})
+	b.becomes("SELECT sum(decided) > 0 OR EXISTS (TABLE ferry.incoming) FROM ferry.pairs", "true")
+	b.server.Kill()
+	b.use(standby)
+	b.is("SELECT pg_promote()", "true")
+	audit(banks, 2*each)
+}
+
 func TestRowsFromADumpOfAnOlderClusterAreSent(t *testing.T) {
 	b := south(t)
 	b.connect().Kill()

@@ -38,11 +38,12 @@ func New(t testing.TB, settings ...string) *Server {
 	return s
 }
 
-// Backup copies the server's data as it is now, for a server that is not yet started.
-func (s *Server) Backup() *Server {
+// Backup copies the server's data as it is now, for a server that is not yet started. The flags go to
+// pg_basebackup.
+func (s *Server) Backup(flags ...string) *Server {
 	copied := prepare(s.t, s.settings)
-	copied.run(filepath.Join(s.Programs, "pg_basebackup"), "-d", s.Database(),
-		"--checkpoint=fast", "--no-sync", "-D", "data")
+	copied.run(filepath.Join(s.Programs, "pg_basebackup"),
+		append(flags, "-d", s.Database(), "--checkpoint=fast", "--no-sync", "-D", "data")...)
 	return copied
 }
 
