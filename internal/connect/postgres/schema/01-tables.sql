@@ -2,16 +2,9 @@
 
 CREATE TABLE ferry.services (name text COLLATE "C" PRIMARY KEY);
 
--- The default source of a call is the database's only service.
-CREATE FUNCTION ferry.only_service() RETURNS text LANGUAGE plpgsql STABLE
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  RETURN (SELECT min(name) FROM ferry.services HAVING count(*) = 1);
-END $$;
-
 -- The app inserts a row for each call. The room that is left in each page takes the connector's two updates.
 CREATE TABLE ferry.calls (
-  source text COLLATE "C" NOT NULL DEFAULT ferry.only_service(),
+  source text COLLATE "C" NOT NULL,
   -- No sequence will do here, since a database that is put back gives its numbers again. The time keeps the index warm.
   key text COLLATE "C" NOT NULL
     DEFAULT to_hex((extract(epoch FROM now()) * 1000)::bigint) || '-' || replace(gen_random_uuid()::text, '-', ''),
@@ -19,6 +12,8 @@ CREATE TABLE ferry.calls (
   lane integer NOT NULL DEFAULT 0,
   payload jsonb,
   bytes bytea,
+  -- A deal has these in place of its content. Its destination and lane are its first leg's.
+  legs jsonb,
   timeout interval NOT NULL DEFAULT '10 minutes',
   long boolean NOT NULL DEFAULT false,
   cancel boolean NOT NULL DEFAULT false,
@@ -45,6 +40,8 @@ CREATE TABLE ferry.incoming (
   bytes bytea,
   long boolean NOT NULL,
   deadline timestamptz,
+  -- A deal's leg has the deal's id, and the services of all its legs.
+  deal jsonb,
   vote text NOT NULL,
   result bytea,
   -- This says why the call is released.
@@ -107,6 +104,7 @@ CREATE TABLE ferry.inbox (
   result bytea,
   -- This marks the second verdict of a deferred call, and an outcome that came by a look-up.
   late boolean NOT NULL,
+  deal_id text,
   came_at timestamptz NOT NULL,
   PRIMARY KEY (pair, ordinal)
 ) WITH (vacuum_truncate = false);
