@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -152,20 +151,21 @@ func TestG1AnOrderToSkipNeedsAsManyKeys(t *testing.T) {
 func TestG2ACallRecordsItsTokenOnItsOwnLedgerAlone(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.setToken("payroll", "*")
-	f.codes(f.resultsOf(f.callsUnder("payroll")), event.Saved)
+	f.codes(f.a.Do(f.calls(0, "ok")...), event.Saved)
+	f.codes(f.resultsOf(f.callsUnder("payroll", "payroll")), event.Saved, event.Saved)
 	pair := f.pair(f.a, 0).Pair
-	open, _ := f.a.View().LookupIndex(pair, 1)
+	open, _ := f.a.View().LookupIndex(pair, 2)
 	f.equal(open.Token, "payroll")
 	f.admin(f.a, registry.Change{RemoveToken: "payroll"})
 	f.codes(f.resultsOf(f.a.Sign("admin", f.calls(0, "ok")...)), event.Saved)
 	f.equal(bytes.Contains(slices.Concat(f.a.Pending(f.b)...), []byte("payroll")), false)
 	f.roundTrip()
-	outcomes := f.a.Outcomes()
-	f.equal([]string{event.TokenOf(outcomes[0].Parent), event.TokenOf(outcomes[1].Parent)},
-		[]string{"payroll", "key:admin"})
-	f.equal(event.ParentOf("a", outcomes[0].Parent) == nil, true)
-	proven, _ := event.ConcealParents(outcomes[0].AppendTo(nil), new(route.Seed), 0)
-	f.equal(bytes.Contains(proven, []byte("payroll")), false)
+	var tokens []string
+	for _, outcome := range f.a.Outcomes() {
+		tokens = append(tokens, f.a.Lookup("app", outcome.Key).Token)
+		f.equal(bytes.Contains(outcome.AppendTo(nil), []byte("payroll")), false) // That is what a proof holds.
+	}
+	f.equal(tokens, []string{"", "payroll", "payroll", "key:admin"})
 	f.logged(f.a, 2, "made[admin]")
 }
 

@@ -133,6 +133,7 @@ type Block struct {
 
 	// origin is what the calls of the operation being run record in the place of a parent.
 	origin []byte
+	tokens event.TokenList
 
 	lastService *service
 	handler     handlerContext
@@ -312,6 +313,7 @@ func (b *Block) End() Output {
 		b.store.Delete(agendaKey)
 	}
 
+	b.events.Notices = b.tokens.AppendTo(b.events.Notices)
 	b.hashEvents()
 	b.claimTree(route.OutcomesTopic, &b.outcomes, &out)
 	b.claimTree(route.VerdictsTopic, &b.verdicts, &out)

@@ -17,7 +17,7 @@ type callRecord struct {
 	cancelSent, long, leg bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64
-	// parent is as in event.Outcome.
+	// parent is as in event.Outcome, or else has a token: see splitOrigin.
 	parent []byte
 	// position is its place in its run, and followed means that it is not the last there.
 	position uint8

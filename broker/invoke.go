@@ -35,7 +35,7 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 	}
 	h := b.openAside(Run{Service: op.Service, Handler: "Invoke", Pair: b.ownPair(op.Service), Key: op.Key}, false)
-	token := event.TokenOf(b.origin)
+	token, _ := splitOrigin(b.origin)
 	h.asideParent = b.origin
 	if failed := h.run(func() error {
 		return service.handlers.Invoke(h, contract.Invocation{Key: op.Key, Token: token, Payload: h.lend(op.Body)})

@@ -3,6 +3,7 @@ package broker
 import (
 	"slices"
 
+	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -16,12 +17,25 @@ type grant struct {
 	origin []byte
 }
 
+// tokenMark starts no parent. An app's call has none, so its record has its token there, after this mark (G2).
+const tokenMark = 2
+
+func originOf(token string) []byte { return append([]byte{tokenMark}, token...) }
+
+// splitOrigin tells which of the two a record has.
+func splitOrigin(origin []byte) (token string, parent []byte) {
+	if len(origin) > 0 && origin[0] == tokenMark {
+		return codec.Text(origin[1:]), nil
+	}
+	return "", origin
+}
+
 type grants map[txn.TokenID][]grant
 
 func grantsOf(r *registry.Registry) grants {
 	all := grants{}
 	for i, token := range r.Tokens {
-		id, g := txn.TokenIDOf(token.Hash), grant{&r.Tokens[i], map[string]bool{}, event.AppendToken(nil, token.Name)}
+		id, g := txn.TokenIDOf(token.Hash), grant{&r.Tokens[i], map[string]bool{}, originOf(token.Name)}
 		for _, service := range token.Services {
 			g.services[service] = true
 		}
@@ -67,7 +81,7 @@ func (b *Block) checkAdmin(signer registry.Key, op *txn.Op) (refusal event.Resul
 	if op.Kind != txn.Admin && !b.settings.ActsAlone(signer) {
 		return refuse(event.Rejected, "an admin's key signs only changes while they need %d keys", b.settings.Need())
 	}
-	b.origin = event.AppendToken(nil, "key:"+b.settings.Holder(signer).Name)
+	b.origin = originOf("key:" + b.settings.Holder(signer).Name)
 	return refusal
 }
 

@@ -24,9 +24,11 @@ A third role, for routine changes, was left out. Nearly every change can move tr
 
 ## Where the token's name goes
 
-An outcome has no room for a new field, since a gateway of the fourth release serves under rules 5 and refuses an unknown flag. But a call has either
-a parent or a token, proofs already conceal the parent, and that gateway finds no parent in bytes that it cannot decode. So the name goes there, after a mark that
-no parent starts with. A proof also stops showing whether its call had a parent. The price is a hash and a copy for each outcome. If that older gateway is asked for a proof
-with the parent of an app's call, it reveals the name to the app, and the proof does not verify.
+An outcome is a leaf of a proof, so a name in it would reach whoever is shown the proof. The first design put the name where a handler's call has its parent, which proofs
+already conceal behind a salted hash. It needed no new format. But two hashes and a copy for each outcome took 1.9% of a node's CPU in the profile of `one-pair-replicated`, and 1.7% in
+`consortium-small`, which was nearly all of the 2% that this work was allowed.
+
+So an open call's record still has the name in that place, and the block that settles it has one notice, which lists the positions at which the name changes. Validators agree on it
+by the digest of the events, and no proof has it. Each reader of outcomes that shows tokens must now read the notices too.
 
 The log is in the state and not in notices, whose text validators do not agree on, and which only a scan of all history would find.

@@ -78,7 +78,7 @@ func (w *waiters) wake(block *ledgerv1.Block) error {
 	if len(w.byKey) == 0 {
 		return nil
 	}
-	for outcome, err := range event.Outcomes(block.Outcomes) {
+	for outcome, err := range event.OutcomesIn(block) {
 		if err != nil {
 			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
 		}

@@ -49,8 +49,14 @@ type block struct {
 	height   uint64
 	timeMs   int64
 	outcomes []byte
+	tokens   event.Tokens
 	// records maps each outcome's place to its encoding.
-	records func() map[event.Place][]byte
+	records func() map[event.Place]placed
+}
+
+type placed struct {
+	record   []byte
+	position uint64
 }
 
 // New returns a ledger's Calls.
@@ -70,7 +76,7 @@ func (c *Calls) block(history History, height uint64) (*block, error) {
 		return nil, err
 	}
 	b := &block{height: height, timeMs: record.GetTimeUnixMs(), outcomes: bytes.Clone(record.GetOutcomes())}
-	b.records = sync.OnceValue(b.index)
+	b.tokens, b.records = event.TokensIn(record.GetNotices()), sync.OnceValue(b.index)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if had, _ := c.blocks.ContainsOrAdd(height, b); !had {
@@ -82,11 +88,11 @@ func (c *Calls) block(history History, height uint64) (*block, error) {
 	return b, nil
 }
 
-func (b *block) index() map[event.Place][]byte {
-	records := map[event.Place][]byte{}
-	for section := codec.NewReader(b.outcomes); section.Len() > 0; {
-		record := section.Bytes()
-		r := codec.NewReader(record)
+func (b *block) index() map[event.Place]placed {
+	records := map[event.Place]placed{}
+	for section, position := codec.NewReader(b.outcomes), uint64(0); section.Len() > 0; position++ {
+		record := placed{section.Bytes(), position}
+		r := codec.NewReader(record.record)
 		outcome := event.ReadOutcome(&r)
 		records[outcome.Place] = record
 		for i := 1; outcome.Deal != nil && i < len(outcome.Deal.Legs); i++ {
@@ -117,9 +123,10 @@ func (c *Calls) Complete(
 		Peer: peer, Pair: route.Pair{From: from, To: to, Lane: uint8(status.GetPair().GetLane())},
 		Index: status.GetIndex(),
 	}
-	r := codec.NewReader(b.records()[place])
+	found := b.records()[place]
+	r := codec.NewReader(found.record)
 	outcome := event.ReadOutcome(&r)
-	if r.Done() != nil {
+	if outcome.Token = b.tokens.At(found.position); r.Done() != nil {
 		return nil, fmt.Errorf("block %d of %s lacks the outcome of call %d from %s to %s/%s", b.height, c.ledger,
 			place.Index, from, peer, to)
 	}
@@ -171,7 +178,7 @@ func (c *Calls) find(b *block, service, key string) (*ferryv1.CallStatus, error)
 	if !bytes.Contains(b.outcomes, []byte(key)) {
 		return nil, nil
 	}
-	for outcome, err := range event.Outcomes(b.outcomes) {
+	for outcome, err := range b.tokens.Outcomes(b.outcomes) {
 		if err != nil {
 			return nil, fmt.Errorf("outcomes of block %d of %s: %w", b.height, c.ledger, err)
 		}

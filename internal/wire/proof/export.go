@@ -67,7 +67,7 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 		}
 		seed := seedOf(block)
 		leaves, err := event.ConcealParents(block.GetOutcomes(), seed, 0)
-		if outcome.Parent != nil && event.TokenOf(outcome.Parent) == "" {
+		if outcome.Parent != nil {
 			proof.Parent = seed.SaltParent(outcome.Parent, uint64(position))
 		}
 		salt := seed.AppendOutcomeSalt
