@@ -55,14 +55,16 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		}
 	}
 
+	token, parent := splitOrigin(record.parent)
+	b.tokens.Add(uint64(b.stats.Applied), token)
 	outcome := event.Outcome{
 		Place: p.place(receipt.Index), Key: record.key, Digest: record.digest, SavedHeight: record.savedHeight,
-		Reason: receipt.Reason, Waived: waived, Parent: record.parent, Result: receipt.Body,
+		Reason: receipt.Reason, Waived: waived, Parent: parent, Result: receipt.Body,
 		Timed: true, CancelSent: record.cancelSent, AgeMs: max(0, b.nowMs-record.savedMs),
 		TimeoutMs: record.deadlineMs - record.savedMs, Deal: deal,
 	}
 	b.events.Outcomes = outcome.AppendTo(b.events.Outcomes)
-	b.settledChild = b.settledChild || record.parent != nil
+	b.settledChild = b.settledChild || parent != nil
 	b.produced += len(receipt.Body)
 	if record.long {
 		b.closeLong(p)

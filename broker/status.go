@@ -102,14 +102,15 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 }
 
 func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.CallStatus {
+	token, parent := splitOrigin(record.parent)
 	return &ferryv1.CallStatus{
 		Stage: ferryv1.Stage_STAGE_SAVED, Key: record.key, Pair: v.pairName(p), Index: index,
 		SavedHeight: record.savedHeight, SavedUnixMs: record.savedMs, DeadlineUnixMs: record.deadlineMs,
 		CancelSent:    record.cancelSent,
 		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
 		Result:        record.result,
-		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, record.parent),
-		Token: event.TokenOf(record.parent),
+		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, parent),
+		Token: token,
 	}
 }
 

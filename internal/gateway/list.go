@@ -80,7 +80,7 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 		return p.add(ctx, block)
 	}
 	for from := p.start.Height; from <= height && err == nil; {
-		from, err = g.oldBlocks(ctx, g.ledger.Follow, wanted, from, height, add)
+		from, err = g.oldBlocks(ctx, p.follow, wanted, from, height, add)
 	}
 	switch {
 	case err == nil, errors.Is(err, errPageEnds):
@@ -90,6 +90,17 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 			"ledger %s has not given the page's blocks within %v", g.name, g.pageWait)))
 	}
 	return nil, err
+}
+
+// follow also asks for the notices, which have the outcomes' tokens.
+func (p *page) follow(
+	ctx context.Context, req *ledgerv1.FollowRequest, visit func(*ledgerv1.FollowResponse) error,
+) error {
+	if !p.req.Incoming {
+		req = proto.CloneOf(req)
+		req.Sections = append(req.Sections, ledgerv1.Section_SECTION_NOTICES)
+	}
+	return p.ledger.Follow(ctx, req, visit)
 }
 
 func (p *page) checkRequest(t *grant) (failure *ferryv1.Failure) {
@@ -170,7 +181,7 @@ func (p *page) enter(ctx context.Context, block *ledgerv1.Block) (err error) {
 // endedIn yields the calls that ended in a block at the wanted end. A destination knows less of each.
 func (p *page) endedIn(block *ledgerv1.Block) iter.Seq2[event.Outcome, error] {
 	if !p.req.Incoming {
-		return event.Outcomes(block.Outcomes)
+		return event.OutcomesIn(block)
 	}
 	return func(yield func(event.Outcome, error) bool) {
 		for verdict, err := range event.Verdicts(block.Verdicts) {
@@ -201,6 +212,6 @@ func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
 	return &ferryv1.EndedCall{
 		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
 		Waived: ended.Waived,
-		Parent: event.ParentOf(p.name, ended.Parent), Token: event.TokenOf(ended.Parent),
+		Parent: event.ParentOf(p.name, ended.Parent), Token: ended.Token,
 	}
 }

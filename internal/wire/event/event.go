@@ -86,9 +86,10 @@ type Outcome struct {
 	CancelSent bool
 	// AgeMs is the time from saving to the outcome's block, and TimeoutMs that from saving to the deadline.
 	AgeMs, TimeoutMs int64
-	// Parent is what AppendParent wrote, if a handler made the call, or else what AppendToken did.
-	// See ConcealParents for its form in a proof.
+	// Parent is what AppendParent wrote, if a handler made the call. See ConcealParents for its form in a proof.
 	Parent []byte
+	// Token is not in the record. OutcomesIn sets it.
+	Token string
 	// Deal is set for a deal, whose Place is its first leg's. No other leg has an outcome.
 	Deal   *Deal
 	Result []byte
@@ -265,9 +266,11 @@ const (
 	KeyReplaced
 	// Backlog has a Queue and no Text. It needs rules 5.
 	Backlog
+	// TokensUsed is a TokenList. It needs rules 5.
+	TokensUsed
 )
 
-// Notice is an event that concerns no single call. All but Backlog are rare, and for operators.
+// Notice is an event that concerns no single call. All before Backlog are rare, and for operators.
 type Notice struct {
 	Kind  NoticeKind
 	Peer  string
@@ -284,10 +287,10 @@ type Queue struct {
 	Passed uint64
 }
 
-// HasRareNotice reports whether a section has more than backlogs.
+// HasRareNotice reports whether a section has any of those.
 func HasRareNotice(section []byte) bool {
 	for notice, err := range Notices(section) {
-		if err != nil || notice.Kind != Backlog {
+		if err != nil || notice.Kind < Backlog {
 			return true
 		}
 	}

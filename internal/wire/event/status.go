@@ -16,7 +16,7 @@ func (o *Outcome) Status(ledger string, height uint64, timeMs int64) *ferryv1.Ca
 		SavedHeight: o.SavedHeight, SavedUnixMs: savedMs, DeadlineUnixMs: savedMs + o.TimeoutMs,
 		CancelSent:    o.CancelSent,
 		SettledHeight: height, SettledUnixMs: timeMs, Waived: o.Waived, Parent: ParentOf(ledger, o.Parent),
-		Token:   TokenOf(o.Parent),
+		Token:   o.Token,
 		Verdict: ferryv1.Verdict_VERDICT_ROLLED_BACK, Reason: ferryv1.Reason(o.Reason), Result: o.Result,
 		Deal: o.Deal.Status(),
 	}
