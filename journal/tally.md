@@ -33,3 +33,13 @@ calls does once in 90,000. It is *slow* if late calls ended in three of the last
 The first version let a stalled pair hide both findings. In a browser, a worker that took 6 s then showed as five stalled lanes that changed with every reading, and never as a slow worker.
 
 A source keeps no list of its open pairs, and keeping one would cost every call. So a node looks through its pairs when it is asked, for at most a fiftieth of one core.
+
+## Cost
+
+Counting first gathered each block's calls by service and merged those, which took 3.0% of a node's CPU in a profile of `consortium-small`, where few calls share a pair. Counting each call straight into place took 1.1%.
+Builds with and without the counting, the blocks' timing and the [tokens' names](approvals.md) then ran side by side on one busy machine, three times on new seeds, for about 25 s of load each. The differences are near that method's noise.
+
+| Scenario | Microseconds of CPU a call, with | Without | Mean | Worst run |
+|---|---|---|---|---|
+| `one-pair-replicated` at half its rate | 86, 88, 87 | 86, 89, 85 | 0.4% more | 2.4% more |
+| `consortium-small` | 211, 208, 199 | 209, 207, 194 | 1.3% more | 2.6% more |

@@ -28,7 +28,7 @@ func leaveOlderRules(t *testing.T, released string) {
 	load.replace(n.Operator, wipe, "bank.node2")
 
 	t.Log("carrier is lifted")
-	load.replace(n.Operator, shutDown, "carrier.node0")
+	load.replace(n.Operator, shutDown, "carrier.node0", "carrier.gateway0")
 	n.raiseRules("carrier")
 
 	load.finishOpenCalls()

@@ -110,6 +110,9 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 		if err := a.checkLeftOut(all, request); err != nil {
 			return plan, 0, err
 		}
+		if err := a.checkGateways(ctx, request.Without); err != nil {
+			return plan, 0, err
+		}
 	}
 	// A node that lacks the versions would refuse the transaction.
 	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
@@ -164,7 +167,8 @@ func (a *Admin) AddContract(ctx context.Context, name string) error {
 // reportsWithout leaves out fewer nodes than it would take to halt the ledger.
 func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without []string) ([]Report, error) {
 	for _, name := range without {
-		if a.Ledger.Node(name) == nil {
+		isGateway := slices.ContainsFunc(a.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Name == name })
+		if a.Ledger.Node(name) == nil && !isGateway {
 			return nil, fmt.Errorf("ledger %s has no node %.80q", a.Ledger.Name, name)
 		}
 	}

@@ -41,7 +41,7 @@ func fill(advice string, names ...string) string {
 // noteOldGateways finds those that serve under rules which they do not know. They drop what they cannot read of a call.
 func (r *reading) noteOldGateways(answers []probed) {
 	for _, answer := range answers {
-		if answer.outdated && r.registry != nil && r.registry.InForce().Rules >= txn.LongRules {
+		if answer.gateway.Outdated && r.registry != nil && r.registry.InForce().Rules >= txn.LongRules {
 			r.Troubles = append(r.Troubles, Finding{
 				Kind: OutdatedGateway, Subject: answer.Name, From: r.Name,
 				Problem: "it runs the fourth release under rules 5, so it drops a call's `long` flag and `series` " +
@@ -64,10 +64,10 @@ func (v *visit) trustAdvice(source, destination string) string {
 
 // noteTroubles records what a process says of itself. Each node reports a route's trouble, which is recorded once.
 func (l *Ledger) noteTroubles(answer probed) {
-	if answer.expiry != "" {
+	if answer.gateway.Expiry != "" {
 		l.Troubles = append(l.Troubles, Finding{
 			Kind: ExpiringCertificate, Subject: answer.Name, From: l.Name,
-			Problem: fmt.Sprintf("browsers cannot call it after %.40q", answer.expiry),
+			Problem: fmt.Sprintf("browsers cannot call it after %.40q", answer.gateway.Expiry),
 			Next:    "renew the file of its --certificate, which needs no restart",
 		})
 	}
