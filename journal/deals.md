@@ -50,7 +50,40 @@ The API has `legs` beside an empty `to`, and not further legs beside the first. 
 
 A leg whose peers are strangers prepares at once, and votes when they have answered its greeting. Holding the pair for that would let one unreachable ledger stall another's calls.
 
+## What it costs
+
+These ran on one machine of 32 cores that other programs kept busy, so only the figures that blocks decide are firm.
+
+| | Target | Result |
+|---|---|---|
+| `deals`, cut to 16 s: the mean time of a deal of four legs, and of a call beside it | Twice at most | 1,946 and 822 ms, 1,900 and 805 ms, 1,973 and 846 ms. That is **2.3 to 2.4 times, a miss**. |
+| `million-pending`, cut to 16 s: the mean time of a call with none pending, and with a million, in turn | The same | 792 and 795 ms, 805 and 771 ms, 822 and 798 ms. The worst p99 was 1,465 and 1,415 ms. |
+| The CPU of a call in those runs | | 134 and 166 µs, 133 and 186 µs, 170 and 218 µs. |
+| The same after a minute, in one run of each, side by side | | 148 and 141 µs. The million took 0.8 GiB more memory, over twelve nodes. |
+| Instructions of `BenchmarkCall` on 256 pairs, counted by Cachegrind | 2% more at most | 133,646 on 31ec329, 134,867 under rules 5 before deals, and 135,341 after. |
+| `BenchmarkDeal`, once: the brokers' work for four legs, on all five ledgers | | 0.22 ms, which is about twenty calls'. |
+
+Six blocks are twice three, but a call's first wait is only half an interval, and each of a deal's rounds waits for its slowest ledger. Where finality is quick, a call's two hops fit one interval and a deal's five take three.
+The source could end a block sooner, on the locks. A lying leg could then have the others abort behind its back, so that was not done.
+
+The first guess at the CPU beside a million was slower look-ups. It is gone within a minute, and the nodes write half as much again meanwhile, so it is more likely the checkpoints of the burst that made them.
+
+Cachegrind hashes in software, which is three quarters of its count. Without hashes and signatures, all of rules 5 added about 6% to the broker's instructions, and deals about 1.5%. No build has rules 5 without long calls, so their own share is not known.
+
+## How it was tried
+
+| Trial | Deals | Split or stranded |
+|---|---|---|
+| `deals-storm`, once: a lying validator told 16,575 lies, one ledger was cut off for ten minutes, and others crashed, rotated and changed their clocks | 1,080,087, of which 886,418 committed, 173,087 expired and 20,582 were refused as asked | None |
+| 20,000 seeds of the simulation, a quarter of them with a ledger that invents words or runs on a backup | 534,641 | None |
+| 2,000 seeds of real brokers against a source or a leg that says anything | 100,000 | None |
+| Two Cosmos chains, a CometBFT ledger and a simulated one, through a cut of ten seconds | 1,413 | None |
+
+No whole ledger lied on real processes, and no worker served a leg under load. The first two trials ran before endings had half of a block.
+
 ## What went wrong
 
 - A member could retire with a leg still open, since the source had its outcome. Retiring now waits for a member's own legs, and for its last words to be acked.
 - A Cosmos module's `Caller.Send` dropped `Long` without a word. That showed when it was taught legs.
+- `Commit` shared the timers' quarter of a block, while `Prepare` could have the rest. So a full ledger's open legs grew without end. Two endings now take one turn.
+- Three of thirteen mutants of the broker passed its first tests. One took *commit* from any leg, which the random liar almost never said.
