@@ -41,6 +41,7 @@ The floor is the first block that has no word of the copy: one to two intervals 
 
 The price is that a copy whose gateway misses one block, with calls waiting, loses its pairs and must join again. It then counts as heard for four blocks, so a late gateway cannot move pairs with every block.
 And a call that takes over 200 ms now brings a sign in each block, which uses up the saved slots of a quiet ledger. Copies at one gateway pay neither price.
+In one run of 70 s with ten crews split over two gateways, every ledger's serving validator was restarted and later paused, and no copy was taken out.
 
 ## Wrong guesses
 

@@ -46,6 +46,8 @@ Standbys and crews counted blocks as their clock, which a burst of blocks on dem
 No call was refused or expired. A worker's call waits for four blocks, so with blocks of a second, one that misses a single block is past 4 s.
 
 A later build ran beside `31ec329` at a load average of about 300, where even calm calls took 10 s. With slow blocks it lost none of 23,800 calls, and `31ec329` had 3,024 refused, expired or stalled.
-With blocks of 200 ms it had 7,454, some of them before any pause, and `31ec329` had 47. That was not traced. The builds differ in much else, but moves for mere slowness are a suspect.
+With blocks of 200 ms it had 7,454, some of them before any pause, and `31ec329` had 47. The suspect was moves for mere slowness, and that was wrong.
+Three benches shared four cores, with no pause: this build, the same with moves turned off, and `31ec329`. No app moved at all, and they lost 12,538, 12,292 and 4,912 of 23,600 calls.
+Two thirds of the new build's losses were refusals by its own ledgers' admission, which began in the first seconds, while blocks took 0.3 s to attest. It also got 1.1 cores against 1.5. On eight cores none of the three lost a call.
 
 The bench's own `gateways:N` draws at random. In the first trial it took both gateways of the hub, and p99.9 was the length of the pause. No client can help that.
