@@ -48,6 +48,9 @@ The guess was that payloads would be the cost. But the profile is flat: nothing 
 So the floor of this design is about 120. A trace of one member's gateway shows the rest, for each block: about 30 reads of calls, 10 probes, and 5 batches with 4 checks that the ledger has them.
 Most of its writes were HTTP/2's window updates, yet removing a third of all writes gained only 6%.
 
+A later profile of `calm.toml` was as flat: system calls 17%, decoding 10%, the scheduler 10% and signing 5%. Gateways are by now a tenth of the CPU of `trade-small`, and reading inboxes is 1% of a node's,
+so the halving would gain 5% in all.
+
 These were not built:
 
 - One tick that ends every doze and tells every app that the gateway is alive. With fewer batches, the estimate is 30% less in all.

@@ -70,6 +70,28 @@ The payroll's one pair has a ceiling too: 3 MiB for each trip of 110 ms is 13,00
 The brief's three failures ran with a worker for every call, on a fifth of the ledgers and pairs with the same load for each, and 80 relays. None had a violation or a refusal. The hot pair caught up in 8.4 s, against a contract's 5.7.
 On a link of 2 Mbit/s, 75 results of 200 kB took 80 s and 75 votes. Before, none was executed.
 
+## On a machine that ran nothing else
+
+These are with rations, on 32 cores of an AMD EPYC. The machine waited 35 to 246 CPU seconds for its host in each run, and small benches ran beside `back-office`. None had a violation.
+
+| Scenario | Result |
+|---|---|
+| `back-office`, three seeds | No call refused, expired or stalled. The worst window's p99.9 was 4.8, 4.0 and 4.8 s. On a busy machine, a fourth seed also lost none, but took 8.1 s. |
+| `copies.toml`, three seeds | One copy served 972 to 980 calls a second, and four served 3,887 to 4,041. |
+| `hot-stall-comet`, at full size with a worker for every call | One call stalled, as planned, and its pair caught up in 5.9 s. Mean excess was 0.58 s, on 19 cores. |
+| `relay-loss-comet`, likewise | No call was refused or expired, and it caught up in 11.8 s. Mean excess was 1.2 s, and 2.7 s around the pause, on 24 cores. That was not traced. |
+| `trade-small` with the workers of `trade.toml` | p99.9 was 3.1, 3.7 and 3.5 s in three windows. In the last, the seed paused both gateways of one member, and 301 calls expired or stalled. Another seed, on a shared machine, gave 3.1, 3.1, 3.3 and 3.8 s. |
+| `hang.sh` with those workers | p99.9 was 3.1 s in calm, and 4.1 and 5.05 s around the pauses. |
+
+The backlogs ran beside a contract's, on a shared machine. Each executed at least 99.2% of the contract's calls.
+
+| Seconds to catch up, for a worker and a contract | |
+|---|---|
+| `worker-backlog` | 18.8 and 17.0; 24.0 and 20.7; 39.6 and 35.9, when the machine stalled and 2,436 of the worker's calls were refused |
+| `worker-partition` | 35.0 and 32.9; 47.0 and 44.5 |
+
+`partition-comet` ran with workers at a fifth of its size, and caught up in 42 s. It refused 319 of 1.7 million calls, in a run in which the shared machine held up blocks for 7 s.
+
 ## Lines
 
 These include crews and passes. The whole grew.

@@ -42,5 +42,6 @@ The ration begins when runs have used half of their time, and by then the backlo
 
 Rations do not help when the ledgers themselves are starved. With `back-office.toml` held to about 2.3 cores, 34,000 calls were executed without them and 62,000 with them, of 634,000, and none for a minute in either run.
 In the second, 87% of the calls that expired had done so on their route, before any worker could see them. Only [admission](stated-backlogs.md) can prevent that.
+It hears of a worker's queue only while the desk is busy, so it is also blind when the gateway's own reads are what is slow.
 
 A worker that needs over 0.75 s for 64 calls, and is short of CPU too, gets no ration. It should set no `MaxRun`.
