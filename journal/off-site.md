@@ -44,6 +44,31 @@ They must choose one block without talking.
 
 A checkpoint is due when the later blocks weigh half the state. So the bucket gets at most twice their weight again, and a restore reads at most one and a half times the state, plus one period of blocks.
 
+## What it costs
+
+`go test ./harness/sites -run Cost -cost 5s -burst 1000` runs four validators with 100 ms blocks, a simulated peer with 40 ms blocks, and MinIO, all on one AMD EPYC of 32 cores. Eight lanes each send 1,000 calls of 200 bytes, and wait for them. So the rate
+shows how long a round takes, and is no limit. These are the ranges of three runs. The last three columns are from a machine that ran nothing else, and the first from a busy one.
+
+| | A lone call, median | Calls a second | The nodes' CPU a call | Bytes put a call |
+|---|---|---|---|---|
+| No archive | 69 to 70 ms | 38,400 to 40,200 | 56 to 61 µs | 0 |
+| An archive | 69 to 70 ms | 38,600 to 40,000 | 69 to 74 µs | 927 to 973 |
+| Off-site blocks | 70, 71 and 99 ms | 33,700 to 35,400 | 77 to 81 µs | 1,723 to 1,774 |
+| Off-site blocks, with 30 ms added to each request | 149 to 150 ms | 25,800 to 26,200 | 79 to 83 µs | 1,749 to 1,826 |
+
+A call has two blocks at its source, so it waits for two uploads, and the peer's blocks round that up to 40 ms. The second row includes the spans, which an archive had before. How much of it is new was not measured.
+
+The first figures for a lone call were 147 ms with any archive. That was no cost of the copies: until its first span is whole, such a ledger makes a block in every slot, and so saves none.
+
+With 10.3 million calls behind it, every disk of that ledger was destroyed under load, twice in a row. `restore` took 2.6 and 2.5 s, with a state of 199 MB and all of the history checked, and a new call had ended 4.5 and 3.9 s after it began.
+That was one run, on the busy machine, with `-destructions 2 -burst 2500 -calls-before 10000000`. A bucket behind a slower link takes as long as those bytes do.
+
+## What went wrong
+
+- **The last call could not be proved from the bucket.** A block's attestation travels in the next block's copies, and an idle ledger makes none. A validator now writes it apart if no block follows within a second.
+- **`restore` took a backup that the bucket had gone past,** if no peer had seen the later blocks. It looked only at whole spans.
+- **MinIO keeps deleted objects for five minutes,** which at 35,000 calls a second was 12 GB.
+
 ## What remains
 
 - Four validators upload a block four times, and a hundred would upload it a hundred times.

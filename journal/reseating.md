@@ -28,6 +28,8 @@ The order does not name a block, since the admin's machine has no data. It names
 
 - **`ferry verify` followed rotations from the first set only,** and so refused every later proof. It now also starts from each later set in the network file.
 
+- **A new machine could not join afterwards.** Its fetched file has the first validators, and it follows rotations from there. `member fetch` now takes the present set from the operator.
+
 ## What remains
 
 A proof of an outcome in the unattested block before the order does not verify if the ledger had rotated earlier. No test has a block in that place on purpose, though the tests kill the nodes under load.

@@ -31,6 +31,16 @@ func (w *world) readsAlike(from string, listings map[string]string, verdict []st
 	w.Expect("calls port/echo --until 2999-01-01 --from "+from, 1, "not complete")
 }
 
+// backUpAll returns once a backup has an idle ledger's last block.
+func (w *world) backUpAll(dir string) {
+	w.Helper()
+	w.Until("the backup is level", func() bool {
+		var copied struct{ Height uint64 }
+		w.Decode(w.OK("backup", "port", dir, "--json"), &copied)
+		return copied.Height == w.height()
+	})
+}
+
 func TestABackupAndTheArchiveAreReadAndRestoredWithNoLedger(t *testing.T) {
 	t.Parallel()
 	archive, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
@@ -71,12 +81,7 @@ func TestABackupAndTheArchiveAreReadAndRestoredWithNoLedger(t *testing.T) {
 		_, _, inArchive := w.Try("proof", "port/echo", "last", "--from", "archive")
 		return inBackup == 0 && inArchive == 0
 	})
-	w.Start()
-	w.Until("the backup is level", func() bool {
-		var copied struct{ Height uint64 }
-		w.Decode(w.OK("backup", "port", backup, "--json"), &copied)
-		return copied.Height == w.height()
-	})
+	w.backUpAll(backup)
 	w.destroy(false)
 	w.readsAlike("archive", listings, verdict)
 	bucket.Down.Store(true)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 )
@@ -25,7 +27,7 @@ var (
 
 func TestOffSiteBlocksOutliveEveryDisk(t *testing.T) {
 	t.Parallel()
-	bucket := startMinIO(t)
+	bucket, _ := startMinIO(t)
 	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
 	out, in := w.flow("port", "bank", *burst), w.flow("bank", "port", *burst)
 	w.Until("the ledger has a past", func() bool { return out.count.Load()+in.count.Load() >= *callsBefore })
@@ -192,4 +194,54 @@ func TestNoCallIsSavedWhileTheArchiveIsDown(t *testing.T) {
 	w.Must(os.Rename(archive+".away", archive))
 	w.Eventually("call port/echo bank/echo --key held", "executed", "index 2")
 	w.Eventually("doctor", "Found 0 problems")
+}
+
+func TestABackupIsRefusedIfOnlyTheArchiveHasSeenALaterCall(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Stop("relay-0", "relay-1", "bank.node0")
+	// Bank has seen no block after this one, which the backup then passes.
+	seen, backup := w.height()+1, filepath.Join(t.TempDir(), "backup")
+	w.Until("the backup has all that bank has seen", func() bool {
+		var copied struct{ Height uint64 }
+		w.Decode(w.OK("backup", "port", backup, "--json"), &copied)
+		return copied.Height >= seen
+	})
+	w.Expect("call port/echo bank/echo --detach --key unseen", 0, "saved")
+	w.destroy(false)
+	w.Start("bank.node0")
+	w.Expect("restore port "+backup, 1, "the archive has a copy of block")
+	w.Expect("restore port", 0)
+	w.Start()
+	w.Eventually("trace unseen", "executed")
+}
+
+// A faulty node deletes the folder, in a bucket that keeps versions.
+func TestARestoreReadsWhatWasDeleted(t *testing.T) {
+	t.Parallel()
+	bucket, s3 := startMinIO(t)
+	if err := s3.EnableVersioning(t.Context(), "ferry"); err != nil {
+		t.Fatal(err)
+	}
+	w := start(t, func(port *netfile.LedgerPlan) {
+		port.Archive, port.ArchiveVersioned, port.OffSite = bucket, true, true
+	})
+	f := w.flow("port", "bank", 1)
+	w.Until("there is a checkpoint", func() bool {
+		return w.Metric("port.node1", "ferry_offsite_checkpoint_height") > 0
+	})
+	w.destroy(false)
+	deleted, all := 0, minio.ListObjectsOptions{Prefix: "archive/port.recovery", Recursive: true}
+	for object := range s3.ListObjectsIter(w.Ctx, "ferry", all) {
+		w.Must(errors.Join(object.Err, s3.RemoveObject(w.Ctx, "ferry", object.Key, minio.RemoveObjectOptions{})))
+		deleted++
+	}
+	if deleted == 0 {
+		t.Fatal("the folder was empty")
+	}
+	w.Expect("restore port", 0, "Restored port")
+	w.Start()
+	f.moves(1)
+	f.check()
 }

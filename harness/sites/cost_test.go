@@ -47,7 +47,8 @@ func TestWhatOffSiteBlocksCost(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var put atomic.Int64
-			bucket := farBucket(t, startMinIO(t), c.delay, &put)
+			near, _ := startMinIO(t)
+			bucket := farBucket(t, near, c.delay, &put)
 			w := start(t, func(port *netfile.LedgerPlan) {
 				if port.OffSite = c.offSite; c.archive {
 					port.Archive = bucket

@@ -59,8 +59,8 @@ func books() contract.Contract {
 	}
 }
 
-// startMinIO runs a server with one bucket until the test ends, and returns the bucket's URL.
-func startMinIO(t *testing.T) string {
+// startMinIO runs a server with one bucket until the test ends, and returns the bucket's URL and a client.
+func startMinIO(t *testing.T) (string, *minio.Client) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
 	}
@@ -86,7 +86,7 @@ func startMinIO(t *testing.T) string {
 			t.Fatal("MinIO has not started")
 		}
 	}
-	return "http://" + address + "/ferry/archive"
+	return "http://" + address + "/ferry/archive", s3
 }
 
 // world is port on four validators and a simulated bank, each with the service books.

@@ -3,6 +3,7 @@ package offsite
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -17,6 +18,9 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/route"
 )
+
+// ErrEmpty means that no validator has written to a site.
+var ErrEmpty = errors.New("it has no checkpoint and no copy of a block")
 
 // Reader finds the history that a site's latest generation has kept. It is for one goroutine, and one job.
 type Reader struct {
@@ -40,7 +44,7 @@ func Read(ctx context.Context, site Site, verifiers *route.Verifiers, roots []ro
 	if err != nil {
 		return nil, err
 	} else if len(listed) == 0 {
-		return nil, fmt.Errorf("it has no checkpoint and no copy of a block of ledger %s", site.Ledger)
+		return nil, fmt.Errorf("%w of ledger %s", ErrEmpty, site.Ledger)
 	}
 	named := map[generation.Generation]bool{}
 	for _, o := range listed {
@@ -84,10 +88,7 @@ func (r *Reader) hasBegun(f folder) (bool, error) {
 		} else if err != nil {
 			return false, err
 		}
-		signers = append(signers, c.validator)
-		if slices.ContainsFunc(r.roots, func(root route.TrustRoot) bool {
-			return vouched(root, signers) || attests(r.verifiers, root, c.record.GetAttestation(), c.record)
-		}) {
+		if signers = append(signers, c.validator); r.isProved(c, signers) {
 			return true, nil
 		}
 	}

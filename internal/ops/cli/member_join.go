@@ -92,7 +92,8 @@ unless you trust that one to name the rest. To edit your terms or services first
 }
 
 func (a *app) memberFetchCommand() *cobra.Command {
-	return &cobra.Command{
+	var reseated []string
+	cmd := &cobra.Command{
 		Use:   "fetch HOST:PORT FINGERPRINT",
 		Short: "Write the network file on a new machine of yours",
 		Long: `Write the network file on a new machine, from a node of your own ledger.
@@ -110,7 +111,7 @@ The fingerprint is the network's, from your "ferry member list".`,
 			if err == nil {
 				err = directory.Keep(path, network, roll.Records())
 			} else if errors.Is(err, fs.ErrNotExist) {
-				err = createFetched(cmd, path, roll)
+				err = createFetched(cmd, path, roll, reseated)
 			}
 			if err != nil {
 				return err
@@ -121,6 +122,9 @@ The fingerprint is the network's, from your "ferry member list".`,
 			})
 		},
 	}
+	cmd.Flags().StringSliceVar(&reseated, "validators", nil,
+		"the `keys` of your ledger's present validators, if it was ever reseated")
+	return cmd
 }
 
 // checkedRoll takes the stable fingerprint only if earlier records will do. They will not for a member's own machine,
@@ -139,7 +143,7 @@ func checkedRoll(ctx context.Context, address, fingerprint string, earlierWillDo
 }
 
 // createFetched needs only the machine's own member to be sound, since its processes ask their ledger whom to trust.
-func createFetched(cmd *cobra.Command, path string, roll *directory.Roll) error {
+func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseated []string) error {
 	network, unfit := networkOf(roll, roll.Ledger)
 	if network.Ledger(roll.Ledger) == nil {
 		return hint.Next(errors.Join(append(unfit, fmt.Errorf("%.64q has no sound record of itself", roll.Ledger))...),
@@ -149,9 +153,17 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll) error 
 		fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot verify the proofs of %v\n", reason)
 	}
 	l := network.Ledger(roll.Ledger)
+	if len(reseated) > 0 { // No attested rotation leads to them from the first validators.
+		keys, err := parseKeys(reseated)
+		if err != nil {
+			return err
+		}
+		l.Rotations = append(l.Rotations, netfile.Rotation{Edition: network.NextEdition(), Validators: keys})
+	}
 	archive, err := directory.AskArchive(cmd.Context(), directory.Of(network, l), nil)
 	if err != nil {
-		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same `archive`")
+		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same "+
+			"`archive`; if the ledger was ever reseated, add its present --validators")
 	}
 	l.Archive, l.ArchiveVersioned = archive.Place, archive.Versioned
 	_, err = create(path, network, roll)

@@ -43,7 +43,7 @@ This begins a generation, which must be the same on every machine.`,
 			if err != nil {
 				return err
 			}
-			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done) })
+			return Print(cmd, done, func(w io.Writer) { printRestored(w, ledger, done, source.Order) })
 		}),
 	}
 	generationFlag(cmd, &named)
@@ -57,7 +57,7 @@ This begins a generation, which must be the same on every machine.`,
 	return cmd
 }
 
-func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) {
+func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, order *process.Reseating) {
 	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
 	fmt.Fprintf(w, "The ledger goes on in generation %s.\n", done.Generation)
 	if done.Doubt != "" {
@@ -69,13 +69,17 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored) 
 	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
-	share, needed := "Over half", len(ledger.Nodes)/2+1
-	if len(ledger.Nodes) <= 4 {
-		share, needed = "Over a third", len(ledger.Nodes)/3+1
+	nodes, which := len(ledger.Nodes), "nodes"
+	if order != nil {
+		nodes, which = len(order.Validators), "new validators"
+	}
+	share, needed := "Over half", nodes/2+1
+	if nodes <= 4 {
+		share, needed = "Over a third", nodes/3+1
 	}
 	if len(done.Here) < needed {
-		fmt.Fprintf(w, "%s of the nodes need this data. Until then, run this with that --generation on the machines "+
-			"of %s.\n", share, strings.Join(done.Elsewhere, ", "))
+		fmt.Fprintf(w, "%s of the %s need this data. Until then, run this with that --generation on the machines "+
+			"of %s.\n", share, which, strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")
 }

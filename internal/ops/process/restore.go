@@ -110,6 +110,11 @@ func Restore(
 	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, source.Order != nil, done), remembered); err != nil {
 		return nil, err
 	}
+	if !end.archived {
+		if err := checkNoneCopied(ctx, local[0], end.Place, named, done); err != nil {
+			return nil, err
+		}
+	}
 	if end.doubt != nil {
 		if done.Doubt = end.doubt.Error(); !source.AcceptLoss {
 			return nil, hint.Next(fmt.Errorf("the archive ends at block %d, but %w", tip.Height, end.doubt),
@@ -152,17 +157,18 @@ func Restore(
 // staged is a source of which a node has a copy in its incomingDir.
 type staged struct {
 	comet.End
-	// doubt is as rebuild gives it.
-	doubt   error
-	release func()
+	// archived says that it was rebuilt from the archive, and doubt is as rebuild gives it.
+	archived bool
+	doubt    error
+	release  func()
 }
 
 func readSource(
 	ctx context.Context, reader *process, local []*process, source Source, named Generation,
 ) (s staged, err error) {
-	if archived, err := isArchive(reader, source.From); err != nil {
+	if s.archived, err = isArchive(reader, source.From); err != nil {
 		return s, err
-	} else if !archived {
+	} else if !s.archived {
 		s.End, s.release, err = readCopy(reader, source.From)
 		return s, hint.Next(err, "name the data directory of one of its nodes, such as %s, with that node stopped",
 			reader.Layout.NodeData(reader.Ledger.Nodes[0].Name))
