@@ -26,7 +26,7 @@ The order does not name a block, since the admin's machine has no data. It names
 - **The readers went back to the lost set.** A node named the validators as of its last attested block, and a quorum of a set may name its successor. So two survivors, which were the whole new set, told every reader that the old set was in office. A node whose last block is a reseating now names the new one.
 - **A cold start cannot guard this recovery.** The new set takes no attestation of the old one as proof of a later block, and the extra block moves every route's head on by one. So `restore --order` itself insists that every member answers.
 
-- **`ferry verify` followed rotations from the first set only,** and so refused every later proof. It now also starts from each later set in the network file.
+- **`ferry verify` followed rotations from the first set only,** and so refused every later proof. It now also starts from each set that the network file marks as reseated. At first it started from any later set, and so passed a proof that was stripped of its rotations.
 
 - **A new machine could not join afterwards.** Its fetched file has the first validators, and it follows rotations from there. `member fetch` now takes the present set from the operator.
 

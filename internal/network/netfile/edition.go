@@ -28,6 +28,8 @@ type Former struct {
 type Rotation struct {
 	Edition    int                  `toml:"edition"`
 	Validators []identity.PublicKey `toml:"validators"`
+	// Reseated says that no attested rotation leads to them, so that this entry alone vouches for them.
+	Reseated bool `toml:"reseated,omitempty"`
 }
 
 // NextEdition is the number for a change: one more than any in the file.

@@ -65,7 +65,10 @@ add this admin's signature to the order in FILE. Either way the network file get
 		if roots := l.Roots(); roots[len(roots)-1].Equal(root) {
 			return nil
 		}
-		return s.noteRotation(l.Name, order.Validators)
+		written := s.draft.Ledger(l.Name)
+		written.Rotations = append(written.Rotations,
+			netfile.Rotation{Edition: s.draft.NextEdition(), Validators: order.Validators, Reseated: true})
+		return s.save()
 	})
 }
 

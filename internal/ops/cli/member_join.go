@@ -158,7 +158,7 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 		if err != nil {
 			return err
 		}
-		l.Rotations = append(l.Rotations, netfile.Rotation{Edition: network.NextEdition(), Validators: keys})
+		l.Rotations = []netfile.Rotation{{Edition: network.NextEdition(), Validators: keys, Reseated: true}}
 	}
 	archive, err := directory.AskArchive(cmd.Context(), directory.Of(network, l), nil)
 	if err != nil {

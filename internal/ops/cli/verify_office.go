@@ -24,8 +24,10 @@ type validators struct {
 	ledger  *netfile.Ledger
 	// roots are the network file's, oldest first, or else the one that the user has named with flag.
 	roots []route.TrustRoot
-	flag  string
-	named bool
+	// reseated are those of them that the file marks so.
+	reseated []route.TrustRoot
+	flag     string
+	named    bool
 }
 
 // validatorsOf reads the flags "validators" and "root", with a prefix.
@@ -49,6 +51,9 @@ func validatorsOf(cmd *cobra.Command, prefix string, network *netfile.Network, l
 	known.roots = append(known.roots, l.GenesisRoot())
 	for _, rotation := range l.Rotations {
 		known.roots = append(known.roots, network.TrustRoot(l, rotation.Validators))
+		if rotation.Reseated {
+			known.reseated = append(known.reseated, known.roots[len(known.roots)-1])
+		}
 	}
 	return known, nil
 }

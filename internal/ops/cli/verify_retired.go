@@ -33,8 +33,8 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	first := known.trusting(known.roots[0])
 	block, err := check(a.verifiers(), first)
 	// No attested rotation leads to validators who were reseated, so only the network file vouches for those.
-	for i := 1; err != nil && i < len(known.roots); i++ {
-		if later, errLater := check(a.verifiers(), known.trusting(known.roots[i])); errLater == nil {
+	for i := 0; err != nil && i < len(known.reseated); i++ {
+		if later, errLater := check(a.verifiers(), known.trusting(known.reseated[i])); errLater == nil {
 			block, err = later, nil
 		}
 	}
