@@ -44,6 +44,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
 - [rations](rations.md): why a worker that is behind gets only a second's work at a time.
 - [approvals](approvals.md): the ledger collects approvals, and a call's token goes where its parent would.
+- [settlements](settlements.md): closing the routes with a ledger that is gone, and what that does to deals.
 
 ## Ledgers
 
@@ -94,6 +95,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
 
 ## Relays and links
 
@@ -139,6 +141,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [withheld-archive](withheld-archive.md): a new node learns where the archive is from its siblings, and strangers do not.
 - [manual](manual.md): the manual's words, and what it leaves out.
 - [endorsements](endorsements.md): admitting newcomers on other members' word, and fingerprints that last.
+- [tally](tally.md): each node counts its calls in memory, and a block's record carries unproved times.
 
 ## Testing and measuring
 

@@ -2,10 +2,12 @@ package cli_test
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -17,10 +19,13 @@ func TestDoctorFindsADeadWorkerWhoseCallsAllExpire(t *testing.T) {
 	var calling sync.WaitGroup
 	defer calling.Wait()
 	defer stop()
+	n := &testnet.Net{Operator: o, Network: o.Network(), Ctx: ctx}
+	link := n.Link("port", n.Token("port"))
 	calling.Go(func() {
-		for wake.Sleep(ctx, 200*time.Millisecond) {
+		for key := 0; wake.Sleep(ctx, 200*time.Millisecond); key++ {
+			call := &ferryv1.Call{From: "echo", To: "customs/clerk", Key: strconv.Itoa(key), TimeoutMs: 4000}
 			// The wait below fails if no call is saved.
-			_ = o.Command(ctx, "call", "port/echo", "customs/clerk", "--timeout", "4s", "--detach").Run()
+			calling.Go(func() { _, _ = link.Call(ctx, &ferryv1.CallRequest{Call: call}) })
 		}
 	})
 	o.Eventually("calls port/echo", "expired")
