@@ -95,6 +95,28 @@ func BenchmarkBothWays(t *testing.B) {
 	t.ReportMetric(float64(cpu.Microseconds())/float64(2*n), "connector-us/call")
 }
 
+// BenchmarkBacklog is BenchmarkBothWays for rows that are all there when the connectors start, so that the app's own
+// inserts take no part.
+func BenchmarkBacklog(t *testing.B) {
+	banks := twoBanks(t, *blockMS, server...)
+	n := 0
+	for t.Loop() {
+		n++
+	}
+	for _, b := range banks {
+		b.connect().Kill()
+	}
+	both(banks, func(b, other *bank) {
+		b.flood(n / *perCommit, func(random *rand.Rand) error { return b.payFrom(random, other.name) })
+	})
+	took := both(banks, func(b, _ *bank) {
+		b.start("copy0")
+		b.becomes("SELECT sum(applied)::bigint FROM ferry.pairs", fmt.Sprint(2*n))
+	})
+	t.ReportMetric(float64(n)/took.Seconds(), "calls/s/way")
+	audit(banks, 2*n)
+}
+
 // BenchmarkDatabaseAlone runs only the app's own statements of BenchmarkBothWays, with no connector and no ledger: it
 // pays, reserves, commits and settles, each in a transaction. The first two wait for the disk, as they must.
 func BenchmarkDatabaseAlone(t *testing.B) {
