@@ -15,21 +15,26 @@ func insert(key string) string {
 
 const order = "SELECT key FROM ferry.calls WHERE outcome = 'executed' ORDER BY index"
 
+func (b *bank) listen() *pgx.Conn {
+	listener, err := pgx.Connect(b.Ctx, b.server.Database())
+	b.Must(err)
+	b.Cleanup(func() { _ = listener.Close(b.Ctx) })
+	_, err = listener.Exec(b.Ctx, "LISTEN ferry_outcomes")
+	b.Must(err)
+	return listener
+}
+
 func TestARowBecomesACallAndItsOutcomeIsAnnounced(t *testing.T) {
 	b := south(t)
 	b.connect()
-	listener, err := pgx.Connect(b.Ctx, b.server.Database())
-	b.Must(err)
-	defer listener.Close(b.Ctx)
-	_, err = listener.Exec(b.Ctx, "LISTEN ferry_outcomes")
-	b.Must(err)
+	listener := b.listen()
 	// An app needs no rights but these.
 	b.exec(`CREATE ROLE app; GRANT USAGE ON SCHEMA ferry TO app; GRANT INSERT, SELECT ON ferry.calls TO app`)
 	b.Must(b.begin(`SET LOCAL ROLE app; INSERT INTO ferry.calls (key, destination, payload, bytes) VALUES
 		('json', 'north/echo', '{"n": 12345678901234567890.10}', NULL), ('zero', 'north/echo', NULL, '\x00ff'),
 		('escape', 'north/echo', NULL, convert_to('"\u0000"', 'UTF8')), ('nobody', 'north/absent', NULL, NULL)`,
 	).Commit(b.Ctx))
-	_, err = b.db.Exec(b.Ctx, "SET LOCAL ROLE app; SELECT ferry.complete('', ferry.accept())")
+	_, err := b.db.Exec(b.Ctx, "SET LOCAL ROLE app; SELECT ferry.complete('', ferry.accept())")
 	if !hasCode(err, "42501") {
 		t.Errorf("completing a call with no right to gave %v", err)
 	}
@@ -126,6 +131,18 @@ func TestAFailingTriggerHoldsUpOnlyItsOwnPair(t *testing.T) {
 	b.exec("ALTER TABLE bank.accounts DROP CONSTRAINT audit")
 	b.becomes(accounts, "ann 999 0, bob 680 0")
 	b.Eventually("doctor", "Found 0 problems")
+}
+
+func TestAnOutcomeIsAnnouncedThoughTheNextCannotBeWritten(t *testing.T) {
+	b := south(t)
+	b.connect()
+	listener := b.listen()
+	b.prefix("settle", "IF NEW.key <> 'a' THEN RAISE 'closed'; END IF;")
+	b.exec(insert("a") + insert("b"))
+	note, err := listener.WaitForNotification(b.Ctx)
+	if b.Must(err); note.Payload != "a" {
+		t.Errorf("%s was announced", note.Payload)
+	}
 }
 
 func TestACallCanBeCancelledInTheTransactionThatMakesIt(t *testing.T) {

@@ -109,6 +109,14 @@ CREATE TABLE ferry.inbox (
   PRIMARY KEY (pair, ordinal)
 ) WITH (vacuum_truncate = false);
 
+-- These outcomes are written, and yet to be announced. A crash may lose them, since it also ends every listener.
+CREATE UNLOGGED TABLE ferry.notices (
+  pair text COLLATE "C",
+  ordinal bigint,
+  key text NOT NULL,
+  PRIMARY KEY (pair, ordinal)
+) WITH (vacuum_truncate = false);
+
 CREATE TABLE ferry.pairs (
   pair text COLLATE "C" PRIMARY KEY,
   -- This is the last index whose verdict has come. Nothing is reserved for a call up to it.

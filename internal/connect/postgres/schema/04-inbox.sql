@@ -55,7 +55,7 @@ BEGIN
     result = CASE e.verdict WHEN 'executed' THEN ferry.json(e.result) END, ended_at = now()
   WHERE source = caller AND key = e.key AND index IS NOT DISTINCT FROM e.index AND outcome IS NULL;
   IF FOUND THEN
-    PERFORM pg_notify('ferry_outcomes', e.key);
+    INSERT INTO ferry.notices VALUES (e.pair, e.ordinal, e.key);
     -- An outcome that was looked up for a row that came late may have been taken for a stray.
     IF e.late THEN
       DELETE FROM ferry.strays WHERE pair = e.pair AND index = e.index;
@@ -126,18 +126,31 @@ BEGIN
   RETURN true;
 END $$;
 
+-- Transactions that notify take turns at one lock for the whole database, so each announces many outcomes.
+CREATE FUNCTION ferry.announce(line text, after bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  announced bigint;
+BEGIN
+  WITH due AS (DELETE FROM ferry.notices WHERE pair = line AND ordinal > after RETURNING key)
+  SELECT count(pg_notify('ferry_outcomes', key)) INTO announced FROM due;
+END $$;
+
 -- This applies a pair's next events, for a short while. It ends with the state done, more or early.
 -- Each has a transaction of its own, which locks no more than the app's function does. None waits for the disk: a crash
 -- can undo only the last ones, whole, and they are then applied again.
 CREATE PROCEDURE ferry.apply(copy text, line text, INOUT state text) LANGUAGE plpgsql AS $$
 DECLARE
   began timestamptz := clock_timestamp();
+  first bigint;
   reached bigint;
   last bigint;
   e ferry.inbox;
 BEGIN
   PERFORM ferry.fence(copy);
-  SELECT applied, queued INTO reached, last FROM ferry.pairs WHERE pair = line;
+  SELECT applied, applied, queued INTO first, reached, last FROM ferry.pairs WHERE pair = line;
+  -- The last run may have failed before it could announce, and this one may fail in the same place.
+  PERFORM ferry.announce(line, first);
+  COMMIT;
   state := 'done';
   WHILE reached < last LOOP
     DELETE FROM ferry.inbox WHERE pair = line AND ordinal = reached + 1 RETURNING * INTO e;
@@ -153,6 +166,7 @@ BEGIN
       EXIT;
     END IF;
   END LOOP;
+  PERFORM ferry.announce(line, first);
   DELETE FROM ferry.problems WHERE pair = line AND kind = 'applying';
   UPDATE ferry.pairs SET applied = reached WHERE pair = line AND applied < reached;
 END $$;
