@@ -33,7 +33,12 @@ These ran on a shared machine, once each, with the report changed to count the e
 
 The price is the extra write. A call that waits is stored in its outbox, and again in its segment.
 
-The first target was a quarter more than the round trip. With a trip of five blocks the limit overshot, and receipts were three blocks late. It is now an eighth more, or one block.
+The first target was a quarter more than the round trip. With a trip of five blocks the limit overshot, and receipts were three blocks late. The next was an eighth more, or one block.
+On a quiet machine that still left the p99 of `outward` at 2.17 s, so it is now half a block. That alone took the p99 of the steady drain from 2.18 s to 0.32 s.
+
+The first seconds after the cut were still four blocks late. I blamed what was sealed as the cut began, and tried to seal nothing while that was plenty, which slowed a distant source's drain.
+The trace showed acks of over 9,000 calls that stated no fill. Their receipts took two deliveries, the fill was in the second, and the broker dropped it because that delivery's ack was not new.
+So the source took a full peer for an idle one, and sealed sixteen times as much. In the broker's test, receipts were then six blocks late.
 
 **What is left:** what was sealed before a source saw that acks were late still comes first. That is 8 MiB from each source, or its calls of two round trips and three seconds. Sixty sources with a
 backlog each would delay receipts by about 20 blocks, once.

@@ -27,6 +27,32 @@ These are single runs on a machine whose load average was 100 to 400. Trust the 
 - A limit that follows the pace chokes such a ledger too, a little more with each block. Signed calls now count as waiting only if the ledger says that it was busy.
 - A slow start for the signed window was not built. It would shorten the onset, but cost every burst on a sound network three or four blocks.
 
+## A flood that piled up at the hub
+
+With those bounds the flood still left 100,000 calls open, and the network was not back to normal 10 s after it. I took that for waste, and it was none: over the whole run the cores did nearly as much as at
+their capacity. A trace of each gateway showed calls that were saved and could not finish. The kernel gives a hub's node the same share as a member's, so the hub answered each member 100 calls a second while that saved 400 for it.
+Its blocks took up to 8 s, so it first stated a backlog after 15 s. The queue then grew too slowly to look like an overload, and was limited after 27 s, at 10,000 calls from each member.
+
+| Change | What that alone gave, in single runs |
+|---|---|
+| An overloaded gateway gives half of its limit to calls whose peer is 10 s behind, while it refuses others. This adds no refusal, so it needs no statement and cannot hurt an outage. | With the next, the excess on the way to the destination fell from 5 to 12 s to under 3 s, and the network recovered in time. |
+| A limit that came from one block's speed follows the measured pace at once. | Before, the hub's gateway kept 9,603 for 30 s, while it saved 200 calls a block. |
+| A stream's calls are decoded into memory that is lent, and a payload is copied only if it is admitted. | Decoding fell from 3.9% of both cores to 1.4%. |
+| A flood's refusals share a response every 100 ms. | Not measured alone. Writing to apps had taken 2.7%. With the last, gateways' part of the CPU fell from 18% to 16%, while they read more of the flood. |
+| Signed calls count as waiting only if the last block was busy, and an overdue ledger may still have a batch's worth waiting. | This is for crowded machines, where a limit choked any ledger that was over 2 s late. In the model, at 3 s, refusals fell from 2,193 of 6,000 to none. |
+
+| Tried and left out | Result |
+|---|---|
+| Blocks with a quarter of the time budget | It recovered in time, since nodes then sleep. But a ledger with cores of its own would idle for most of each interval. |
+| A tolerated queue of half the length | No gain, and one run never drained. |
+| More threads for a starved gateway | No gain. |
+| A [window that stops growing](../experiments/overload) when the node is slow to accept batches | The onset left 70,000 calls open against 115,000 in one pair of runs, and as many in another. It would cost a burst on a sound network up to seven blocks. |
+| Counting calls that the own ledger refuses as growth of their peer's queue | It did not find the overload in the model. |
+| Leaving expired calls out of a peer's pace | On a starved `back-office` it executed 178,000 calls against 110,000, and then 116,000 against 128,000. |
+
+**Still open.** A starved network whose workers serve calls with timeouts of 10 s loses half or more of what it saves to those timeouts. The hub sets a worker's calls aside unless its gateway says that the worker is swamped,
+so sources see no queue. And a gateway whose own ledger is 3 s late still signs only about 1,000 calls in that time.
+
 ## The roofline
 
 A refusal costs the gateway 5 to 7 µs for a call of 1.4 KB. Over four fifths of that is TLS, HTTP/2 and protobuf, before Ferry sees the call. A call that is carried costs about 500 µs. So at ten times the capacity,
