@@ -50,8 +50,17 @@ Its blocks took up to 8 s, so it first stated a backlog after 15 s. The queue th
 | Counting calls that the own ledger refuses as growth of their peer's queue | It did not find the overload in the model. |
 | Leaving expired calls out of a peer's pace | On a starved `back-office` it executed 178,000 calls against 110,000, and then 116,000 against 128,000. |
 
-**Still open.** A starved network whose workers serve calls with timeouts of 10 s loses half or more of what it saves to those timeouts. The hub sets a worker's calls aside unless its gateway says that the worker is swamped,
-so sources see no queue. And a gateway whose own ledger is 3 s late still signs only about 1,000 calls in that time.
+A gateway whose own ledger is 3 s late still signs only about 1,000 calls in that time.
+
+## Workers on a starved ledger
+
+`back-office` on two cores is offered about twice what they carry, with timeouts of 10 s. Up to seven eighths of its saved calls ran out of time. The queue was in the hub's inboxes, where calls waited for the blocks that took their votes.
+The hub sets such calls aside unless the worker is swamped, and this worker was idle, so sources saw no queue.
+
+I first gave votes room beside the block's budget, and the one run was worse. Now a gateway also calls a worker swamped while its ledger is strained and the worker answers within 1.5 s. A slow worker must not count,
+or a limit would choke it. In four pairs of runs on a busy machine, executed calls rose from 76,000, 68,000, 31,000 and 46,000 to 120,000, 141,000, 56,000 and 116,000. The first two were before that condition.
+
+**Still open:** half to three quarters of the saved calls still run out of time, most of them while one pair adds 5,000 calls a second. A queue of 5 s and two slow blocks pass before a limit, and that is all of a timeout of 10 s.
 
 ## The roofline
 

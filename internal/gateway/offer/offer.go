@@ -36,6 +36,8 @@ type Gateway interface {
 	// Submit counts the entries that the gateway itself refuses. replies waits for all.
 	Submit(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply)
 	MaxOpBytes() int
+	// LatelyStrained says that a recent block took much of the ledger's time.
+	LatelyStrained() bool
 }
 
 // Server is the part of a gateway's API that is for workers.

@@ -58,7 +58,7 @@ func TestAWorkerThatIsShortOfCPUStaysBusyWithRunsThatItAnswersSoon(t *testing.T)
 	if answers, longest := b.serve(10 * time.Second); answers < 9500 || longest > 2*time.Second {
 		t.Errorf("it answers %d calls in 10 s, after up to %v", answers, longest)
 	}
-	if !b.isSwamped(b.now) {
+	if !b.isSwamped(b.now, false) {
 		t.Error("its gateway does not find it swamped")
 	}
 }
@@ -82,5 +82,16 @@ func TestRunsThatHangUseUpNoRation(t *testing.T) {
 	b.serve(8 * time.Second)
 	if answers, _ := b.serve(time.Second); b.ration.size == 0 || answers < 19*maxRunOffers {
 		t.Errorf("with a ration of %d, the one sound pair has %d answers a second", b.ration.size, answers)
+	}
+}
+
+func TestOnAStrainedLedgerOnlyAQuickWorkersCallsAreAQueueR8(t *testing.T) {
+	for wait, want := range map[time.Duration]bool{100 * time.Millisecond: true, 2500 * time.Millisecond: false} {
+		b := bureauOf(func(b *bureau, _ int) time.Time { return b.now.Add(wait) })
+		b.ration.helps = false
+		b.serve(2 * time.Second)
+		if calm, strained := b.isSwamped(b.now, false), b.isSwamped(b.now, true); calm || strained != want {
+			t.Errorf("a worker that takes %v is swamped: %v, and on a strained ledger: %v", wait, calm, strained)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/txn"
@@ -9,11 +10,18 @@ import (
 // A ledger cannot tell calls that queue for a worker from calls that it takes long over, but the worker's gateway can.
 // It says so, and the ledger then states those calls as a backlog (R8).
 
+// quickRun is the longest that a worker may hold a run, if its calls' wait is to be put down to the ledger.
+const quickRun = 1500 * time.Millisecond
+
 // isSwamped reports whether the worker is at work on its ration, or with all its hands on runs as long as it takes.
-// With shorter runs, a longer queue would only make it quicker.
-func (d *desk) isSwamped(now time.Time) bool {
+// With shorter runs, a longer queue would only make it quicker. On a ledger that is strained, a quick worker's calls
+// queue too, for the blocks that take its votes.
+func (d *desk) isSwamped(now time.Time, strained bool) bool {
 	if now.Sub(d.owedSince) > txn.SwampedFor {
 		return false
+	}
+	if strained && !slices.ContainsFunc(d.inHand(), func(h *handed) bool { return d.held(h, now) > quickRun }) {
+		return true
 	}
 	if len(d.runs) < d.concurrency || d.ration.binds() {
 		return d.ration.binds()
@@ -29,9 +37,10 @@ type swamp struct {
 }
 
 func (s *stream) tellIfSwamped(w *swamp, now time.Time) {
+	strained := s.gateway.LatelyStrained()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w.looks++; s.desk.isSwamped(now) {
+	if w.looks++; s.desk.isSwamped(now, strained) {
 		w.swamped++
 	}
 	if now.Sub(w.since) < txn.SwampedEvery {

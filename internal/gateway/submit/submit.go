@@ -69,6 +69,8 @@ type Submitter struct {
 	batchOps, batchBytes int
 	// namesTokens says that the ledger's rules let a batch name its operations' tokens.
 	namesTokens bool
+	// strained is when a block of some size last took much of the ledger's time.
+	strained time.Time
 	// polling is when Run wants to be woken in any case, or zero.
 	polling time.Time
 }
@@ -271,6 +273,7 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	s.queue.learnLead(first, last)
 	own := reading{waiting: s.waiting(now), passed: answered}
 	if s.isStrained() && block.Steps >= tellingSteps {
+		s.strained = now
 		own.utmost = throughput{float64(block.Steps) / sourceSteps, s.queue.window.busy.Seconds()}
 	}
 	if err := s.admission.observe(block, own, now); err != nil {
@@ -296,6 +299,13 @@ func (s *Submitter) fail(tickets []ticket, failure *ferryv1.Failure, counter pro
 
 // isStrained reports whether the ledger's last block took much of its time.
 func (s *Submitter) isStrained() bool { return s.queue.window.busy > s.cfg.Limits.lateAfter()/3 }
+
+// LatelyStrained reports whether the ledger has been short of time for its work within a long wait.
+func (s *Submitter) LatelyStrained() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.strained) < s.cfg.Limits.longWait()
+}
 
 // waiting counts the operations that a ledger with room and time for them would have answered by now.
 func (s *Submitter) waiting(now time.Time) int {
