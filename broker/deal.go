@@ -177,6 +177,8 @@ func (b *Block) takeLegsEnd(message *arrival) {
 		b.setDeal(d)
 	case reason == contract.Executed:
 		b.endDeal(d, reason, nil)
+	case !d.committing && b.clockMs > d.DeadlineMs && string(message.body) == codeDisowned:
+		b.endDeal(d, contract.Expired, nil)
 	default:
 		b.endDeal(d, reason, message.body)
 	}

@@ -172,6 +172,18 @@ func (s *story) judge(last bool) (commits, aborts int) {
 	return commits, aborts
 }
 
+// The source hears of the legs' end in its first block after the deadline, before it keeps its own appointment.
+func TestD3ADealThatItsLegsGaveUpHasExpired(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	a, b := f.legs[0], f.legs[1]
+	f.source.Do(f.deal("x", "x"))
+	a.Receive(f.source)
+	f.wait(2 * time.Minute)
+	f.rounds(4, a, b)
+	f.rounds(4, f.all...)
+	f.ended(contract.Expired, "")
+}
+
 func TestD5ALedgerThatHasDisownedADealKeepsItsWordThoughItsClockFalls(t *testing.T) {
 	f := newDealing(t, brokertest.Terms(), 2)
 	a, b := f.legs[0], f.legs[1]
