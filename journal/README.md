@@ -128,6 +128,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [standby](standby.md): when a second copy of a worker takes over.
 - [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
+- [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
 
 ## Operating
 

@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"context"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -56,6 +58,27 @@ func TestG1AReaderLooksAndTwoAdminsChange(t *testing.T) {
 	o.Expect("admin log port"+oncall, 0, `made admin set key {"name":"second"`, "made admin, second set token",
 		`made third, second remove token "payroll"`, "made second, third set key")
 	o.Expect("call port/echo customs/echo", 0, "executed")
+}
+
+func TestG1ACommandThatWasApprovedLateFinishesWhenItIsRunAgain(t *testing.T) {
+	o := testnet.Running(t)
+	second := enrol(o, "second", "admin")
+	enrol(o, "third", "admin")
+	o.Expect("admin key require port 2", 0, "final at height")
+	lines := []string{"admin token create port payroll --services echo --expires 720h", "admin rekey port"}
+	for i, line := range lines {
+		number := strconv.Itoa(4 + i)
+		ctx, interrupt := context.WithCancel(o.Context())
+		proposer := o.Command(ctx, strings.Fields(line)...)
+		o.Must(proposer.Start())
+		o.Eventually("admin log port --waiting --from "+number+second, "waiting")
+		interrupt()
+		_ = proposer.Wait() // It was killed.
+		o.Expect("admin approve port "+number+second, 0)
+		o.Expect(line+" --wait 20s", 0)
+	}
+	o.Expect("call port/echo customs/echo --token-file "+o.Layout.Token("port", "payroll"), 0, "executed")
+	o.Expect("admin show port", 0, "needs 2 of 3")
 }
 
 func TestATokenTracesItsOwnCallsUntilItExpires(t *testing.T) {

@@ -27,9 +27,23 @@ If this is cut short, run it again. The network file keeps the first key, which 
 			if err := s.rekey(ctx, args[0], "finish the replacement that was cut short"); err != nil {
 				return err
 			}
+			// With approvals that is the usual way to finish, and a further replacement would be left waiting too.
+			if approvals, err := s.needsApprovals(ctx, args[0]); approvals || err != nil {
+				s.result.Next = "back up the new key; if its file may have leaked while it waited, run this again"
+				return err
+			}
 		}
 		return s.rekey(ctx, args[0], "replace the admin key")
 	})
+}
+
+func (s *session) needsApprovals(ctx context.Context, ledger string) (needs bool, _ error) {
+	err := s.asAdmin(ledger, func(client *admin.Admin) error {
+		current, err := client.Current(ctx)
+		needs = err == nil && current.Need() > 1
+		return err
+	})
+	return needs, err
 }
 
 func (s *session) rekey(ctx context.Context, ledger, change string) error {

@@ -29,9 +29,12 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself",
 		func(text string) error { return hash.UnmarshalText([]byte(text)) })
 	var expiresMs *int64
+	var isLife bool
 	cmd.Flags().Func("expires", "refuse it from this `time` on: a date, an RFC 3339 time, a duration such as 720h, or "+
 		"never (default as it was, or else never)", func(text string) (err error) {
+		_, notDuration := time.ParseDuration(text)
 		expiresMs, err = parseExpiry(text)
+		isLife = notDuration == nil
 		return err
 	})
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -53,9 +56,13 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 					hash, err = tokenFor(path, r.Token(args[1]))
 				}
 				token = registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}
-				if expiresMs != nil {
+				old := r.Token(args[1])
+				// A run that finishes an earlier one would otherwise count the token's life afresh, as another change.
+				finishes := isLife && old != nil && old.ExpiresMs != 0 &&
+					holdsToken(path+identity.PendingSuffix, identity.TokenHash(old.Hash))
+				if expiresMs != nil && !finishes {
 					token.ExpiresMs = *expiresMs
-				} else if old := r.Token(args[1]); old != nil {
+				} else if old != nil {
 					token.ExpiresMs = old.ExpiresMs
 				}
 				return token, err
