@@ -8,7 +8,7 @@ from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
 # The release that each schedule of an upgrade begins with.
-RELEASES = {"--upgrade": "f61d537", "--upgrade-second": "7ef977a"}
+RELEASES = {"--upgrade": "31ec329", "--upgrade-second": "7ef977a"}
 
 SHIFTER = """package main
 
@@ -57,7 +57,7 @@ COMET, STORE = "internal/engine/comet", "internal/storage/store"
 # A goroutine is held on entering the function.
 MOMENTS = {
     "running": (COMET, "func (x *execution) apply("),  # a part of the block has come, and none of it has been voted on
-    "keeping": (COMET, "func (file *recentFile) writeContent("),  # it may be prevoted, and is not on the disk
+    "keeping": (COMET, "func (r *recent) ExtendLog("),  # it may be prevoted, and is not on the disk
     "deciding": (COMET, "func (r *recent) decide("),  # a quorum has precommitted, and the decision is not on the disk
     "decided": (COMET, "func (c *chain) commit("),  # the decision is synced
     "signing": (COMET, "func (u *unattested) sign("),  # the watermark is written, and not yet synced
@@ -73,8 +73,8 @@ PATHS = {
     "forgetting-a-key": ("broker/seconds.go", "b.store.Delete(b.keys.whole(id.bytes[:]))"),
     "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
     "cancelling-in-a-run": ("broker/runs.go", "from := b.runFrom(p, index)"),
-    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", 'return t, a.refusal(&a.ledger, "")'),
-    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "return t, a.refusal(&t.peer.flow,"),
+    "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.refusal(&a.ledger)"),
+    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "return a.refusal(&t.peer.flow,"),
     "collecting": (f"{COMET}/courier/courier.go", "c.passedOn[stage] = true"),
     "bypassing-a-collector": (f"{COMET}/courier/courier.go", "c.bypassCollector()\n\t}\n\tif c.waits()"),
 }
@@ -83,7 +83,7 @@ PATHS = {
 BUGS = {
     "--skip-syncs": [(f"{STORE}/log.go", "l.file.SyncData()"),
                      ("internal/engine/watermark/watermark.go", "f.file.SyncData()")],
-    "--skip-block-syncs": [(f"{COMET}/recent.go", " file.SyncData()")],
+    "--skip-block-syncs": [(f"{STORE}/journal.go", "j.file.SyncData()"), (f"{COMET}/old_files.go", " file.SyncData()")],
 }
 
 
