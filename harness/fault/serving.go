@@ -47,7 +47,8 @@ func (in *Injector) serving(ctx context.Context) ([]netfile.Process, error) {
 // AwaitPools returns once the Pool will not be called again, so that the machines may meet for other ends.
 func (in *Injector) AwaitPools(ctx context.Context, start time.Time) error {
 	for _, e := range in.episodes {
-		if e.Target == scenario.Serving || e.A == scenario.Serving || e.B == scenario.Serving {
+		// The steps of a wave share one draw.
+		if e.a.first == 0 && slices.Contains([]string{e.Target, e.A, e.B}, scenario.Serving) {
 			if err := cmp.Or(sleepUntil(ctx, start.Add(e.at)), in.resolve(ctx, e)); err != nil {
 				return err
 			}
