@@ -153,7 +153,7 @@ type piece struct {
 
 // pieces lists them in the order of their starts.
 func (t *Text) pieces() (pieces []piece) {
-	x := indexer{File: &File{lines: map[string]int{}}, data: t.data, entries: map[string]int{}}
+	x := indexer{index: &index{lines: map[string]int{}}, data: t.data, entries: map[string]int{}}
 	var pair func(holder string, node *unstable.Node, top bool) (end int)
 	pair = func(holder string, node *unstable.Node, top bool) int {
 		path, end := x.key(holder, node), int(node.Raw.Offset+node.Raw.Length)

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
@@ -19,7 +20,15 @@ import (
 
 // File is where a decoded file's fields are. Fields are written like "faults[2].kind", counting from 0.
 type File struct {
-	name   string
+	name string
+	data []byte
+	// mayHave says of some keys whether they occur in the text at all.
+	mayHave map[string]bool
+	// The index is made when it is first needed, since that takes longer than decoding. A sound file seldom needs it.
+	index func() *index
+}
+
+type index struct {
 	fields []field
 	lines  map[string]int
 }
@@ -35,8 +44,8 @@ func Decode(name string, data []byte, target any) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	file := &File{name: name, lines: map[string]int{}}
-	file.index(data)
+	file := &File{name: name, data: data, mayHave: map[string]bool{}}
+	file.index = sync.OnceValue(func() *index { return indexOf(data) })
 	err = toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(target)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		var all []error
@@ -93,7 +102,7 @@ func reword(message string) string {
 func (f *File) Errorf(path, format string, args ...any) error {
 	message := fmt.Sprintf(format, args...)
 	for holder := path; holder != ""; holder = holder[:max(strings.LastIndexAny(holder, ".["), 0)] {
-		if line, ok := f.lines[holder]; ok {
+		if line, ok := f.index().lines[holder]; ok {
 			return fmt.Errorf("%s:%d: %s: %s", f.name, line, path, message)
 		}
 	}
@@ -101,12 +110,20 @@ func (f *File) Errorf(path, format string, args ...any) error {
 }
 
 // Has reports whether the file sets a field.
-func (f *File) Has(path string) bool { return f.lines[path] > 0 }
+func (f *File) Has(path string) bool {
+	key, _, _ := strings.Cut(path[strings.LastIndex(path, ".")+1:], "[")
+	mayHave, known := f.mayHave[key]
+	if !known {
+		mayHave = bytes.Contains(f.data, []byte(key)) || bytes.Contains(f.data, []byte(`\`)) // An escape can spell it.
+		f.mayHave[key] = mayHave
+	}
+	return mayHave && f.index().lines[path] > 0
+}
 
 // Keys lists the fields that the file sets directly in a table.
 func (f *File) Keys(table string) []string {
 	var keys []string
-	for _, field := range f.fields {
+	for _, field := range f.index().fields {
 		if key, ok := strings.CutPrefix(field.path, table+"."); ok && !strings.ContainsAny(key, ".[") {
 			keys = append(keys, key)
 		}
@@ -116,7 +133,7 @@ func (f *File) Keys(table string) []string {
 
 // at returns the last field that starts at or before a place on its line, ready to precede a message.
 func (f *File) at(line, column int) string {
-	for _, field := range slices.Backward(f.fields) {
+	for _, field := range slices.Backward(f.index().fields) {
 		if field.line == line && field.column <= column {
 			return field.path + ": "
 		}
@@ -126,16 +143,16 @@ func (f *File) at(line, column int) string {
 
 // indexer walks a file in order. It counts lines as it goes, so large files cost one pass.
 type indexer struct {
-	*File
+	*index
 	data                    []byte
 	offset, line, lineStart int
 	// entries counts the tables seen so far of each array of tables.
 	entries map[string]int
 }
 
-// index records every field up to the first syntax error, which the decoder reports.
-func (f *File) index(data []byte) {
-	x := indexer{File: f, data: data, line: 1, entries: map[string]int{}}
+// indexOf records every field up to the first syntax error, which the decoder reports.
+func indexOf(data []byte) *index {
+	x := indexer{index: &index{lines: map[string]int{}}, data: data, line: 1, entries: map[string]int{}}
 	var parser unstable.Parser
 	parser.Reset(data)
 	table := ""
@@ -146,6 +163,7 @@ func (f *File) index(data []byte) {
 			table = x.key("", node)
 		}
 	}
+	return x.index
 }
 
 // key records a possibly dotted key and returns its path.
@@ -186,7 +204,7 @@ func (x *indexer) record(path string, node *unstable.Node) {
 		}
 	}
 	x.fields = append(x.fields, field{path, x.line, x.offset - x.lineStart + 1})
-	if !x.Has(path) {
+	if x.lines[path] == 0 {
 		x.lines[path] = x.line
 	}
 }
