@@ -22,6 +22,16 @@ const informedEvery, informedWithin = 10 * time.Millisecond, time.Second
 // hesitateEvery is how soon a relay that hesitates finds that it has become the first on duty.
 const hesitateEvery = 100 * time.Millisecond
 
+const (
+	// maxFetches bounds the reads from one source at a time, and so their memory.
+	maxFetches = 4
+	// A relay that has changed nodes lacks a block or two of each route, and a hub has hundreds. From further than
+	// farTrip such a read is nearly all waiting, so one of up to lightSegments counts as one part in lightParts.
+	farTrip       = 10 * time.Millisecond
+	lightSegments = 8
+	lightParts    = 16
+)
+
 // A fetch is one read of a route from its source.
 type fetch struct {
 	from   *stream
@@ -88,13 +98,19 @@ func (t *track) hesitate(ctx context.Context) {
 	}
 }
 
-func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
-	select {
-	case t.source.fetches <- struct{}{}:
-		defer func() { <-t.source.fetches }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (t *track) partsOfRead(after uint64) int64 {
+	if t.source.roundTrip() > farTrip && t.account().head <= after+lightSegments {
+		return 1
 	}
+	return lightParts
+}
+
+func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
+	parts := t.partsOfRead(after)
+	if err := t.source.fetches.Acquire(ctx, parts); err != nil {
+		return nil, err
+	}
+	defer t.source.fetches.Release(parts)
 	t.relay.metrics.fetches.Inc()
 	response, err := t.source.client.ReadRoute(mux.WithSilence(ctx, fetchSilence), &ledgerv1.ReadRouteRequest{
 		Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),

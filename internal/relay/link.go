@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -20,8 +22,6 @@ const (
 	lastRedial  = time.Second
 	// ping is rare, because nothing that has work waits for it.
 	ping = 25 * time.Second
-	// maxFetches bounds the reads from one source at a time, and so their memory.
-	maxFetches = 4
 )
 
 // A link is the relay's connection to one ledger.
@@ -35,7 +35,7 @@ type link struct {
 	cancel context.CancelFunc
 	// stream is nil unless the ledger has answered on it.
 	stream    atomic.Pointer[stream]
-	fetches   chan struct{}
+	fetches   *semaphore.Weighted
 	delay     delay
 	announced announced
 	duty      duty
@@ -52,7 +52,7 @@ type link struct {
 }
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
-	l := &link{relay: r, name: name, nodes: nodes, fetches: make(chan struct{}, maxFetches)}
+	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches * lightParts)}
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
