@@ -115,6 +115,7 @@ type Host struct {
 	// wasDiskLow is the last answer of diskLow, so that only a change is logged.
 	wasDiskLow    atomic.Bool
 	validators    atomic.Pointer[ledgerv1.Validators]
+	quorumTripUs  atomic.Int64
 	engineTrouble atomic.Pointer[ledgerv1.TroubleReport]
 
 	// Each has a lock of its own, so that publishing never waits for admission.

@@ -123,6 +123,7 @@ func (s service) Info(_ context.Context, _ *ledgerv1.InfoRequest) (*ledgerv1.Inf
 			AgeMs:             max(0, time.Now().UnixMilli()-r.block.GetCutUnixUs()/1000),
 			StartedUnixMs:     s.started.UnixMilli(),
 			Pending:           s.config.Stuck.Signed != nil && s.config.Stuck.Signed() > r.height,
+			QuorumTripUs:      s.quorumTripUs.Load(),
 		}
 		for admission := range s.counts.deliveries {
 			count := s.counts.deliveries[admission].Load()

@@ -6,7 +6,6 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/courier"
 	"tidewater.example/ferry/internal/engine/comet/decide"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 // A collector adds three one-way trips to a block, and saves each of n validators about 3n-9 messages. So it is only
@@ -73,13 +72,8 @@ func (n *node) follow(proposed *bft.Block, source int) {
 }
 
 func (n *node) hasNearQuorum() bool {
-	near := 1
-	for _, p := range n.peers {
-		if p.near.Load() {
-			near++
-		}
-	}
-	return near >= quorum.Threshold(len(n.cfg.nodes()))
+	trip, known := n.quorumTrip()
+	return known && trip <= nearby
 }
 
 // dispatch sends one of this node's own votes or signatures.

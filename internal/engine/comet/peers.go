@@ -2,7 +2,6 @@ package comet
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
@@ -64,8 +63,8 @@ type peer struct {
 	prober     *prober
 	early      []message
 	earlyBytes int
-	// near is set by its link's prober.
-	near atomic.Bool
+	// trip is the shortest round trip on its link, or zero until that is known.
+	trip time.Duration
 }
 
 func (p *peer) send(kind byte, height int64, body []byte) {
@@ -90,13 +89,13 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 	})
 	defer n.post(ctx, func() error {
 		p.link = nil
+		n.noteTrip(p, 0)
 		probes.await(time.Time{})
 		n.metrics.peers.Dec()
 		n.core.Lose(link.Peer)
 		n.clock.forget(link.Peer)
 		return nil
 	})
-	defer p.near.Store(false)
 	reported := reports{holder: p.key, keep: n.cfg.keepProofs}
 	queued := make(chan struct{}, maxQueued)
 	for {

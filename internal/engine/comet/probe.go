@@ -3,11 +3,11 @@ package comet
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/transport/silence"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -17,21 +17,27 @@ const (
 	firstProbeGap, lastProbeGap = 250 * time.Millisecond, time.Minute
 )
 
-// prober finds out whether a peer is near, and whether it has hung while it owes a proposal. Each link has its own.
+// prober finds out how far a peer is, and whether it has hung while it owes a proposal. Each link has its own.
 type prober struct {
 	*silence.Watch
 	link *mesh.Link
-	near *atomic.Bool
-	// gap and next belong to the link's goroutine.
-	gap  time.Duration
-	next time.Time
+	// nearer is told of each round trip that is the shortest so far.
+	nearer func(time.Duration)
+	// shortest, gap and next belong to the link's goroutine.
+	shortest, gap time.Duration
+	next          time.Time
 	// done belongs to the driver. It is nil unless the peer is awaited, from that moment on.
 	done func()
 	from time.Time
 }
 
 func (n *node) newProber(ctx context.Context, link *mesh.Link) *prober {
-	p := &prober{link: link, near: &n.peerAt(link.Peer).near}
+	p := &prober{link: link, nearer: func(trip time.Duration) {
+		n.post(ctx, func() error {
+			n.noteTrip(n.peers[link.Peer], trip)
+			return nil
+		})
+	}}
 	p.Watch = silence.New(silence.Config{
 		Probe:  func() { link.Send([]byte{probeMessage, 0}, nil) },
 		Judged: func() { go n.post(ctx, func() error { return nil }) },
@@ -54,14 +60,42 @@ func (p *prober) hear(m message) bool {
 		p.link.Send([]byte{echoMessage, 0}, nil)
 	case m.kind != echoMessage:
 		return false
-	case p.Echoed() <= nearby:
-		p.near.Store(true)
+	case p.echoed() <= nearby:
 	case !m.arrived.Before(p.next):
 		p.gap = min(max(2*p.gap, firstProbeGap), lastProbeGap)
 		p.next = m.arrived.Add(p.gap)
 		time.AfterFunc(p.gap, p.Measure)
 	}
 	return true
+}
+
+func (p *prober) echoed() time.Duration {
+	if trip := max(p.Echoed(), 1); trip != p.shortest {
+		p.shortest = trip
+		p.nearer(trip)
+	}
+	return p.shortest
+}
+
+func (n *node) noteTrip(p *peer, trip time.Duration) {
+	p.trip = trip
+	toQuorum, _ := n.quorumTrip()
+	n.host.SetQuorumTrip(toQuorum)
+}
+
+// quorumTrip is the round trip within which the node reaches a quorum, itself included.
+func (n *node) quorumTrip() (_ time.Duration, known bool) {
+	trips := []time.Duration{0}
+	for _, p := range n.peers {
+		if p.trip > 0 {
+			trips = append(trips, p.trip)
+		}
+	}
+	needed := quorum.Threshold(len(n.cfg.nodes()))
+	if slices.Sort(trips); len(trips) < needed {
+		return 0, false
+	}
+	return trips[needed-1], true
 }
 
 // await has the peer's silence judged from a moment on, and for the zero time no longer.

@@ -138,6 +138,7 @@ type stay struct {
 	index int
 	ctx   context.Context
 	end   context.CancelFunc
+	began time.Time
 }
 
 // Dial returns a client. It does no I/O: a node is reached when first needed.
@@ -234,7 +235,7 @@ func (c *Client) Doubt() {
 
 func (c *Client) newStay(index int) *stay {
 	ctx, end := context.WithCancel(c.life)
-	return &stay{index, ctx, end}
+	return &stay{index, ctx, end, time.Now()}
 }
 
 func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%len(c.nodes), why) }

@@ -154,11 +154,19 @@ func (l *Lasting) Reaches(ctx context.Context, height uint64) (reaches bool) {
 // Name is the Client's.
 func (l *Lasting) Name() string { return l.present().Name() }
 
-// Move is the Client's.
-func (l *Lasting) Move() { l.present().Move() }
+// Move is the Client's, unless its last move may be why the caller sees no progress.
+func (l *Lasting) Move() {
+	if c := l.present(); c.hasSettled() {
+		c.Move()
+	}
+}
 
-// Shun is the Client's.
-func (l *Lasting) Shun() { l.present().Shun() }
+// Shun is the Client's, on the same terms.
+func (l *Lasting) Shun() {
+	if c := l.present(); c.hasSettled() {
+		c.Shun()
+	}
+}
 
 // Forwarding is the Client's.
 func (l *Lasting) Forwarding() *Forwarding { return &Forwarding{client: l.present} }

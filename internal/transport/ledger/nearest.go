@@ -31,6 +31,7 @@ const (
 // no long link that it need not. It starts when a stream is opened, and rests once it has succeeded.
 func (c *Client) approach() {
 	distances := slices.Repeat([]time.Duration{unmeasured}, len(c.nodes))
+	toQuorum := make([]time.Duration, len(c.nodes))
 	for again := (<-chan time.Time)(nil); ; {
 		select {
 		case <-c.life.Done():
@@ -39,7 +40,7 @@ func (c *Client) approach() {
 		case <-again:
 		}
 		from := c.stay.Load()
-		distance := c.measure(from.index, distances)
+		distance := c.measure(from.index, distances, toQuorum)
 		again = nil
 		if distance == unmeasured {
 			again = time.After(approachEvery)
@@ -50,39 +51,65 @@ func (c *Client) approach() {
 		var others sync.WaitGroup
 		for index := range c.nodes {
 			if index != from.index {
-				others.Go(func() { c.measure(index, distances) })
+				others.Go(func() { c.measure(index, distances, toQuorum) })
 			}
 		}
 		others.Wait()
-		if !slices.Contains(distances, unmeasured) && asNear(distances[from.index], slices.Min(distances)) {
+		// A node that is passed over for its quorum's distance is asked again, since that may change.
+		if ways := withDetours(distances, toQuorum); !slices.Contains(distances, unmeasured) &&
+			asNear(ways[from.index], slices.Min(distances)) {
 			continue
 		}
-		heights := c.probe(c.life, len(c.nodes))
+		heights := slices.Repeat([]int64{-1}, len(c.nodes))
+		for index, info := range poll(c.life, c, len(c.nodes), service.Info, &ledgerv1.InfoRequest{}) {
+			if info != nil {
+				heights[index], toQuorum[index] = signed(info.GetHeight()), quorumTripOf(info)
+			}
+		}
 		sound := func(index int) bool {
 			return heights[index] >= max(0, c.believed(heights)-maxLagBlocks) && !c.shuns(index) &&
 				!inLast(shunnedFor, c.nodes[index].left) && !inLast(faultShunnedFor, c.nodes[index].doubted)
 		}
-		c.moveTo(from, nearest(from.index, distances, sound), fmt.Errorf("round trips to the nodes are %v", distances))
+		c.moveTo(from, nearest(from.index, withDetours(distances, toQuorum), sound),
+			fmt.Errorf("round trips to the nodes are %v, and from them to a quorum %v", distances, toQuorum))
 		again = time.After(approachEvery)
 	}
 }
 
 // measure returns a node's distance, and tries to find it out first if it is not known.
-func (c *Client) measure(index int, distances []time.Duration) time.Duration {
+func (c *Client) measure(index int, distances, toQuorum []time.Duration) time.Duration {
 	var samples []time.Duration
 	for distances[index] == unmeasured && len(samples) < maxSamples {
 		wake.Sleep(c.life, time.Duration(len(samples)+1)*sampleGap)
 		ctx, cancel := context.WithTimeout(c.life, 2*patience)
 		sent := time.Now()
-		_, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{})
+		info, err := c.nodes[index].service.Info(ctx, &ledgerv1.InfoRequest{})
 		cancel()
 		if err != nil {
 			break
 		}
 		samples = append(samples, time.Since(sent))
-		distances[index] = distanceOf(samples)
+		distances[index], toQuorum[index] = distanceOf(samples), quorumTripOf(info)
 	}
 	return distances[index]
+}
+
+func quorumTripOf(untrusted *ledgerv1.InfoResponse) time.Duration {
+	return time.Duration(min(max(untrusted.GetQuorumTripUs(), 0), time.Minute.Microseconds())) * time.Microsecond
+}
+
+// withDetours lengthens the way to a node that is further from a quorum than most. It counts twice, since such a node
+// sends each transaction that far once for each sibling, and is the last to have each block. Clients at its own site
+// keep it, since its links to its siblings are always warm. A liar can only lengthen the way to itself.
+// See journal/many-members.md.
+func withDetours(distances, toQuorum []time.Duration) []time.Duration {
+	ways, usual := slices.Clone(distances), slices.Sorted(slices.Values(toQuorum))[len(toQuorum)/2]
+	for index, way := range ways {
+		if way > nearby && way != unmeasured {
+			ways[index] += 2 * max(toQuorum[index]-usual, 0)
+		}
+	}
+	return ways
 }
 
 // distanceOf tells a long link from a busy machine. The first adds the same to every round trip, and the second does

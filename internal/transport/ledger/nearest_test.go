@@ -27,6 +27,25 @@ func TestNearest(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsFarFromItsQuorumIsPassedOver(t *testing.T) {
+	const half, far = 100 * time.Millisecond, 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		distances, toQuorum []time.Duration
+		want                int
+	}{
+		"at its own site":              {[]time.Duration{0, far, far, far}, []time.Duration{far, 0, 0, 0}, 0},
+		"the nearest stands alone":     {[]time.Duration{half, far, far, far}, []time.Duration{far, 0, 0, 0}, 1},
+		"all are spread alike":         {[]time.Duration{half, half, far, far}, []time.Duration{far, far, far, far}, 0},
+		"a far one claims to be near":  {[]time.Duration{half, half, far, far}, []time.Duration{far, far, 0, far}, 0},
+		"the others have not answered": {[]time.Duration{half, unmeasured, unmeasured}, []time.Duration{far, 0, 0}, 0},
+		"they are of the last release": {[]time.Duration{half, far, far, far}, []time.Duration{0, 0, 0, 0}, 0},
+	} {
+		if got := nearest(0, withDetours(c.distances, c.toQuorum), func(int) bool { return true }); got != c.want {
+			t.Errorf("%s: chose node %d, want %d", name, got, c.want)
+		}
+	}
+}
+
 func TestOnlyRoundTripsThatAgreeAreADistance(t *testing.T) {
 	const ms = time.Millisecond
 	for want, samples := range map[time.Duration][]time.Duration{

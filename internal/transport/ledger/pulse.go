@@ -28,8 +28,10 @@ type pulse struct {
 	// height is the believed one, and awaited the block that a follower is waiting for, or zero.
 	height, awaited uint64
 	late            func()
-	timer           *time.Timer
-	patience        tolerance
+	// extra is added to the tolerance.
+	extra    time.Duration
+	timer    *time.Timer
+	patience tolerance
 }
 
 // A beat is the last that one node said of itself.
@@ -60,10 +62,10 @@ func (p *pulse) reach(height int64) {
 }
 
 // await calls late if the ledger has had a block for too long before the caller says that it has arrived.
-func (p *pulse) await(height uint64, late func()) (arrived func()) {
+func (p *pulse) await(height uint64, extra time.Duration, late func()) (arrived func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.awaited, p.late = height, late
+	p.awaited, p.extra, p.late = height, extra, late
 	p.arm()
 	return func() {
 		p.mu.Lock()
@@ -77,7 +79,7 @@ func (p *pulse) await(height uint64, late func()) (arrived func()) {
 
 func (p *pulse) arm() {
 	if owed := p.awaited != 0 && p.awaited <= p.height; owed && p.timer == nil {
-		p.timer = time.AfterFunc(p.patience.of(withholdTolerance), p.late)
+		p.timer = time.AfterFunc(p.patience.of(withholdTolerance)+p.extra, p.late)
 	}
 }
 

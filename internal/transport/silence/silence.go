@@ -99,6 +99,13 @@ func (w *Watch) Echoed() time.Duration {
 	return w.trips.shortest
 }
 
+// Trip is the shortest round trip so far, or zero.
+func (w *Watch) Trip() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.trips.shortest
+}
+
 // Succeed gives the peer twice the wait of one that was just found silent, as a slow echo would. On starved machines
 // all are late, and a caller would otherwise go round them.
 func (w *Watch) Succeed(silent *Watch) {

@@ -1839,7 +1839,9 @@ type InfoResponse struct {
 	// How long ago that block was cut, by the node's own clock.
 	AgeMs int64 `protobuf:"varint,15,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The node has signed a later block than `height`, which other nodes may have shown already.
-	Pending       bool `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The round trip within which this node reaches over two thirds of its ledger's nodes, or zero if it does not know.
+	QuorumTripUs  int64 `protobuf:"varint,17,opt,name=quorum_trip_us,json=quorumTripUs,proto3" json:"quorum_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1956,6 +1958,13 @@ func (x *InfoResponse) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *InfoResponse) GetQuorumTripUs() int64 {
+	if x != nil {
+		return x.QuorumTripUs
+	}
+	return 0
 }
 
 // CallRef names a call by its service and key, or by its pair and index.
@@ -3735,7 +3744,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x13AnsweredUnixMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\r\n" +
-	"\vInfoRequest\"\xab\x03\n" +
+	"\vInfoRequest\"\xd1\x03\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06engine\x18\x02 \x01(\tR\x06engine\x12\x16\n" +
@@ -3752,7 +3761,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\n" +
 	" \x01(\x03R\rstartedUnixMs\x12\x15\n" +
 	"\x06age_ms\x18\x0f \x01(\x03R\x05ageMs\x12\x18\n" +
-	"\apending\x18\x10 \x01(\bR\apending\"o\n" +
+	"\apending\x18\x10 \x01(\bR\apending\x12$\n" +
+	"\x0equorum_trip_us\x18\x11 \x01(\x03R\fquorumTripUs\"o\n" +
 	"\aCallRef\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
