@@ -27,9 +27,10 @@ const (
 	maxFetches = 4
 	// A relay that has changed nodes lacks a block or two of each route, and a hub has hundreds. From further than
 	// farTrip such a read is nearly all waiting, so one of up to lightSegments counts as one part in lightParts.
+	// A node charges each read alike to the relay's account, which has room for no more. See journal/many-members.md.
 	farTrip       = 10 * time.Millisecond
 	lightSegments = 8
-	lightParts    = 16
+	lightParts    = 3
 )
 
 // A fetch is one read of a route from its source.
