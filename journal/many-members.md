@@ -1,6 +1,96 @@
 # Three hundred members, run together
 
+The designs for [starts](cold-starts.md), [relays](relays-on-demand.md) and [the registry](registry-entries.md) had each been measured alone. This entry runs them together.
+
 ## The question for 75 hosts
 
 One machine can run 300 ledgers at 1,500 calls/s, or real messages on 40 ledgers. `trade` has both at once, with three continents, whole hosts that fail, and about 40 cores of work that rise to 80.
 Does p99.9 stay under 5 s in every window, with at most 0.01% of calls lost to refusals, expiry and stalls, and for under 2 ms a call in calm? If not, which class of traffic misses, at which hop, and on which hosts?
+
+The second and third runs each asked whether the changes made for the one before held at full size.
+
+## A rehearsal found the bench at fault
+
+For `validators:serving`, every host asked every node whom it served. That is 94,000 handshakes within a second on 75 hosts, at the very moment of the fault. On nine hosts two already disagreed, each restarted its own choice, and a ledger lost its quorum.
+Now the gateway's host asks, and all share the answers. The fourth release's run had that flaw, so its million refusals are not all the product's.
+
+## Three runs of `trade`
+
+Each had 75 virtual hosts of four cores, at three sites 85, 170 and 210 ms apart, and a further host for the check. Distance was imitated in tunnels, which took up to half a core of a host, with packets of 60,000 bytes.
+Each run has a different build, and 4.31 million calls. None refused a call or broke a promise.
+
+| | Seed 90101 | 90102 | 90103 |
+|---|---|---|---|
+| Share of the hosts' time that was stolen | 12% | 4% | 7% |
+| p99.9 in `calm`, s | 4.13 | 4.15 | 3.94 |
+| `cut-off` | **5.72** | **5.66** | 4.26 |
+| `patching` | 4.27 | **6.42** | **10.74** |
+| `silent-host` | 4.17 | 4.02 | 3.94 |
+| `lost-host` | 3.99 | 3.90 | 3.92 |
+| Expired or stalled | 0 | 0 | 224, or 0.005% |
+| CPU a call in `calm`, ms | **3.23**, under a profiler | **2.67** | **2.80** |
+| The same in `lost-host` | 2.83 | 2.38 | 2.46 |
+| The slowest restarted validator votes, s | 10.4 | 3.9 | 11.1 |
+
+**No run met all five windows, and the last change below has not been run at this size.**
+
+In the first run, 752 small members' nodes took about 20 cores, 400 larger members' 14, and the hubs' 84 nodes 16. So two thirds of the nodes' CPU goes on ledgers whose blocks are nearly empty, and not on bytes.
+
+## One hub caused every miss
+
+Nodes are dealt to hosts in turn, so `hub-7` has its first node and gateway at one site, and six nodes 210 ms away. Nine tenths or more of the calls over 5 s in each missed window were that hub's.
+
+The bench's own `sites` delay bytes, and showed little. `experiments/members/outpost.py` delays packets, and so has TCP's cold windows. Its figures were made on a busy machine, so only its logs count as evidence.
+
+**The gateway went round its nodes.** It left a node that was 75 ms late with a height, or 150 ms with a block, however far away the others were. The next connection had carried no blocks, so it was later still. Outcomes stopped for 3 s at a time.
+
+| Change | What it did |
+|---|---|
+| Clients pass over a node that is far from its own quorum, and a far node has two round trips more | The second run. The outlying node's CPU fell from 60% of a core to 23%, since it no longer sent most deliveries across the ocean six times. The cut-off was no better, and the hub's relay now read from far away. |
+| A block that is still arriving gets more time, if twice as much comes at each look | It failed. The request for the block waits behind the batches that the gateway is uploading, so nothing arrives at all. |
+| **Every tolerance grows by six round trips to most nodes, a new node has twice that before the submitter may leave it, and clients at the outlying node's site keep it** | The third run, in which no call of that hub took over 5 s at the cut-off. These three were not run apart. |
+
+The price is that a gateway whose nodes are mostly 210 ms away bears with a slow or withholding node for 1.3 s longer. One that is dead or silent is left as soon as before. Nothing changes where most nodes are within 10 ms.
+
+**The relay read its routes four at a time.** A relay that changes nodes lacks the last block or two of each route, and a hub has about 200. At 210 ms that is 10 s, which is what the second run's slowest calls took.
+
+I allowed 64 such reads at once. That was wrong, and made the third run worse: a node charges 8 MiB for each read to an account of 128 MiB, and refused the relay's stream along with its reads.
+Twelve always fit, and should take 3.5 s. That may still miss the target. The cure is one request for the tails of all routes, with one charge, and it is not built.
+
+## Patch day on one machine
+
+One run each, on a 32-core AMD EPYC that ran nothing else. Neither refused a call or had a violation.
+
+| | `patch-day` | `patch-day-300` |
+|---|---|---|
+| Seconds [to start](starved-starts.md) | 20 | 103 |
+| p99 in `calm` and in `patching`, s | 2.50 and 2.56 | 2.64 and 2.95 |
+| The slowest validator votes again, s | 3.4 | **5.3** |
+| Cores in `calm` | 5.9 | 13.7 |
+| Private memory, GiB | 17 | 44 |
+
+While 300 validators restarted, 11% of the machine read the network file, and over half of that made an index of lines for error messages. The index is now made only when a message needs it.
+The bench's own look at each restarted node's metrics took another 3%.
+
+## Ten peers among 1,000 members
+
+`experiments/members/cost.sh` runs a member with ten peers, each of which calls it and is called every 2 s. The other members are down. Both sizes ran at once on the same machine, one time, before the change to the index.
+
+| Four nodes, a gateway and two relays | Among 60 | Among 1,000 | Ratio |
+|---|---|---|---|
+| CPU, ms a second | 86 | 111 | **1.30** |
+| of which nodes and the gateway | 62 | 67 | 1.09 |
+| Sockets | 146 | 141 | 0.97 |
+| Resident memory, MB | 547 | 667 | 1.22 |
+| Without the program's file | 144 | 263 | **1.83** |
+| `member join`, three times, s | 0.1 to 0.2 | 1.2 to 1.3 | |
+| `status` | 0.4 to 0.6 | 0.9 to 1.3 | |
+| `doctor` | 0.4 to 1.0 | 2.6 to **3.03** | |
+
+Over half of a relay's CPU among 1,000 is dialling members that are down, which a real network would not have. The memory is [each node's copies of the records](quiet-memory.md#among-many-members), and is as it was.
+The 7 to 14 s that `member join` once took did not come back.
+
+## Thirty relays die, and thirty hang
+
+`relay-loss-comet` ran once on each build with one seed. The machine's CPUs waited for their host for 1,184 s during the release's run and 729 s during the other, so only the order of magnitude counts.
+Neither refused a call. The release caught up in 8.1, 9.1 and 9.1 s after the three faults, and the new build in 7.4, 8.0 and 8.0 s.

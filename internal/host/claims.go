@@ -13,7 +13,7 @@ import (
 
 // Each charge is about the request and its answer, both as they are built and as they are encoded.
 var (
-	// A relay needs one stream and four reads, and may be doubled.
+	// A relay needs one stream and four reads, and may be doubled. From far away it makes up to twelve small reads.
 	relayClaims = map[string]rpcserver.Claim{
 		ledgerv1connect.LedgerServiceCarryProcedure:     {RequestBytes: 2 * limit.DeliveryBytes, Bytes: 16 << 20},
 		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
