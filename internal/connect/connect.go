@@ -1,5 +1,5 @@
 // Package connect has what the connectors share. A connector joins one service to a member's own system, and uses only
-// the public client. See docs/connectors.md.
+// the public client. See journal/connectors.md.
 package connect
 
 import (
