@@ -229,6 +229,8 @@ func (a *app) withAdmin(network *netfile.Network, l *netfile.Ledger, use func(*a
 	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
 		return hint.Next(err, "a change may still take effect, once at most: check with `ferry admin show%s %s`",
 			a.pathFlags(), l.Name)
+	case connect.CodeOf(err) == connect.CodePermissionDenied:
+		return hint.Next(err, "run this with a present admin's key, or have an admin run it")
 	case errors.As(err, new(*connect.Error)) && !ledger.Refusal(err):
 		return hint.Next(err, "see whether the ledger runs with `ferry doctor%s`, then run this again", a.pathFlags())
 	}

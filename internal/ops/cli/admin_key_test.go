@@ -43,7 +43,7 @@ func TestG1AReaderLooksAndTwoAdminsChange(t *testing.T) {
 	o.Expect("status"+oncall, 0, "port")
 	o.Eventually("doctor"+oncall, "0 problems")
 	o.Expect("admin show port"+oncall, 0, "oncall reader", "needs 2 of 3")
-	o.Expect("admin service add port/desk echo"+oncall, 1, "that of a reader")
+	o.Expect("admin service add port/desk echo"+oncall, 1, "that of a reader", "have an admin run it")
 
 	approved(o, "admin token create port payroll --services echo", "5", second)
 	o.Expect("call port/echo customs/echo --key two --token-file "+o.Layout.Token("port", "payroll"), 0, "executed")

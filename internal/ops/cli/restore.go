@@ -78,8 +78,9 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, 
 		share, needed = "Over a third", nodes/3+1
 	}
 	if len(done.Here) < needed {
-		fmt.Fprintf(w, "%s of the %s need this data. Until then, run this with that --generation on the machines "+
-			"of %s.\n", share, which, strings.Join(done.Elsewhere, ", "))
+		fmt.Fprintf(w, "%s of the %s need this data, which is %d of %d. Unless so many have it by now, run this with "+
+			"that --generation on more machines, from among those of %s.\n",
+			share, which, needed, nodes, strings.Join(done.Elsewhere, ", "))
 	}
 	fmt.Fprintln(w, "Then start every node.")
 }

@@ -60,7 +60,7 @@ func (p probe) ask(ctx context.Context) probed {
 	}
 	if err != nil && !refused(err) {
 		_, unconnected := errors.AsType[net.Error](err)
-		answer.Cause, answer.Silent = explain(err), unconnected || ctx.Err() != nil
+		answer.Cause, answer.Silent = explain(err), unconnected || errors.Is(err, rpc.ErrSilent) || ctx.Err() != nil
 		answer.Hangs = answer.Silent && !errors.Is(err, syscall.ECONNREFUSED)
 	}
 	return answer

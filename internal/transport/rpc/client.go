@@ -198,6 +198,9 @@ type clientConn struct {
 	heard bool
 }
 
+// ErrSilent ends the requests on a connection whose server has been silent for too long.
+var ErrSilent = errors.New("has sent nothing")
+
 // silentLooks divide a silence. They are counted, so that a pause of this process does not pass for one.
 const silentLooks = 8
 
@@ -214,7 +217,7 @@ func (c *clientConn) Read(into []byte) (int, error) {
 			return n, err
 		}
 	}
-	return 0, fmt.Errorf("%s has sent nothing for %v", c.RemoteAddr(), c.owner.silence)
+	return 0, fmt.Errorf("%s %w for %v", c.RemoteAddr(), ErrSilent, c.owner.silence)
 }
 
 func (c *clientConn) Close() error {

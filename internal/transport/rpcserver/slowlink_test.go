@@ -2,6 +2,7 @@ package rpcserver
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -76,7 +77,8 @@ func TestAServerThatFallsSilentIsGivenUp(t *testing.T) {
 	frozen.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), rpc.ServerPing/2)
 	defer cancel()
-	if err := client.CallUnary(ctx, download, new(blob), new(blob)); connect.CodeOf(err) != connect.CodeUnavailable {
-		t.Errorf("got %v, want %s", err, connect.CodeUnavailable)
+	err := client.CallUnary(ctx, download, new(blob), new(blob))
+	if connect.CodeOf(err) != connect.CodeUnavailable || !errors.Is(err, rpc.ErrSilent) {
+		t.Errorf("got %v, want %s for silence", err, connect.CodeUnavailable)
 	}
 }
