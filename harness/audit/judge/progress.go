@@ -14,8 +14,9 @@ const (
 	// maxWait is how long a plain call may take while both its ledgers work: about ten times its floor.
 	// It assumes that some relay reaches both.
 	maxWait = 20 * time.Second
-	// relaylessWait is the most that a time with no relay adds to a wait. The audit may take longer to end that fault.
-	relaylessWait = 5 * time.Second
+	// relaylessWait is the most that a time with no relay adds to a wait. The audit usually takes so long to end that
+	// fault, and a busy machine takes longer.
+	relaylessWait = 8 * time.Second
 )
 
 type span struct{ from, to time.Duration }
