@@ -1,6 +1,6 @@
 # The targets that are missed, and why
 
-[Performance](../docs/performance.md) has the figures, from be8fa7a. This entry sets each miss beside its roofline, and says where the designs are.
+[The earlier figures](earlier-figures.md) are from be8fa7a. This entry sets each miss beside its roofline, and says where the designs are.
 Ratios are to 7ef977a, alternated on the same machines and seeds.
 
 ## CPU
