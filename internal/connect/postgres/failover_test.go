@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"tidewater.example/ferry/internal/connect/postgres"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
@@ -31,7 +32,8 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.use(behind)
 	b.is(accounts, "ann 1000 1, bob 1000 0")
 	b.exec("UPDATE bank.accounts SET cents = 500 WHERE name = 'bob'")
-	// The money for this comes only with a verdict that is replayed.
+	// The money for this comes only with a verdict that is replayed, and slowly.
+	b.prefix("commit", "PERFORM pg_sleep(0.5);")
 	ends := b.send(payment(2, "ann", -1019))
 	b.Must(p.Signal(syscall.SIGCONT))
 	ends("executed")
@@ -46,6 +48,30 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 		"changed <nil> not_saved, lost 2 executed, new 4 executed")
 	b.is("SELECT key FROM ferry.strays", "changed")
 	b.becomes(accounts, "ann 0 0, bob 300 0")
+}
+
+func TestAFailoverToASynchronousStandbyCostsOnlyTime(t *testing.T) {
+	t.Parallel()
+	const each = 1000
+	banks := twoBanks(t, 40)
+	b := banks[1]
+	standby := b.server.Backup("--write-recovery-conf")
+	standby.Start()
+	b.exec("ALTER SYSTEM SET synchronous_standby_names = '*'")
+	b.exec("SELECT pg_reload_conf()")
+	b.becomes("SELECT sync_state FROM pg_stat_replication", "sync")
+	banks[0].connect()
+	b.connect("--database",
+		fmt.Sprintf("host=%s,%s user=ferry dbname=postgres target_session_attrs=read-write", standby.Dir, b.server.Dir))
+	both(banks, func(b, other *bank) {
+		b.exec("SELECT bank.pay(n::text, $1, (n % 50)::text, n % 2000 - 700, n % 8) FROM generate_series(1, $2) n",
+			other.name+"/bank", each)
+	})
+	b.becomes("SELECT sum(decided) > 0 OR EXISTS (TABLE ferry.incoming) FROM ferry.pairs", "true")
+	b.server.Kill()
+	b.use(standby)
+	b.is("SELECT pg_promote()", "true")
+	audit(banks, 2*each)
 }
 
 func TestRowsFromADumpOfAnOlderClusterAreSent(t *testing.T) {
@@ -77,4 +103,17 @@ func TestAnUpgradeOfTheSchemaKeepsItsRowsAndStopsOlderCopies(t *testing.T) {
 	if failure := p.Failure().Error(); !strings.Contains(failure, "a newer release") {
 		t.Error(failure)
 	}
+}
+
+func TestAVoteIsDurableBeforeItIsCast(t *testing.T) {
+	t.Parallel()
+	// This server leaves a commit that does not wait for the disk in memory for long.
+	b := open(testnet.Start(t, ledger("north"), ledger("south")), "south", "wal_writer_delay=10s", "autovacuum=off")
+	b.exec("INSERT INTO bank.accounts VALUES ('ann', 1000)")
+	p := b.connect()
+	b.send(payment(0, "ann", -700))("executed")
+	p.Kill()
+	b.server.Kill()
+	b.server.Start()
+	b.becomes("SELECT cents - held FROM bank.accounts", "300")
 }
