@@ -18,14 +18,17 @@ func TestTheHeapGrowsIntoHugePagesThatCostNothingBefore(t *testing.T) {
 	// Freed memory at the heap's end must not have the runtime clear all of the object.
 	runtime.KeepAlive(make([]byte, 8<<20))
 	runtime.GC()
+	earlier := make([]byte, 1<<20)
 	before := mostKiBHeld(t)
 	useHugePages()
 	if more := mostKiBHeld(t) - before; more > 32<<10 {
 		t.Errorf("the process held %d KiB more", more)
 	}
-	later := make([]byte, 32<<20)
-	if flags := flagsOfMapping(t, uintptr(unsafe.Pointer(&later[len(later)-1]))); !strings.Contains(flags, " hg") {
-		t.Errorf("a later object is in a mapping with %q", flags)
+	for name, object := range map[string][]byte{"an earlier": earlier, "a later": make([]byte, 32<<20)} {
+		last := uintptr(unsafe.Pointer(&object[len(object)-1]))
+		if flags := flagsOfMapping(t, last); !strings.Contains(flags, " hg") {
+			t.Errorf("%s object is in a mapping with %q", name, flags)
+		}
 	}
 }
 
