@@ -51,7 +51,7 @@ A quiet node takes hours to fill a file, and gains nothing. Writing zeros ahead 
 
 ## Quotes that do not pay
 
-The whole regression of `one-pair-replicated` but a few percent was the search for quotes: 7.6% of a validator, of which 6.9% was probing. A block had 1,200 large values with nothing to quote, and made a million probes for 20 KB.
+About half of the regression of `one-pair-replicated` was the search for quotes: 7.6% of a validator, of which 6.9% was probing. A block had 1,200 large values with nothing to quote, and made a million probes for 20 KB.
 The budget charged only for poor quotes, and so never for finding none. Now each probe costs a byte of it, and a block that runs out spares the next three the index too.
 A hub of `trade-small` makes 55,000 probes for 880 KB, and is not affected.
 
@@ -75,6 +75,26 @@ Seven networks of two ledgers with 200 ms blocks ran side by side, once for each
 On a real disk it saved 5 and 7% of the nodes of four ledgers like `trade-fast`'s, and 9% of twelve quiet ledgers. The saving is above the monitor's own share, since it also took processors away from short syncs, and woke threads for them.
 Handing over is in [`experiments/cheaper-block`](../experiments/cheaper-block). The price is that a node on one thread can be deaf for a sync's length, up to 20 ms.
 The bench's workers had been inheriting the slack on all their threads, and no longer do.
+
+## Huge pages came too late
+
+They are turned on after [ten seconds of work](quiet-memory.md), and were asked for only above the heap that had grown by then. On `one-pair-replicated` 3% of a validator's memory had them, against the release's 90%.
+Asking for the old heap too gave 19 to 27%, a third fewer faults, and 82 µs against 84 in one run on a starved machine. Collapsing the old pages at once gave 20 to 30%, and no gain that could be seen. Why it stays so low is not known.
+
+## One pair is still dearer
+
+After the changes to quotes and the monitor, and with the features that had been added meanwhile, it cost 98 µs against the release's 78. Side by side under a profiler it was 89 against 78. Shares of the release's validators:
+
+| Added since the release | % |
+|---|---|
+| A checksum of each handler's effects, to name the service when validators differ | 3 |
+| Counting calls for the metrics | 1.5 |
+| Listing topics in the catalog | 1.4 |
+| Writing past the cache, on tmpfs | 1.6 |
+| Giving pages back, mostly once as huge pages are turned on | 1.5 |
+| Allocating | 1.5 |
+
+A block there also takes 27 ms from slot to attestation, against 16. I did not find why.
 
 ## What gained nothing
 
