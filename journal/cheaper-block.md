@@ -126,6 +126,8 @@ Shares of the validators' samples in %, from `perf` with the kernel's stacks, be
 | Syncs | 8 | 7 | 5 | 5 |
 | Allocating | 6 | 8 | 6 | 6 |
 
+The roofline of `trade-small` is about 500 µs a call by estimate: 275 for its bytes at the price that `hub-bytes` pays, 140 for the app and the broker, and 130 for blocks and routes' blocks. `trade-fast` has five times the last.
+
 A light block costs a validator about 6 ms, where a bare model of three phases costs 1.5 to 2.6. A trace of a small member's node showed some 45 wake-ups for each block.
 About 12 are timers that find little to do: five for held deliveries, three for the driver, and one each for the handlers' watchdog, the history and the relays' roll. By estimate they are 4% together.
 
