@@ -94,7 +94,8 @@ After the changes to quotes and the monitor, and with the features that had been
 | Giving pages back, mostly once as huge pages are turned on | 1.5 |
 | Allocating | 1.5 |
 
-A block there also takes 27 ms from slot to attestation, against 16. I did not find why.
+A block there also takes 27 ms from slot to attestation, against 16. Listing the topics of the block before was about 6 ms of that by the profile, and came after the slot.
+It now comes with the block's first part. That gain was not timed on a quiet machine.
 
 ## What gained nothing
 

@@ -19,7 +19,7 @@ func (x *execution) list(events route.Hash, seed route.Seed) {
 	if registered.InForce().Rules < catalog.Rules {
 		return
 	}
-	catalog.AddPrevious(x.draft, x.last, events, seed)
+	catalog.AddPrevious(x.draft, x.last, x.lastTopics, events, seed)
 	if testimony := x.riders.testimony; len(testimony) > 0 {
 		hearingAfter(x.last).Hear(x.draft, testimony, quorum.Validators(registered.Root.Data), seed)
 	}

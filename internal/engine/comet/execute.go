@@ -8,6 +8,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -59,6 +60,8 @@ type execution struct {
 	draft *store.Draft
 	// last is the block before, or nil for the first.
 	last *ledgerv1.Block
+	// lastTopics are found with the first part, since that takes milliseconds after a large block.
+	lastTopics []catalog.Topic
 
 	block   *broker.Block
 	time    time.Time
@@ -129,6 +132,7 @@ func (x *execution) begin(c *content) error {
 		}
 		x.parts, x.txs = len(c.parts), len(c.txs)
 	}
+	x.lastTopics = catalog.TopicsOf(x.last)
 	before := x.broker.View(x.draft)
 	x.riders = c.riders.decode(len(before.Registry().Services))
 	x.pace = x.cfg.paceAt(before.Registry(), height)

@@ -14,7 +14,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/codec"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -89,21 +88,21 @@ func recentLine(state kv.Reader, height uint64) []byte {
 
 // Add lists a block in its own state. The seed is a secret random.
 func Add(state kv.Store, record *ledgerv1.Block, seed route.Seed) {
-	add(state, record, event.DigestOf(record), seed)
+	add(state, LineOf(record), seed)
 }
 
 // AddPrevious is Add for an engine whose blocks state their own writes, so that only the next can list them. It comes
-// in every block, with the digest of that block's events, which it keeps so that no events are hashed twice.
-func AddPrevious(state kv.Store, previous *ledgerv1.Block, events route.Hash, seed route.Seed) {
+// in every block, with the digest of that block's events, which it keeps so that no events are hashed twice. The topics
+// are those of the previous block.
+func AddPrevious(state kv.Store, previous *ledgerv1.Block, topics []Topic, events route.Hash, seed route.Seed) {
 	kept := state.Get(stateKey(eventsKind, 0))
 	state.Set(stateKey(eventsKind, 0), events[:])
 	if kept != nil {
-		add(state, previous, route.Hash(kept), seed)
+		add(state, lineWith(previous, route.Hash(kept), topics), seed)
 	}
 }
 
-func add(state kv.Store, record *ledgerv1.Block, events route.Hash, seed route.Seed) {
-	line := lineWith(record, events)
+func add(state kv.Store, line Line, seed route.Seed) {
 	state.Set(stateKey(lineKind, line.Height%recentLines), line.encode())
 	span := SpanOf(line.Height)
 	if line.Height != LastOf(span) {

@@ -44,7 +44,8 @@ func TestBothEnginesEnterTheDigestOfEachWholePage(t *testing.T) {
 	own, previous := kv.Memory{}, kv.Memory{}
 	for height := uint64(first); height <= last; height++ {
 		Add(own, smallBlock(height), route.Seed{1})
-		AddPrevious(previous, smallBlock(height-1), event.DigestOf(smallBlock(height)), route.Seed{1})
+		last := smallBlock(height - 1)
+		AddPrevious(previous, last, TopicsOf(last), event.DigestOf(smallBlock(height)), route.Seed{1})
 	}
 	for _, state := range []kv.Memory{own, previous} {
 		for span := range uint64(5) {
@@ -117,7 +118,7 @@ func BenchmarkAddPrevious(b *testing.B) {
 			state, block := kv.Memory{}, blockAt(0, calls)
 			for b.Loop() {
 				block.Height++
-				AddPrevious(state, block, route.Hash{}, route.Seed{})
+				AddPrevious(state, block, TopicsOf(block), route.Hash{}, route.Seed{})
 			}
 		})
 	}

@@ -58,10 +58,12 @@ func leafWith(record *ledgerv1.Block, events route.Hash) route.Hash {
 }
 
 // LineOf returns a block's line.
-func LineOf(record *ledgerv1.Block) Line { return lineWith(record, event.DigestOf(record)) }
+func LineOf(record *ledgerv1.Block) Line {
+	return lineWith(record, event.DigestOf(record), TopicsOf(record))
+}
 
-func lineWith(record *ledgerv1.Block, events route.Hash) Line {
-	return Line{record.GetHeight(), leafWith(record, events), record.GetTimeUnixMs(), TopicsOf(record)}
+func lineWith(record *ledgerv1.Block, events route.Hash, topics []Topic) Line {
+	return Line{record.GetHeight(), leafWith(record, events), record.GetTimeUnixMs(), topics}
 }
 
 // TopicsOf returns those of a block, in order. An event that does not decode has none, and is in no true block.
