@@ -30,6 +30,8 @@ The order does not name a block, since the admin's machine has no data. It names
 
 - **A new machine could not join afterwards.** Its fetched file has the first validators, and it follows rotations from there. `member fetch` now takes the present set from the operator.
 
+- **A second loss could not be restored, about once in ten runs.** The block before the order has its attestation in no later copy, so a timer wrote that to the archive. Nodes that got the attestation by catching up never set the timer. It now goes with the copy of the generation's first block, which no validator signs without.
+
 ## What remains
 
-A proof of an outcome in the unattested block before the order does not verify if the ledger had rotated earlier. No test has a block in that place on purpose, though the tests kill the nodes under load.
+A proof of an outcome in the unattested block before the order does not verify if the ledger had rotated earlier. No test asks for such a proof.

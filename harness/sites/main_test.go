@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,18 +63,20 @@ func startMinIO(t *testing.T) (string, *minio.Client) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	// A port that the system chooses could go to a client before the server has it. One for a network cannot.
+	spare, err := netfile.Generate(netfile.In(t.TempDir()),
+		netfile.Plan{Name: "ports", Ledgers: []netfile.LedgerPlan{testnet.Ledger("minio")}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	address, password := listener.Addr().String(), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	address, password := spare.Ledgers[0].Nodes[0].Address, os.Getenv("AWS_SECRET_ACCESS_KEY")
 	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + bucketUser, "MINIO_ROOT_PASSWORD=" + password,
 		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_API_DELETE_CLEANUP_INTERVAL=2s",
 	}
 	s3, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(bucketUser, password, "")})
-	if err := errors.Join(err, listener.Close(), server.Start()); err != nil {
+	if err := errors.Join(err, server.Start()); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })

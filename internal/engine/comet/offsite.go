@@ -106,8 +106,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 	block.published = func() {
 		time.AfterFunc(lateCopyWithin, func() {
 			// The next block's copies would have this one's attestation, which a proof of its calls needs.
-			height := block.header.Height
-			if cancel(); n.disk.store.signed.Load() == height || n.cfg.generation.Inherits(height) {
+			if cancel(); n.disk.store.signed.Load() == block.header.Height {
 				keeper.Copy(seat, offsite.Block{Record: block.record})
 			}
 		})

@@ -111,7 +111,7 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		}
 	}()
 	for ctx.Err() == nil {
-		err := k.putBlock(ctx, seat.Key, b)
+		err := k.put(ctx, seat, b)
 		if err == nil {
 			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
 			return true
@@ -121,6 +121,20 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		wake.Sleep(ctx, retryAfter)
 	}
 	return false
+}
+
+// put gives a generation's first block the attestation of the one before its base. A reseating is made before there is
+// any, so no other copy need have it.
+func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {
+	if k.generation.BeginsAt(b.Record.GetHeight()) && k.generation.Height > 1 {
+		// A node that has copied its state lacks the block, and leaves this to those that were restored.
+		if record, _ := k.config.Store.Block(k.generation.Height - 1); record != nil {
+			if err := k.putBlock(ctx, seat.Key, Block{Record: record}); err != nil {
+				return err
+			}
+		}
+	}
+	return k.putBlock(ctx, seat.Key, b)
 }
 
 // Copy has an attested block written in the background. It proves itself, so only the first validators write it.
