@@ -67,6 +67,8 @@ That was one run, on the busy machine, with `-destructions 2 -burst 2500 -calls-
 
 - **The last call could not be proved from the bucket.** A block's attestation travels in the next block's copies, and an idle ledger makes none. A validator now writes it apart if no block follows within a second.
 - **`restore` took a backup that the bucket had gone past,** if no peer had seen the later blocks. It looked only at whole spans.
+- **A node that had just joined could not restore.** It could open the new checkpoint, and not the copies of the earlier blocks of that span. The first checkpoint for a list of nodes now comes with those blocks' records. A model that followed the manual found this, and the next.
+- **`member init --archive` put the bucket's address in the public file.** It now goes beside each node's keys, where a node keeps what its siblings tell it.
 - **MinIO keeps deleted objects for five minutes,** which at 35,000 calls a second was 12 GB.
 
 ## What remains

@@ -128,6 +128,11 @@ func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	w.copy(archive, stale)
 	w.Eventually("call port/echo bank/echo --key later", "executed")
 	w.destroy(false)
+	// Any record that came with a checkpoint would make up for a damaged span.
+	records, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*0003.*"))
+	for _, path := range records {
+		w.Must(os.Remove(path))
+	}
 	w.copy(archive, sound)
 	use := func(dir string) {
 		w.Must(os.RemoveAll(archive))

@@ -41,13 +41,17 @@ func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 	in.moves(*burst)
 	// The survivors have a block that is decided, and that the lost validators never attested.
 	w.Must(os.Rename(archive, archive+".away"))
-	for _, node := range []string{"port.node0", "port.node1"} {
-		w.Until(node+" cannot sign a block", func() bool {
-			log, _ := os.ReadFile(w.Layout.Log(node))
-			return strings.Contains(string(log), "cannot copy a block") ||
-				strings.Contains(string(log), "cannot write a checkpoint")
-		})
-	}
+	w.Until("too few validators can sign a block", func() bool {
+		failing := 0
+		for _, node := range w.Network.Ledger("port").Nodes {
+			log, _ := os.ReadFile(w.Layout.Log(node.Name))
+			if text := string(log); strings.Contains(text, "cannot copy a block") ||
+				strings.Contains(text, "cannot write a checkpoint") {
+				failing++
+			}
+		}
+		return failing >= 2
+	})
 	w.kill(w.processes("port"))
 	w.Must(os.Rename(archive+".away", archive))
 	for _, node := range []string{"port.node2", "port.node3"} {

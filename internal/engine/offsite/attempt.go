@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -18,6 +19,9 @@ import (
 
 // unprotectedAfter is how long attempts may leave the archive without a whole checkpoint before that is a trouble.
 const unprotectedAfter = time.Minute
+
+// mostRecent is more blocks than a sound archive lacks of its spans.
+const mostRecent = 3 * catalog.SpanBlocks
 
 var errUnvouched = errors.New("too few validators have signed one: give them all the same `archive`")
 
@@ -38,7 +42,13 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	}
 	var took time.Duration
 	if due {
-		if err = k.putCheckpoint(ctx, a.Key, a.record, a.state); err == nil {
+		if seen.height == 0 {
+			err = k.putRecent(ctx, a)
+		}
+		if err == nil {
+			err = k.putCheckpoint(ctx, a.Key, a.record, a.state)
+		}
+		if err == nil {
 			took = time.Since(began)
 			seen, _, err = k.survey(ctx, a)
 		}
@@ -54,6 +64,21 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	if ctx.Err() == nil {
 		k.judge(seen, err)
 	}
+}
+
+// putRecent comes before the first checkpoint for the present nodes. A restore needs the records of the blocks that are
+// in no archived span, whose copies those nodes may not be able to open, or which may have none.
+func (k *Keeper) putRecent(ctx context.Context, a attempt) error {
+	end := a.record.GetHeight()
+	for height := max(k.config.Archived(), end-min(end, mostRecent)) + 1; height < end; height++ {
+		// A node that is still copying its history leaves the block to the others.
+		if record, _ := k.config.Store.Block(height); record != nil {
+			if err := k.putBlock(ctx, a.Key, Block{Record: record}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (k *Keeper) judge(seen standing, err error) {

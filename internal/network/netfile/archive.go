@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// WithheldArchive stands for a ledger's archive in a file that was fetched, since anyone may fetch one. A node that
-// finds it asks the ledger's other nodes. It has the form of a bucket, so that every release can read the file.
+// WithheldArchive stands for a ledger's archive in a file that was fetched or is public. A node that has not been told
+// the real one asks the ledger's other nodes. It has the form of a bucket, so that every release can read the file.
 const WithheldArchive = "https://withheld.invalid/ask-the-other-nodes"
 
 // ArchiveURL returns the bucket of the ledger's archive, or nil if that is a directory.
@@ -37,4 +37,17 @@ func (l Layout) ArchiveDir(ledger *Ledger) string {
 // ArchiveKey is the file of a node's copy of the secret that encrypts its ledger's archive.
 func (l Layout) ArchiveKey(node string) string {
 	return filepath.Join(l.ProcessKeys(node), "archive.key")
+}
+
+// CheckArchive refuses settings of the archive that a network file could not have.
+func (l *Ledger) CheckArchive() error {
+	_, err := l.ArchiveURL()
+	return errors.Join(err, l.checkOffSite())
+}
+
+func (l *Ledger) checkOffSite() error {
+	if l.OffSite && (l.Archive == "" || !l.Traits().Consensus) {
+		return errors.New("only a CometBFT ledger with an `archive` can have off-site blocks")
+	}
+	return nil
 }

@@ -99,9 +99,7 @@ func (n *Network) check(errorf func(field, format string, args ...any) error) er
 func (c *checker) blocks(at string, l *Ledger) bool {
 	before := len(c.mistakes)
 	c.engine(at, l)
-	if l.OffSite && (l.Archive == "" || !l.Traits().Consensus) {
-		c.addf(at+"off_site", "only a CometBFT ledger with an `archive` can have off-site blocks")
-	}
+	c.add(at+"off_site", l.checkOffSite())
 	if _, err := l.ArchiveURL(); err != nil {
 		c.addf(at+"archive", "%v", err)
 	}

@@ -35,8 +35,6 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.StringVar(&f.plan.Name, "name", "local", "the network's name, which every seal and transaction is bound to")
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
-	flags.StringToStringVar(&f.ledger.Sites, "sites", nil,
-		"`host=site` for hosts that can be lost together (default a site for each)")
 	flags.IntVar(&f.plan.BasePort, "base-port", 0, "the first port on each host (default a run chosen at random)")
 	flags.StringVar(&f.ledger.Engine, "engine", "",
 		"the ledger engine: sim, comet, or one that this binary adds (default comet with --hosts, and else sim)")
@@ -163,6 +161,8 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 		},
 	}
 	flags.register(cmd, 3)
+	cmd.Flags().StringToStringVar(&flags.ledger.Sites, "sites", nil,
+		"`host=site` for hosts that can be lost together (default a site for each)")
 	cmd.Flags().StringSliceVar(&groups, "ledgers", []string{"port", "customs"},
 		"the ledgers' `names`; port:3 is port-0, port-1 and port-2")
 	return cmd
@@ -197,9 +197,15 @@ func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error
 			"keys and data are never overwritten: give another --dir, or delete the whole of the old one")
 	}
 	for i := 0; err == nil && i < len(network.Ledgers); i++ {
-		if l := &network.Ledgers[i]; l.Archive != "" && !strings.Contains(l.Archive, "://") {
-			err = os.MkdirAll(layout.ArchiveDir(l), 0o700) // A node never makes it, since its disk may not be mounted.
-		}
+		err = makeArchiveDir(layout, &network.Ledgers[i])
 	}
 	return network, hint.Next(err, "correct the flags and run it again")
+}
+
+// makeArchiveDir makes an archive that is a directory. A node never does, since its disk may not be mounted.
+func makeArchiveDir(layout netfile.Layout, l *netfile.Ledger) error {
+	if l.Archive == "" || strings.Contains(l.Archive, "://") {
+		return nil
+	}
+	return os.MkdirAll(layout.ArchiveDir(l), 0o700)
 }

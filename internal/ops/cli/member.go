@@ -86,8 +86,22 @@ func (a *app) initMember(flags *planFlags, name string, ledgers []string) error 
 	plan.Member, plan.RelayPrefix = name, name+".relay"
 	layout := a.layout()
 	layout.File = a.memberFile(name)
-	_, err = generate(layout, plan)
-	return err
+	if len(plan.Ledgers) == 0 || plan.Ledgers[0].Archive == "" {
+		_, err = generate(layout, plan)
+		return err
+	}
+	// The file is public, so only the nodes' own directories say where the archive is.
+	private := plan.Ledgers[0].Ledger
+	if err := private.CheckArchive(); err != nil {
+		return usageError{err}
+	}
+	plan.Ledgers[0].Archive, plan.Ledgers[0].OffSite = netfile.WithheldArchive, false
+	network, err := generate(layout, plan)
+	if err != nil {
+		return err
+	}
+	private.Nodes = network.Ledgers[0].Nodes
+	return errors.Join(makeArchiveDir(layout, &private), process.TellArchive(layout, &private))
 }
 
 func (a *app) memberAssembleCommand() *cobra.Command {

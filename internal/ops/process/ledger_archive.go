@@ -23,8 +23,24 @@ import (
 // askArchiveEvery is short, since the other nodes refuse only until they have heard that this one is listed.
 const askArchiveEvery = 250 * time.Millisecond
 
-func (p *process) archiveFile() string {
-	return filepath.Join(p.Layout.NodeState(p.Name), "archive.json")
+// toldFile has what a node has been told of its archive.
+const toldFile = "archive.json"
+
+func (p *process) archiveFile() string { return filepath.Join(p.Layout.NodeState(p.Name), toldFile) }
+
+// TellArchive gives each node of a new ledger its archive, which the network file is to withhold.
+func TellArchive(layout netfile.Layout, l *netfile.Ledger) (err error) {
+	for _, node := range l.Nodes {
+		p := &process{Config: Config{Layout: layout}}
+		p.Name = node.Name
+		err = errors.Join(err, p.keepArchive(directory.Archive{Place: l.Archive, OffSite: l.OffSite}))
+	}
+	return err
+}
+
+func (p *process) keepArchive(archive directory.Archive) error {
+	encoded, _ := json.Marshal(archive) // a string and flags
+	return files.Replace(vfs.Default, p.archiveFile(), encoded)
 }
 
 // learnArchive asks the other nodes where the archive is, if the network file withholds that. It keeps their answer,
@@ -48,8 +64,7 @@ func (p *process) learnArchive(ctx context.Context) error {
 			err = errors.New("they do not list this node yet")
 		}
 		if err == nil {
-			encoded, _ := json.Marshal(archive) // a string and flags
-			return files.Replace(vfs.Default, p.archiveFile(), encoded)
+			return p.keepArchive(archive)
 		}
 		if time.Since(warned) > 10*time.Second {
 			warned = time.Now()

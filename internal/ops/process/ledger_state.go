@@ -14,7 +14,7 @@ import (
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
 	"watermark", "last-signed", "last-signed.json", "last-passed", hindsight.File, generation.File,
-	"network", "decryption", "decryption-shared-with",
+	"network", "decryption", "decryption-shared-with", toldFile,
 }
 
 // checkState refuses a state directory that is missing, or that hides what the node wrote beside its keys.
