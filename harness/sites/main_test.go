@@ -163,4 +163,11 @@ func (w *world) forget(p netfile.Process) {
 	}
 }
 
-func (w *world) height() uint64 { return uint64(w.Metric("port.node0", "ferry_ledger_height")) }
+// height returns the height of port's first node, which reports none before it has a state.
+func (w *world) height() uint64 {
+	const metric = "ferry_ledger_height"
+	if !strings.Contains(string(w.Telemetry("port.node0", "/metrics")), "\n"+metric+" ") {
+		return 0
+	}
+	return uint64(w.Metric("port.node0", metric))
+}
