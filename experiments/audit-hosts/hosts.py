@@ -212,11 +212,13 @@ RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 190s {OVERLOAD}"), "--uneven": (U
 
 
 def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
+    note_holders()
     began = time.monotonic()
     load = subprocess.Popen(f"./audit run -dir net -max-silence 15s -keep history.gz {flags}".split())
     try:
         for at, fault, *arguments in faults:
             time.sleep(max(0, began + at - time.monotonic()))
+            note_holders()
             print(f"== {at:.1f}s {fault.__name__}", *arguments, flush=True)
             fault(*arguments)
         return load.wait()

@@ -1,11 +1,13 @@
 """Twelve imitated hosts in the working directory, and the faults that can befall them."""
 import fcntl
+import json
 import os
 import re
 import shutil
 import signal
 import struct
 import subprocess
+import threading
 import time
 import tomllib
 from collections.abc import Sequence
@@ -29,6 +31,8 @@ outdated: set[str] = set()
 # complaints fail the run, but only once it has been judged.
 complaints: list[str] = []
 environment: dict[str, str] = {}
+# holders has the node of each validator key that has been seen, since a rotation deletes those that it retires.
+holders: dict[str, str] = {}
 
 # The ioctl that makes an ext4 filesystem fail every request, and its flag for writing nothing out first.
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
@@ -116,8 +120,30 @@ def launch(host: int, role: str, name: str) -> subprocess.Popen[bytes]:
 
 
 def start(hosts: Hosts) -> None:
+    booted = {name for host in hosts if not Path(f"{host}.memory").exists()
+              for role, name in processes[host] if role == "ledger"}
     for host in hosts:
         running[host] = [launch(host, role, name) for role, name in processes[host]]
+    for ledger in {name.split(".")[0] for name in booted}:
+        threading.Thread(target=name_the_absent, args=(ledger, booted - outdated), daemon=True).start()
+
+
+def name_the_absent(ledger: str, nodes: set[str]) -> None:
+    """Does as the manual says for a cold start. The audit itself keeps its amnesiac and its guests down for long
+    stretches, so they are named. No audited ledger ever is."""
+    def tell(member: str) -> set[str]:
+        told = subprocess.run(f"./audit proceed {ledger} --without {member} --dir net --json".split(),
+                              capture_output=True, check=False)
+        return set(json.loads(told.stdout)["told"] if told.returncode == 0 else [])
+
+    untold = {name for name in nodes if name.split(".")[0] == ledger}
+    deadline = time.monotonic() + 15
+    while untold and time.monotonic() < deadline:
+        time.sleep(0.3)
+        untold -= tell("amnesiac")
+    # A node refuses a whole list if it has not heard of one guest.
+    for guest in sorted(Path("net/own").glob("guest*"), reverse=True):
+        tell(guest.name)
 
 
 def revive(hosts: Hosts) -> None:
@@ -358,9 +384,13 @@ def into(hosts: Hosts) -> Direction:
     return out_of(hosts)[::-1]
 
 
+def note_holders() -> None:
+    holders.update((file.stem, file.parts[3]) for file in Path("net/keys/processes").glob("*/validators/*.key"))
+
+
 def double_voters() -> set[str]:
     """Names the nodes whose keys have signed two conflicting votes, by any node's log."""
     line = re.compile(r"signed two conflicting votes.*?validator\W+([0-9a-f]{64})")
     keys = {key for log in Path().glob("*.log") for key in line.findall(log.read_text(errors="replace"))}
-    holders = {file.stem: file.parts[3] for file in Path("net/keys/processes").glob("*/validators/*.key")}
+    note_holders()
     return {holders.get(key, key) for key in keys}
