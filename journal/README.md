@@ -78,6 +78,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [quiet-memory](quiet-memory.md): what a quiet node holds.
 - [silent-machines](silent-machines.md): judging silence by round trips.
 - [short-of-cpu](short-of-cpu.md): what fed on itself when CPU was short.
+- [starved-starts](starved-starts.md): how many members a starting node asks at once.
 
 ## Storage
 
@@ -157,5 +158,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [separate-machines](separate-machines.md): where relays stand, and what more hosts buy.
 - [first-release-figures](first-release-figures.md): the first release's figures.
 - [rules-5-figures](rules-5-figures.md): patch day against the last release, with quicker restarts and a costlier calm.
+- [many-members](many-members.md): the runs of 300 members, the hub that caused each miss, and a member's cost among 1,000.
+- [earlier-figures](earlier-figures.md): earlier releases' figures that have not been measured again.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
 - [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.
