@@ -40,5 +40,8 @@ The first seconds after the cut were still four blocks late. I blamed what was s
 The trace showed acks of over 9,000 calls that stated no fill. Their receipts took two deliveries, the fill was in the second, and the broker dropped it because that delivery's ack was not new.
 So the source took a full peer for an idle one, and sealed sixteen times as much. In the broker's test, receipts were then six blocks late.
 
+With both changes, three runs of the whole scenario at once on one machine gave `outward` a p99 excess of 1.18 to 1.20 s, and `newcomer` 0.01 s at most. Duplicates were 0.2% to 0.7%.
+They caught up in 157, 159 and 167 s, against 155 s for one run by itself with the old target. So the shorter queue may cost a few percent of the drain.
+
 **What is left:** what was sealed before a source saw that acks were late still comes first. That is 8 MiB from each source, or its calls of two round trips and three seconds. Sixty sources with a
 backlog each would delay receipts by about 20 blocks, once.

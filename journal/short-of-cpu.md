@@ -52,6 +52,25 @@ Its blocks took up to 8 s, so it first stated a backlog after 15 s. The queue th
 
 A gateway whose own ledger is 3 s late still signs only about 1,000 calls in that time.
 
+### Figures
+
+Each run had four networks at once on a machine of 32 cores, each on its own cores and with a new seed. Rates are outcomes a second. The capacity is the best window of `cpu-capacity`.
+
+| | First run | Second | Third |
+|---|---|---|---|
+| The machine waited for its host, s | 135 | 65 | 36 |
+| Capacity | 4,062 | 4,338 | 3,847 |
+| `cpu-flood` before these changes, from 9 to 78 s | 1,790 | 2,708 | 2,606 |
+| After them | 2,255 | 3,595 | 3,506 |
+| That as a share of the capacity | 56% | 83% | 91% |
+| Back to normal after the flood, s | 10, but 495 more were refused | 8 | 9 |
+| `cpu-halved`, in its last 30 s on two cores | 2,611 | 3,629 | 3,803 |
+| That as a share of the capacity | 64% | 84% | 99% |
+| Back to normal, s | 6 | 1 | 7 |
+
+Normal means that most calls are on their floor again. Before the changes no flood was back to normal when its run ended, 17 s later. The first run misses the aim of 80%. Its capacity's windows ranged from 2,166 to 4,062, so its cores were not steady.
+The flood's own window is no fair measure, since calls of the onset end in it.
+
 ## Workers on a starved ledger
 
 `back-office` on two cores is offered about twice what they carry, with timeouts of 10 s. Up to seven eighths of its saved calls ran out of time. The queue was in the hub's inboxes, where calls waited for the blocks that took their votes.
