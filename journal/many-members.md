@@ -7,40 +7,45 @@ The designs for [starts](cold-starts.md), [relays](relays-on-demand.md) and [the
 One machine can run 300 ledgers at 1,500 calls/s, or real messages on 40 ledgers. `trade` has both at once, with three continents, whole hosts that fail, and about 40 cores of work that rise to 80.
 Does p99.9 stay under 5 s in every window, with at most 0.01% of calls lost to refusals, expiry and stalls, and for under 2 ms a call in calm? If not, which class of traffic misses, at which hop, and on which hosts?
 
-The second and third runs each asked whether the changes made for the one before held at full size.
+Each later run asked whether the changes made for the one before held at full size. For the fourth: does `patching` hold when a far relay makes twelve reads at once?
 
 ## A rehearsal found the bench at fault
 
 For `validators:serving`, every host asked every node whom it served. That is 94,000 handshakes within a second on 75 hosts, at the very moment of the fault. On nine hosts two already disagreed, each restarted its own choice, and a ledger lost its quorum.
 Now the gateway's host asks, and all share the answers. The fourth release's run had that flaw, so its million refusals are not all the product's.
 
-## Three runs of `trade`
+## Four runs of `trade`
 
 Each had 75 virtual hosts of four cores, at three sites 85, 170 and 210 ms apart, and a further host for the check. Distance was imitated in tunnels, which took up to half a core of a host, with packets of 60,000 bytes.
-Each run has a different build, and 4.31 million calls. None refused a call or broke a promise.
+Each run has a different build, and 4.31 million calls. None broke a promise.
 
-| | Seed 90101 | 90102 | 90103 |
-|---|---|---|---|
-| Share of the hosts' time that was stolen | 12% | 4% | 7% |
-| p99.9 in `calm`, s | 4.13 | 4.15 | 3.94 |
-| `cut-off` | **5.72** | **5.66** | 4.26 |
-| `patching` | 4.27 | **6.42** | **10.74** |
-| `silent-host` | 4.17 | 4.02 | 3.94 |
-| `lost-host` | 3.99 | 3.90 | 3.92 |
-| Expired or stalled | 0 | 0 | 224, or 0.005% |
-| CPU a call in `calm`, ms | **3.23**, under a profiler | **2.67** | **2.80** |
-| The same in `lost-host` | 2.83 | 2.38 | 2.46 |
-| The slowest restarted validator votes, s | 10.4 | 3.9 | 11.1 |
+| | Seed 90101 | 90102 | 90103 | 90104 |
+|---|---|---|---|---|
+| Share of the hosts' time that was stolen | 12% | 4% | 7% | 11% |
+| p99.9 in `calm`, s | 4.13 | 4.15 | 3.94 | **5.35** |
+| `cut-off` | **5.72** | **5.66** | 4.26 | **Never heard** |
+| `patching` | 4.27 | **6.42** | **10.74** | **Never heard** |
+| `silent-host` | 4.17 | 4.02 | 3.94 | **7.78** |
+| `lost-host` | 3.99 | 3.90 | 3.92 | **6.27** |
+| Refused, expired or stalled | 0 | 0 | 224, or 0.005% | **6,782, or 0.16%** |
+| CPU a call in `calm`, ms | **3.23**, under a profiler | **2.67** | **2.80** | **3.64** |
+| The same in `lost-host` | 2.83 | 2.38 | 2.46 | 3.21 |
+| The slowest validator that was patched votes, s | 10.4 | 3.9 | 11.1 | 6.0 |
 
-**No run met all five windows, and the last change below has not been run at this size.**
+**No run met all five windows, and the last met none.** Only the last refused calls: 403.
+
+In that run five hosts had a third to a half of their time stolen, and were idle for 6 to 13% of it. In the third, the busiest host was idle for 32%. Two of the five held nodes of the hub below, and one of them its second gateway.
+The generator itself was up to 6.5 s late. So the hosts are the likely cause, but that is not shown. The build differed from the third by the relay's twelve reads, and by huge pages under a busy node's whole heap.
+No node refused a relay's reads, and the run says nothing else about its own question. It does show that a few hosts with no CPU to spare are enough to miss every window.
 
 In the first run, 752 small members' nodes took about 20 cores, 400 larger members' 14, and the hubs' 84 nodes 16. So two thirds of the nodes' CPU goes on ledgers whose blocks are nearly empty, and not on bytes.
 
-## One hub caused every miss
+## One hub caused the first three runs' misses
 
-Nodes are dealt to hosts in turn, so `hub-7` has its first node and gateway at one site, and six nodes 210 ms away. Nine tenths or more of the calls over 5 s in each missed window were that hub's.
+Nodes are dealt to hosts in turn, so `hub-7` has its first node and gateway at one site, and six nodes 210 ms away. Of the calls over 5 s in each missed window, 85% or more were that hub's.
 
 The bench's own `sites` delay bytes, and showed little. `experiments/members/outpost.py` delays packets, and so has TCP's cold windows. Its figures were made on a busy machine, so only its logs count as evidence.
+With the gateway's change, one run there had a p99.9 of 3.0 s in calm and 4.2 s while patching. Three runs during which other work stalled the machine refused calls, one of them before the submitter's part of the change.
 
 **The gateway went round its nodes.** It left a node that was 75 ms late with a height, or 150 ms with a block, however far away the others were. The next connection had carried no blocks, so it was later still. Outcomes stopped for 3 s at a time.
 
@@ -55,7 +60,7 @@ The price is that a gateway whose nodes are mostly 210 ms away bears with a slow
 **The relay read its routes four at a time.** A relay that changes nodes lacks the last block or two of each route, and a hub has about 200. At 210 ms that is 10 s, which is what the second run's slowest calls took.
 
 I allowed 64 such reads at once. That was wrong, and made the third run worse: a node charges 8 MiB for each read to an account of 128 MiB, and refused the relay's stream along with its reads.
-Twelve always fit, and should take 3.5 s. That may still miss the target. The cure is one request for the tails of all routes, with one charge, and it is not built.
+Twelve fit, and should take 3.5 s. No run has shown that, and it may still miss the target. The cure is one request for the tails of all routes, with one charge, and it is not built.
 
 ## Patch day on one machine
 
