@@ -11,21 +11,21 @@ scenario = os.path.join(os.path.dirname(os.path.abspath(__file__)), "outpost.tom
 ONE_WAY, TUNSETIFF, TUN_NO_PI = 0.105, 0x400454CA, 0x1001
 
 
-def tun(name):
+def tun(name: bytes) -> int:
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name, TUN_NO_PI))
     return device
 
 
-def carry(source, target):
-    flying = queue.SimpleQueue()
+def carry(source: int, target: int) -> None:
+    flying: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
-    def take():
+    def take() -> None:
         while True:
             packet = os.read(source, 65536)
             flying.put((time.monotonic() + ONE_WAY, packet))
 
-    def give():
+    def give() -> None:
         while True:
             due, packet = flying.get()
             time.sleep(max(0, due - time.monotonic()))
@@ -37,11 +37,13 @@ def carry(source, target):
 
 near, far = tun(b"east"), tun(b"south")
 holder = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+assert holder.stdout
 holder.stdout.readline()
 south = ["nsenter", "-t", str(holder.pid), "-n"]
 subprocess.run(["ip", "link", "set", "south", "netns", str(holder.pid)], check=True)
 hosts = [f"10.9.0.{i}" for i in range(1, 8)]
-for inside, device, addresses in ([], "east", hosts[:1]), (south, "south", hosts[1:]):
+sides: list[tuple[list[str], str, list[str]]] = [([], "east", hosts[:1]), (south, "south", hosts[1:])]
+for inside, device, addresses in sides:
     steps = ["link set lo up", f"link set {device} up mtu 60000 txqueuelen 10000"]
     for step in steps + [f"addr add {address}/24 dev {device}" for address in addresses]:
         subprocess.run(inside + ["ip"] + step.split(), check=True)

@@ -58,7 +58,7 @@ var mutants = []mutant{
 	{
 		name: "a block is signed before it is synced", symptom: "no progress|exited", needs: blackout,
 		file:   "internal/storage/store/journal.go",
-		anchor: "j.salt.putHeader(frame[0], height, 0, parts...)",
+		anchor: "j.saltOf(last.number).putHeader(frame[0], height, 0, parts...)",
 		code:   "j.file = unsynced{j.file}",
 	},
 	{

@@ -21,8 +21,8 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"source times out by itself", "broker/settle.go",
-		"handler, name := handlers.Rollback",
-		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler, name := handlers.Rollback",
+		"handler, name, agreed :=",
+		"if b.nowMs > record.deadlineMs { receipt.Reason = contract.Expired }; handler, name, agreed :=",
 		"split outcome"},
 	{"cursor check is skipped", "internal/wire/route/receiver.go",
 		"if err := r.Place(&untrusted.Heading); err != nil {",
