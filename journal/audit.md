@@ -506,3 +506,20 @@ These are all the runs at `92b48a8`. Four ran at once, on four cores each, while
 
 A checker by another model, which wrote none of Ferry, passed 32 storms of 2,290,821 calls at `80adcae`, and caught each of 14 faults that were planted in a record.
 It only counts refusals for load. Five storms had some, and whether they were needed is not known.
+
+## Under rules 5
+
+Each schedule ran once, on a machine that other work kept at a load of 35 to 390. **Five of eleven passed.** None showed a lost call, a split outcome or a wrong answer.
+
+| Schedule | Calls saved | Result |
+|---|---|---|
+| The default, `--storm`, `--uneven`, `--bad-disks` | 658,440; 294,146; 201,881; 248,510 | Passed. |
+| `--liars` | 266,404 | Passed, after the change below. |
+| `--aimed`, `--overload`, `--snapshots`, `--upgrade` | 941,641; 347,122; 273,323; 263,697 | **Failed:** 14, 21, 35 and 27 refusals for load, for which the judge found no ground. |
+| `--large-blocks` | 218,094 | **Failed:** a simulated ledger was silent for 23 s, at the highest load. |
+| `--bucket` | | **Did not finish:** one of the schedule's own requests to the bucket failed. |
+
+- **The refusals were not traced.** Those that were read all said that the worker `shop` answers more slowly than it is called, with a limit of 8 calls. The judge takes no late call to a worker as a ground.
+  So either it has yet to learn of [swamped workers](stated-backlogs.md), or a gateway reports a worker that is not swamped.
+- **A first run of `--liars` failed** on a silence of 30 s after every validator had lost power. A cold start now waits for every member, and the audit keeps one of its own down. Its operator now runs `ferry proceed`
+  without the audit's absent guests, as the manual says. First runs of `--aimed` and `--large-blocks` were stopped for the same reason.
