@@ -509,17 +509,21 @@ It only counts refusals for load. Five storms had some, and whether they were ne
 
 ## Under rules 5
 
-Each schedule ran once, on a machine that other work kept at a load of 35 to 390. **Five of eleven passed.** None showed a lost call, a split outcome or a wrong answer.
+Each schedule ran once, on a machine that other work kept at a load of 12 to 390. **Four of eleven passed.** None showed a lost call, a split outcome or a wrong answer.
 
 | Schedule | Calls saved | Result |
 |---|---|---|
 | The default, `--storm`, `--uneven`, `--bad-disks` | 658,440; 294,146; 201,881; 248,510 | Passed. |
-| `--liars` | 266,404 | Passed, after the change below. |
+| `--liars` | 266,404 | No promise was broken after the change below, and the longest silence was 13.3 s. **It failed all the same,** since no node came to the aimed moment within 2 s. |
 | `--aimed`, `--overload`, `--snapshots`, `--upgrade` | 941,641; 347,122; 273,323; 263,697 | **Failed:** 14, 21, 35 and 27 refusals for load, for which the judge found no ground. |
 | `--large-blocks` | 218,094 | **Failed:** a simulated ledger was silent for 23 s, at the highest load. |
-| `--bucket` | | **Did not finish:** one of the schedule's own requests to the bucket failed. |
+| `--bucket` | | **Did not finish:** the schedule asked the bucket for a recovery file that was not there. |
+| `--disks` | | Not run. |
 
 - **The refusals were not traced.** Those that were read all said that the worker `shop` answers more slowly than it is called, with a limit of 8 calls. The judge takes no late call to a worker as a ground.
   So either it has yet to learn of [swamped workers](stated-backlogs.md), or a gateway reports a worker that is not swamped.
 - **A first run of `--liars` failed** on a silence of 30 s after every validator had lost power. A cold start now waits for every member, and the audit keeps one of its own down. Its operator now runs `ferry proceed`
   without the audit's absent guests, as the manual says. First runs of `--aimed` and `--large-blocks` were stopped for the same reason.
+- **The silence of `--large-blocks`** began 4 s before a power loss. The first block after the start was cut within 4 s, and heard 13 s later. The next was cut 10 s after it.
+  That fits one block of up to 200,000 steps of resent calls on a starved node, since two audits then shared about three cores. It was not run on free cores.
+- The script no longer built, since four statements that it patches had moved. It also took the liars' retired keys for strangers', since a rotation now deletes them. Both are fixed, and `--upgrade` starts from `31ec329`.

@@ -104,3 +104,27 @@ about 3% of `wide`, by estimate, and make one relay's loss matter to sixteen led
   Now each ledger that needs it earns 16 visits, so the hurry is a branching process that dies out unless the trouble is real.
 - While a backlog drains, room opens at each node in turn, so one refuses what its sibling has just taken. Relays' audits then left six sound nodes in one run.
   Twice the room for forwarded deliveries (`experiments/teams`) shortened no wait: p99 excess was 6.4 s against 3.5. It was dropped.
+
+## The three failures at full size
+
+These are single runs of the `-comet` scenarios on 32 cores of an AMD EPYC that ran nothing else. None had a violation or an unresolved call. *Waited* is the CPU seconds for which the machine waited for its host.
+
+| Scenario | Build | Caught up, s | Refused | Mean excess, ms | Median from slot to attestation, ms | Waited |
+|---|---|---|---|---|---|---|
+| Relay loss | `31ec329` | 6.5 and 5.6 | 0 | 167 | 16 | 143 |
+| | Now | 5.3 and 5.6 | 0 | 155 | 20 | 9 |
+| | Now, with workers | 9.0 and 9.1 | 0 | 363 | 33 | 4 |
+| Hot stall | `31ec329` | 4.9 | 0 | 32 | 11 | 2 |
+| | Now | 4.9 | 0 | **51** | 19 | 2 |
+| | Now, with workers | **22.6** | **212,887** | | 112 | 57 |
+| Partition | Now | **55** | **11,507** | 58 during the cut | 16 | 26 |
+| | Now, with workers | **84** | **24,898** | | 14 | 27 |
+
+- **Failover is no slower,** though the old build's run was disturbed. At a quarter of the size, with both builds at once on a busy machine, the new one took 4.1 and 5.9 s and the old 3.7 and 4.8.
+- **About 100 ms of relay loss's excess is its seed's.** At a quarter of the size the hot pair's ledgers cut 14 ms apart, and at both sizes each of its calls misses a block.
+- **Relay loss with workers** did not repeat its 1.2 s. Catching up includes a late call's whole trip, and a vote adds a block of up to 3 s to that. At a quarter of the size the excess was the same in every window.
+  At full size it was 571 ms around the pause, when blocks were slow too, and 298 ms in the other two windows.
+- **The hot stall with workers failed, and was not traced.** Ledgers lost 599 slots, and most refusals said that a gateway was full. An earlier run had passed.
+- **The two partitions ran at the same time,** so they cannot be compared with the 38 s that `31ec329` took alone. With contracts all was prompt until the heal, and then p99 from slot to attestation was 3.7 s.
+  289,044 calls expired, against 334,280 with workers, where 3,019 stalled too. Each needs a run alone.
+- Two earlier tries of the partition with workers, on a shared machine, got about 8 cores and fell behind before any fault. They were stopped.
