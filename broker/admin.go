@@ -152,13 +152,15 @@ func (b *Block) waive(w *registry.Waiver) error {
 	if r == nil {
 		return fmt.Errorf("%.80q is not a peer", w.Peer)
 	}
-	p := b.pair(r, true, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
+	p := b.pair(r, !w.Leg, route.Pair{From: w.From, To: w.To, Lane: w.Lane})
+	what := "index"
 	switch {
+	case w.Leg:
+		if what = "leg"; !b.waiveLeg(p, w.Index) {
+			return fmt.Errorf("leg %d is not waiting for its Commit or Abort", w.Index)
+		}
 	case b.waivePending(p, w.Index):
 	case w.Index <= p.done || w.Index > p.received:
-		if b.waiveLeg(b.pair(r, false, p.name), w.Index) {
-			break
-		}
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
 	default:
@@ -166,6 +168,6 @@ func (b *Block) waive(w *registry.Waiver) error {
 		m.waived = true
 		b.setRemark(p, w.Index, m)
 	}
-	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, index %d", w.From, w.To, w.Lane, w.Index))
+	b.notice(event.Waived, w.Peer, fmt.Sprintf("%s to %s, lane %d, %s %d", w.From, w.To, w.Lane, what, w.Index))
 	return nil
 }

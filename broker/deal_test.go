@@ -20,7 +20,8 @@ import (
 )
 
 // dealing is a source and its legs' ledgers. Their service "app" notes each run. Prepare does what its payload says,
-// an invocation completes the leg with index 1, and while failing is set Commit and Abort fail.
+// an invocation completes the leg with index 1, and while failing is set Commit and Abort fail. So do the handlers of
+// outcomes, but for the source's.
 type dealing struct {
 	*fixture
 	source *brokertest.Ledger
@@ -42,7 +43,12 @@ func (f *fixture) dealer() contract.Contract {
 		}
 	}
 	settling := func(what string) func(contract.Context, contract.Outcome) error {
-		return func(ctx contract.Context, o contract.Outcome) error { note(ctx, what, o.Index); return nil }
+		return func(ctx contract.Context, o contract.Outcome) error {
+			if note(ctx, what, o.Index); f.failing && o.From != appOf("s") {
+				return errors.New("no")
+			}
+			return nil
+		}
 	}
 	return contract.Contract{
 		Propose: noting("lock"), Prepare: noting("prepare"), Commit: noting("commit"), Abort: noting("abort"),
@@ -338,7 +344,7 @@ func TestD4ACommitThatFailsIsRetriedUntilItSucceedsOrIsWaived(t *testing.T) {
 	f.rounds(8, f.all...)
 	listed, _ := f.legs[0].View().Pending("app", 0)
 	f.equal([]any{listed[0].Failure, f.legs[0].View().Routes()[0].Overdue}, []any{"Commit: no", uint64(1)})
-	f.admin(f.legs[0], registry.Change{Waive: &registry.Waiver{Peer: "s", From: "app", To: "app", Index: 1}})
+	f.admin(f.legs[0], waiverOfFirst(true))
 	f.rounds(2, f.all...)
 	f.failing = false
 	f.rounds(2, f.all...)

@@ -149,6 +149,9 @@ func (a *Admin) unless(ctx context.Context, change registry.Change, already func
 // Waive skips one outcome's handler (R6). The height is zero if the outcome was applied under an earlier waiver.
 func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
 	return a.unless(ctx, registry.Change{Waive: &w}, func() bool {
+		if w.Leg {
+			return false // A leg that has ended leaves no sign of its waiver.
+		}
 		pair := &ferryv1.Pair{From: a.Ledger.Name + "/" + w.From, To: w.Peer + "/" + w.To, Lane: uint32(w.Lane)}
 		found, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Pair: pair, Index: w.Index}}})
 		return err == nil && slices.ContainsFunc(found.GetCalls(), (*ferryv1.CallStatus).GetWaived)

@@ -43,7 +43,11 @@ refund, is yours to do.`,
 		return s.on(source.Name, fmt.Sprintf("waive %s -> %s index %d", args[0], args[1], index),
 			func(client *admin.Admin) (uint64, error) {
 				height, err := client.Waive(ctx,
-					registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index})
+					registry.Waiver{From: from, Peer: peer.Name, To: to, Lane: *lane, Index: index, Leg: *leg})
+				if *leg {
+					return height, hint.Next(err, "see the legs that wait with `ferry pending%s %s`", s.pathFlags(),
+						args[1])
+				}
 				return height, hint.Next(err, "see the pair's counters with `ferry status%s %s %s --lane %d`",
 					s.pathFlags(), args[0], args[1], *lane)
 			})

@@ -31,9 +31,11 @@ func Troublesome() map[string]contract.Contract {
 		"stuck": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.Join(errors.New("no \x1b[31mpapers"), contract.ErrNotReady)
 		}},
-		"broken": {Callback: func(contract.Context, contract.Outcome) error {
-			return errors.New("the books are closed")
-		}},
+		"broken": {
+			Prepare:  func(contract.Context, contract.Call) error { return nil },
+			Commit:   func(contract.Context, contract.Call) error { return errors.New("the till is jammed") },
+			Callback: func(contract.Context, contract.Outcome) error { return errors.New("the books are closed") },
+		},
 		"refuses": {Execute: func(contract.Context, contract.Call) ([]byte, error) {
 			return nil, errors.New("the seal is broken")
 		}},

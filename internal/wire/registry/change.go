@@ -94,7 +94,12 @@ type Waiver struct {
 	To    string `json:"to"`
 	Lane  uint8  `json:"lane"`
 	Index uint64 `json:"index"`
+	// Leg has it excuse the Commit or Abort of a deal's leg instead (D4). From is then on Peer, and To is local.
+	Leg bool `json:"leg,omitempty"`
 }
+
+// legRules is the first version of the rules that has deals.
+const legRules = 5
 
 // OrderID names an order to skip a call, by its height and the hash of its content.
 type OrderID struct {
@@ -116,6 +121,9 @@ func (c Change) Rules() uint32 {
 	}
 	if c.SetPace != nil {
 		return PaceRules
+	}
+	if c.Waive != nil && c.Waive.Leg {
+		return legRules
 	}
 	return 0
 }
