@@ -16,6 +16,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
+	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -171,8 +172,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		}
 		g.metrics.requests.Inc()
 		defer g.metrics.requests.Dec()
-		defer g.requests.giveBack(&t.requests, 1)
-		if !g.requests.take(&t.requests, 1) {
+		defer g.requests.GiveBack(&t.requests, 1)
+		if !g.requests.Take(&t.requests, 1) {
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d requests in progress; send calls in batches", maxOpenRequests)))
 		}
@@ -181,8 +182,8 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 		defer cancel()
 		defer context.AfterFunc(t.life, cancel)()
 
-		body := ctx.Value(uploadKey{}).(*upload)
-		stream = meteredStream{stream, body, &t.uploads}
+		body := quota.UploadOf(ctx)
+		stream = body.Meter(stream, &t.uploads)
 		if unaryReads[spec.Procedure] {
 			stream = g.recheckedStream(ctx, stream)
 		}
@@ -196,10 +197,10 @@ func (g *gateway) admit(next connect.ServerFunc) connect.ServerFunc {
 			return err
 		case t.ended() != nil:
 			return t.ended()
-		case body.refused.Load():
+		case body.Refused.Load():
 			return cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, g.limits.Interval, fmt.Sprintf(
 				"the token has used its share of the %d bytes of messages that are on their way in", maxUploadBytes)))
-		case body.stalled.Load():
+		case body.Stalled.Load():
 			return cause.Error(cause.Unavailable(rpcserver.ErrStalled.Error()))
 		case isRPC && !rpcErr.IsRemote() &&
 			(rpcErr.Code() == connect.CodeInvalidArgument || rpcErr.Code() == connect.CodeResourceExhausted):

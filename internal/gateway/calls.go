@@ -7,6 +7,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/await"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
@@ -27,10 +28,10 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		call.To, call.Lane, encoding = first.To, first.Lane, content.EncodingOf(first.Text, first.Json)
 	}
 	call.Payload, call.Text, call.Json, call.Legs = nil, "", nil, nil // As in CallBatch, and this wait may take days.
-	var outcome <-chan *settled
+	var outcome <-chan *await.Settled
 	if req.Wait {
 		var stop func()
-		outcome, stop = g.waiters.await(service, call.Key)
+		outcome, stop = g.waiters.Await(service, call.Key)
 		defer stop()
 	}
 	r := g.await(ctx, entries...)[0]

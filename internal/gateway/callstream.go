@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/await"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/submit"
@@ -27,7 +28,7 @@ type callStream struct {
 	*gateway
 	stream ferryv1connect.GatewayServiceCallStreamServerStream
 	box    *submit.Mailbox
-	waits  streamWaits
+	waits  *await.Stream
 	// drained is signalled when answers have been sent.
 	drained chan struct{}
 	// total is the number of calls once the app has sent its last, and -1 until then.
@@ -42,8 +43,8 @@ func (g *gateway) CallStream(ctx context.Context, stream ferryv1connect.GatewayS
 	}
 	s := &callStream{gateway: g, stream: stream, box: submit.NewMailbox(&grantOf(ctx).held), drained: wake.NewSignal()}
 	s.total.Store(-1)
-	s.waits = streamWaits{gateway: g, own: grantOf(ctx).waitsFor(onStreams), signal: s.box.Signal}
-	defer s.waits.close()
+	s.waits = g.waiters.Stream(g.name, &g.awaited, grantOf(ctx).waitsFor(onStreams), s.box.Signal)
+	defer s.waits.Close()
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.receive(running) })
 	group.Go(func() error {
@@ -109,7 +110,7 @@ func (s *callStream) beginWaits(t *grant, position uint64, req *ferryv1.CallStre
 		call := req.Calls[place]
 		// Any other call is about to be refused.
 		if service, _ := t.service(call.From); route.ValidName(service) && len(call.Key) <= limit.KeyBytes {
-			s.waits.begin(position+uint64(place), service, call.Key)
+			s.waits.Begin(position+uint64(place), service, call.Key)
 		}
 	}
 	return nil
@@ -137,15 +138,15 @@ func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Dur
 }
 
 func (s *callStream) answer(ctx context.Context) error {
-	for answered := int64(0); answered != s.total.Load() || s.waits.any(); {
+	for answered := int64(0); answered != s.total.Load() || s.waits.Any(); {
 		var lost <-chan struct{}
-		if s.waits.any() {
+		if s.waits.Any() {
 			lost = s.feed.WhileReached().Done()
 		}
 		select {
 		case <-s.box.Wake:
 		case <-lost:
-			s.waits.giveUp()
+			s.waits.GiveUp()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -154,7 +155,7 @@ func (s *callStream) answer(ctx context.Context) error {
 				return err
 			}
 		}
-		ended, replies := s.waits.takeEnded(), s.box.Take()
+		ended, replies := s.waits.TakeEnded(), s.box.Take()
 		if err := s.sendAnswers(replies); err != nil {
 			return err
 		}
@@ -170,7 +171,7 @@ func (s *callStream) answer(ctx context.Context) error {
 func (s *callStream) sendAnswers(replies []submit.Reply) error {
 	for part := range inResponses(replies, func(r submit.Reply) int { return len(r.Failure.GetMessage()) }) {
 		answers := answersOf(part)
-		s.waits.promise(answers)
+		s.waits.Promise(answers)
 		if err := s.stream.Send(&ferryv1.CallStreamResponse{Answers: answers}); err != nil {
 			return err
 		}
@@ -179,10 +180,11 @@ func (s *callStream) sendAnswers(replies []submit.Reply) error {
 }
 
 func (s *callStream) sendSettled(ctx context.Context, ended []*ferryv1.Settled) error {
-	for part := range inResponses(ended, func(e *ferryv1.Settled) int { return waitBytes + len(e.Call.GetResult()) }) {
+	size := func(e *ferryv1.Settled) int { return await.WaitBytes + len(e.Call.GetResult()) }
+	for part := range inResponses(ended, size) {
 		// A token sees nothing of the block that revokes it.
 		err := grantOf(ctx).ended()
-		if promised := s.waits.finish(part); err == nil && len(promised) > 0 {
+		if promised := s.waits.Finish(part); err == nil && len(promised) > 0 {
 			err = s.stream.Send(&ferryv1.CallStreamResponse{Settled: promised})
 		}
 		if clear(part); err != nil {

@@ -114,6 +114,6 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		if err := g.submitter.Settle(block, results); err != nil {
 			return err
 		}
-		return g.waiters.wake(block)
+		return g.waiters.Wake(block)
 	})
 }

@@ -21,10 +21,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/await"
 	"tidewater.example/ferry/internal/gateway/content"
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/front"
 	"tidewater.example/ferry/internal/gateway/offer"
+	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -74,14 +76,14 @@ type gateway struct {
 	// started is closed, and access set, once the ledger has first been reached.
 	started                  chan struct{}
 	access                   atomic.Pointer[access]
-	requests, waits, uploads allowance
-	awaited                  allowance
+	requests, waits, uploads quota.Allowance
+	awaited                  quota.Allowance
 	leveling                 leveling
 	expiry                   expiry
 	submitter                *submit.Submitter
 	feed                     *feed.Feed
 	replay                   *feed.Replay
-	waiters                  *waiters
+	waiters                  *await.Waiters
 	lookups                  *lookups
 	offers                   *offer.Server
 	queries                  queryTurns
@@ -92,13 +94,13 @@ type gateway struct {
 func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 	g := &gateway{
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
-		limits: cfg.Limits, pageWait: answerWait, waiters: newWaiters(), lookups: newLookups(),
+		limits: cfg.Limits, pageWait: answerWait, waiters: await.New(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
 	}
 	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
-	g.requests.limit, g.waits.limit, g.uploads.limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
-	g.awaited.limit = maxAwaitedBytes
+	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
+	g.awaited.Limit = maxAwaitedBytes
 	return g
 }
 
@@ -139,8 +141,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
-	wrap := func(api http.Handler) http.Handler { return withInterrupt(g.withUpload(api)) }
-	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.toll, wrap) })
+	wrap := func(api http.Handler) http.Handler { return withInterrupt(quota.WithUploads(&g.uploads, api)) }
+	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })
 		err := persist(running, g.start, func(err error) {

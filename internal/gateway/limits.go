@@ -17,6 +17,9 @@ const (
 	// maxOpenWaits bounds the requests that wait for an outcome, which count as no others. One token's waits for one
 	// peer may have half.
 	maxOpenWaits = 1 << 16
+	// maxAwaitedBytes bounds what call streams hold for the calls whose records they are to send. One token may have
+	// half.
+	maxAwaitedBytes = 256 << 20
 	// maxHistoryReads bounds one token's reads of old blocks. Each takes one of the 1,024 calls that the
 	// link to the ledger carries, and megabytes of buffer, for as long as its app does not read.
 	maxHistoryReads = 32

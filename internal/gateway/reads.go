@@ -69,7 +69,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 	res := &ferryv1.LookupResponse{}
 	res.Call, res.Height, failure = g.lookup(ctx, ref, req.MinHeight)
 	if req.Wait && unsettled(res.Call) {
-		outcome, stop := g.waiters.await(service, res.Call.Key)
+		outcome, stop := g.waiters.Await(service, res.Call.Key)
 		defer stop()
 		// Only a block that the gateway saw after the read can have slipped past the watch.
 		if g.feed.Height() > res.Height {
@@ -86,7 +86,7 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			res.Call = nil // The wait may be long, and must not keep a result.
 			select {
 			case o := <-outcome:
-				res.Call, res.Height = o.status(g.name), o.height
+				res.Call, res.Height = o.Record(g.name), o.Height
 			case <-g.feed.WhileReached().Done():
 				failure = g.unreachable()
 			case <-ctx.Done():

@@ -17,7 +17,7 @@ type heard struct {
 	height uint64
 }
 
-// take reads at least count outcomes.
+// Take reads at least count outcomes.
 func take(n *testnet.Net, stream ferryv1connect.GatewayServiceOutcomesClientStream, count int) (all []heard) {
 	for len(all) < count {
 		res, err := stream.Receive()

@@ -28,12 +28,12 @@ func (n openNode) Lookup(_ context.Context, req *ledgerv1.LookupRequest) (*ledge
 func TestWaitsForOnePeerLeaveRoomForOtherRequestsAndPeersP5(t *testing.T) {
 	t.Parallel()
 	g := gatewayOf(t, openNode{})
-	g.life, g.requests.limit, g.waits.limit = t.Context(), 2, 4
+	g.life, g.requests.Limit, g.waits.Limit = t.Context(), 2, 4
 	ctx := asAnyService(t, g)
 	token := grantOf(ctx)
 	// wait returns nil once a request is waiting, and has given up its place among the token's.
 	wait := func(peer string) error {
-		if !g.requests.take(&token.requests, 1) {
+		if !g.requests.Take(&token.requests, 1) {
 			t.Fatal("the token has no room for a request")
 		}
 		ended := make(chan error, 1)
@@ -44,7 +44,7 @@ func TestWaitsForOnePeerLeaveRoomForOtherRequestsAndPeersP5(t *testing.T) {
 		for token.requests.Load() > 0 {
 			select {
 			case err := <-ended:
-				g.requests.giveBack(&token.requests, 1)
+				g.requests.GiveBack(&token.requests, 1)
 				return err
 			default:
 				time.Sleep(time.Millisecond)

@@ -6,6 +6,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
+	"tidewater.example/ferry/internal/gateway/quota"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -19,7 +20,7 @@ func (g *gateway) Offers(
 
 // Vote implements the API.
 func (g *gateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
-	return g.offers.Vote(ctx, req, ctx.Value(uploadKey{}).(*upload).began)
+	return g.offers.Vote(ctx, req, quota.UploadOf(ctx).Began)
 }
 
 // Applied implements the API.

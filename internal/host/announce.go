@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/outbox"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -42,7 +43,7 @@ func (h *Host) setKey(key broker.OwnKey) {
 // announcer tells every relay's stream of the ledger's key, for the relay to show to the peers (R19).
 type announcer struct {
 	mu    sync.Mutex
-	boxes map[*outbox]struct{}
+	boxes map[*outbox.Box]struct{}
 	// current is the announcement of key. While it is short of a rotation that is lost, it is made again at each block.
 	key     route.Key
 	current []byte
@@ -50,13 +51,13 @@ type announcer struct {
 }
 
 // announceTo has the announcement go with a stream's first response, and each later one when it is final.
-func (h *Host) announceTo(box *outbox) (leave func()) {
+func (h *Host) announceTo(box *outbox.Box) (leave func()) {
 	a := &h.announcer
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	h.renewAnnouncement()
 	a.boxes[box] = struct{}{}
-	box.setAnnouncement(a.current)
+	box.SetAnnouncement(a.current)
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -90,8 +91,8 @@ func (h *Host) renewAnnouncement() {
 	}
 	a.key, a.current = latest.key.Key, announcement
 	for box := range a.boxes {
-		box.setAnnouncement(announcement)
-		box.wake()
+		box.SetAnnouncement(announcement)
+		box.Wake()
 	}
 }
 

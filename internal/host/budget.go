@@ -36,7 +36,7 @@ type budget struct {
 
 // Took reports how long a block took to execute, and notes that in its record.
 func (h *Host) Took(record *ledgerv1.Block, took time.Duration) {
-	h.handlers.orders.ran(record.GetHeight())
+	h.handlers.Ran(record.GetHeight())
 	record.BusyUs = took.Microseconds()
 	record.StepsPerS = uint64(h.budget.learn(h.interval(), record.GetSteps(), took))
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/handlers"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestBlocksAreFittedToTheNodesSpeed(t *testing.T) {
-	h := &Host{config: Config{Interval: time.Second}}
+	h := &Host{config: Config{Interval: time.Second}, handlers: new(handlers.Watcher)}
 	for _, step := range []struct {
 		name  string
 		steps uint64

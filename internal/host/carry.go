@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/host/outbox"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -27,7 +28,7 @@ var errDone = errors.New("the relay has nothing more to send")
 type carry struct {
 	*Host
 	stream *stream
-	outbox *outbox
+	outbox *outbox.Box
 	// outgoing and incoming are the peers that it watches.
 	outgoing, incoming map[string]bool
 	// dozes says that the parking has the stream's switch.
@@ -46,7 +47,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	}
 	defer s.closeStream(stream)
 	c := &carry{
-		Host: s.Host, stream: stream, outbox: newOutbox(), outgoing: map[string]bool{}, incoming: map[string]bool{},
+		Host: s.Host, stream: stream, outbox: outbox.New(), outgoing: map[string]bool{}, incoming: map[string]bool{},
 	}
 	defer s.announceTo(c.outbox)()
 	defer s.feed.readers.leave(stream.key)
@@ -56,7 +57,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 	})
 	for {
 		select {
-		case <-c.outbox.ready:
+		case <-c.outbox.Ready:
 		case <-stream.ctx.Done():
 		}
 		// A relay that has stopped sending still gets its answers. One that has lost its role gets nothing more.
@@ -64,7 +65,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 		if cause != nil && !errors.Is(cause, errDone) {
 			return cause
 		}
-		for response, shed := c.outbox.next(); response != nil; response, shed = c.outbox.next() {
+		for response, shed := c.outbox.Next(); response != nil; response, shed = c.outbox.Next() {
 			s.counts.shed.Add(uint64(shed))
 			if response.GetEcho() != 0 {
 				response.CutsInUs, response.HoldIntervalUs = s.cutsInMicros(), s.holdInterval().Microseconds()
@@ -85,9 +86,9 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (err error) {
 	defer c.catchUnreadable(&err)
 	for first := true; c.stream.ctx.Err() == nil; first = false {
-		if c.outbox.congested() {
+		if c.outbox.Congested() {
 			select {
-			case <-c.outbox.drained:
+			case <-c.outbox.Drained:
 			case <-c.stream.ctx.Done():
 			}
 			continue
@@ -100,7 +101,7 @@ func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (er
 			return refusalOf(err)
 		}
 		if first && !request.GetAttends() {
-			c.unprompt = c.prompter.join(c.stream.key, c.outbox)
+			c.unprompt = c.prompter.Join(c.stream.key, c.outbox)
 		}
 		if err := c.handle(request); err != nil {
 			return err
@@ -151,13 +152,15 @@ func (c *carry) handle(request *ledgerv1.CarryRequest) error {
 		c.takeEnvelope(raw, from)
 	}
 	if echo := request.GetEcho(); echo != 0 {
-		c.outbox.setEcho(echo)
+		c.outbox.SetEcho(echo)
 	}
-	c.outbox.wakeIfFilled()
+	c.outbox.WakeIfFilled()
 	return nil
 }
 
-func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set func(*outbox, *ledgerv1.Watch)) error {
+func (c *carry) watch(
+	watches []*ledgerv1.Watch, watched map[string]bool, set func(*outbox.Box, *ledgerv1.Watch),
+) error {
 	if err := checkCount("watches", len(watches), maxWatches); err != nil {
 		return err
 	}
@@ -178,7 +181,7 @@ func (c *carry) watch(watches []*ledgerv1.Watch, watched map[string]bool, set fu
 	return nil
 }
 
-func (h *Host) watchIncoming(box *outbox, watch *ledgerv1.Watch) {
+func (h *Host) watchIncoming(box *outbox.Box, watch *ledgerv1.Watch) {
 	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
 		h.unparkRoute(watch.GetPeer())
 	}

@@ -8,17 +8,18 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host/muster"
+	"tidewater.example/ferry/internal/host/outbox"
 )
 
 // watchers lists, for each peer, the streams that watch one direction of its route.
 type watchers map[string][]watcher
 
 type watcher struct {
-	outbox     *outbox
+	outbox     *outbox.Box
 	deliveries bool
 }
 
-func (w watchers) set(box *outbox, watch *ledgerv1.Watch) {
+func (w watchers) set(box *outbox.Box, watch *ledgerv1.Watch) {
 	peer := watch.GetPeer()
 	list := slices.DeleteFunc(w[peer], func(old watcher) bool { return old.outbox == box })
 	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
@@ -43,12 +44,12 @@ type feed struct {
 	roll    muster.Roll
 }
 
-func (f *feed) watch(box *outbox, watch *ledgerv1.Watch) {
+func (f *feed) watch(box *outbox.Box, watch *ledgerv1.Watch) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.watchers.set(box, watch)
 	if watch.GetInterest() != ledgerv1.Interest_INTEREST_UNSPECIFIED {
-		box.addHead(headOf(f.heads, watch.GetPeer()))
+		box.AddHead(headOf(f.heads, watch.GetPeer()))
 	}
 }
 
@@ -60,7 +61,7 @@ func (f *feed) publish(heads map[string]*ledgerv1.Head, pushes []push) {
 	for _, push := range pushes {
 		f.pushed[push.bare.GetPeer()] = now
 		for _, w := range f.watchers[push.bare.GetPeer()] {
-			w.outbox.addHead(push.to(w))
+			w.outbox.AddHead(push.to(w))
 		}
 	}
 	f.wake(pushes)
@@ -90,7 +91,7 @@ func (f *feed) wake(pushes []push) {
 		for _, push := range pushes {
 			for _, w := range f.watchers[push.bare.GetPeer()] {
 				if w.deliveries == carriers {
-					w.outbox.wake()
+					w.outbox.Wake()
 				}
 			}
 		}

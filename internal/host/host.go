@@ -31,8 +31,11 @@ import (
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/api/ferry/tally/v1/tallyv1connect"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/host/handlers"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/outbox"
+	"tidewater.example/ferry/internal/host/query"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/host/tally"
@@ -124,9 +127,9 @@ type Host struct {
 	intake     intake
 	streams    streams
 	parking    parking
-	prompter   prompter
-	handlers   handlers
-	queries    *queries
+	prompter   outbox.Prompter
+	handlers   *handlers.Watcher
+	queries    *query.Runner
 	budget     budget
 	senders    senders
 	announcer  announcer
@@ -168,10 +171,10 @@ func New(config Config) (*Host, error) {
 			arrived: make(chan struct{}, 1),
 		},
 		streams:   streams{open: map[*stream]struct{}{}},
-		parking:   parking{enlisted: wake.NewSignal(), dozers: map[*outbox]func(bool){}},
-		prompter:  prompter{replicated: config.Gossip != nil},
+		parking:   parking{enlisted: wake.NewSignal(), dozers: map[*outbox.Box]func(bool){}},
+		prompter:  outbox.Prompter{Replicated: config.Gossip != nil},
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},
-		announcer: announcer{boxes: map[*outbox]struct{}{}},
+		announcer: announcer{boxes: map[*outbox.Box]struct{}{}},
 	}
 	h.intake.senders, h.limits.NowMs = &h.senders, h.chain.timeMs
 	if err := h.watchHandlers(); err != nil {
@@ -206,9 +209,9 @@ func (h *Host) Register(server *connect.Server) {
 	h.history.Register(server)
 	h.registerMuster(server)
 	tallyv1connect.RegisterTallyServiceHandler(server, tallyService{h})
-	handlers := connect.NewServer()
-	ledgerv1connect.RegisterLedgerServiceHandler(handlers, service{h})
-	rpcserver.Guard(server, handlers, func(ctx context.Context, method string, serve func() error) (err error) {
+	unguarded := connect.NewServer()
+	ledgerv1connect.RegisterLedgerServiceHandler(unguarded, service{h})
+	rpcserver.Guard(server, unguarded, func(ctx context.Context, method string, serve func() error) (err error) {
 		defer h.catchUnreadable(&err)
 		if err := h.Authorize(ctx, allowedRoles[method]); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/outbox"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -163,7 +164,7 @@ type origin struct {
 	client  bool
 	carrier string
 	// submitter, if set, is owed an answer, unless tacit is set and the answer would only say "accepted".
-	submitter *outbox
+	submitter *outbox.Box
 	tacit     bool
 	pace      pace
 }
@@ -216,10 +217,10 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 	asExpected := c.Admission == mempool.Accepted && notice.TrustRoot == nil && !notice.Full && !notice.Frozen
 	unanswered := from.tacit && asExpected
 	if from.submitter != nil && !unanswered {
-		answer := copyCursor(notice)
+		answer := outbox.CopyCursor(notice)
 		answer.Carrier, answer.Offered = from.carrier, c.Offered
 		answer.Admission, answer.Detail = ledgerv1.Admission(c.Admission), c.Detail
-		from.submitter.addCursor(answer)
+		from.submitter.AddCursor(answer)
 	}
 }
 
@@ -239,11 +240,11 @@ func (in *intake) notice(now mempool.Route) (notice *ledgerv1.Cursor, changed bo
 	return notice, moved(told, now)
 }
 
-func (in *intake) tell(notice *ledgerv1.Cursor, except *outbox) {
+func (in *intake) tell(notice *ledgerv1.Cursor, except *outbox.Box) {
 	for _, w := range in.watchers[notice.GetPeer()] {
 		if w.outbox != except {
-			w.outbox.addCursor(notice)
-			w.outbox.wake()
+			w.outbox.AddCursor(notice)
+			w.outbox.Wake()
 		}
 	}
 }
@@ -269,7 +270,7 @@ func (in *intake) announceAll() {
 }
 
 // watch sets a relay's interest in an incoming route, and answers with the cursor.
-func (in *intake) watch(box *outbox, watch *ledgerv1.Watch) {
+func (in *intake) watch(box *outbox.Box, watch *ledgerv1.Watch) {
 	peer := watch.GetPeer()
 	in.with(func(pool *mempool.Pool) {
 		in.watchers.set(box, watch)
@@ -279,13 +280,13 @@ func (in *intake) watch(box *outbox, watch *ledgerv1.Watch) {
 		now, registered := pool.Route(peer)
 		if !registered {
 			// The watch stands, since the admin may be about to register the peer.
-			box.addCursor(&ledgerv1.Cursor{Peer: peer, Frozen: true, Detail: "not a registered peer"})
+			box.AddCursor(&ledgerv1.Cursor{Peer: peer, Frozen: true, Detail: "not a registered peer"})
 			return
 		}
 		in.announce(now)
 		answer := cursorOf(now)
 		answer.TrustRoot = now.Root.Encode()
-		box.addCursor(answer)
+		box.AddCursor(answer)
 	})
 }
 
@@ -294,14 +295,5 @@ func cursorOf(r mempool.Route) *ledgerv1.Cursor {
 	return &ledgerv1.Cursor{
 		Peer: r.Peer, Pending: r.Pending.Segment, PendingLink: link[:], Included: r.Included, Frozen: r.Frozen,
 		Full: r.Full,
-	}
-}
-
-// copyCursor is for changing a notice, which several streams may share.
-func copyCursor(c *ledgerv1.Cursor) *ledgerv1.Cursor {
-	return &ledgerv1.Cursor{
-		Peer: c.Peer, Pending: c.Pending, PendingLink: c.PendingLink, Included: c.Included, TrustRoot: c.TrustRoot,
-		Frozen: c.Frozen, Full: c.Full, Carrier: c.Carrier, Offered: c.Offered, Admission: c.Admission,
-		Detail: c.Detail,
 	}
 }

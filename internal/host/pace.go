@@ -30,9 +30,7 @@ func (h *Host) limitsAfter(p *Publication) mempool.Config {
 // FollowPace fits the mempool and the handlers' shares to the block after the last published one. An engine that sets
 // broker.Env.FollowsPace calls it before each block.
 func (h *Host) FollowPace() {
-	h.handlers.mu.Lock()
-	h.handlers.share = h.interval() / 2
-	h.handlers.mu.Unlock()
+	h.handlers.SetInterval(h.interval())
 
 	limits := h.limitsAfter(h.chain.latest.Load())
 	h.intake.with(func(pool *mempool.Pool) { h.intake.pool = pool.Resized(limits) })

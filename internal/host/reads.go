@@ -198,7 +198,7 @@ func (s service) Pending(_ context.Context, request *ledgerv1.PendingRequest) (*
 
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
-		stuck, order := s.stuckRun(r.Publication)
+		stuck, order := s.stuckRun()
 		routes := r.Routes()
 		for _, status := range routes {
 			status.Suspended = r.roles.registry.Suspended(status.GetPeer())
@@ -280,7 +280,7 @@ func (s service) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*le
 			return nil, connect.Errorf(connect.CodeUnavailable, "this node has only reached block %d", r.height)
 		}
 		outputs, err := each("inputs", request.GetInputs(), func(input []byte) ([]byte, int, error) {
-			output, err := s.queries.answer(ctx, r, request.GetService(), input)
+			output, err := s.queries.Answer(ctx, r.state, r.Registry(), request.GetService(), input)
 			return output, len(output), err
 		})
 		return &ledgerv1.QueryResponse{Height: r.height, Outputs: outputs}, err

@@ -10,6 +10,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -270,4 +272,11 @@ func (h *Host) review() {
 			delete(h.streams.open, s)
 		}
 	}
+}
+
+// SetReason says why the node does not serve, for the errors that its callers get. It is "" while it does.
+func (h *Host) SetReason(reason string) { h.streams.reason.Store(&reason) }
+
+func (h *Host) isSibling(caller identity.PublicKey) bool {
+	return slices.ContainsFunc(h.config.Keyring.Siblings.Get(), func(n ledger.Node) bool { return n.Key == caller })
 }

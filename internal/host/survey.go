@@ -15,7 +15,7 @@ import (
 func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 	caller, _ := rpcserver.Caller(ctx)
 	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
-		s.prompter.surveyed(registry.Key(caller), len(r.roles.registry.Peers)+1, len(r.roles.relays))
+		s.prompter.Surveyed(registry.Key(caller), len(r.roles.registry.Peers)+1, len(r.roles.relays))
 		response := &ledgerv1.SurveyResponse{Height: r.height}
 		if request.GetBrief() {
 			response.Brief = s.brief(r.Publication)

@@ -1,0 +1,97 @@
+package handlers
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// leastPause is the shortest run whose time is worth checking against that of its thread.
+	leastPause = 500 * time.Microsecond
+	// pausesApart is how many runs lie between two pauses of a busy machine, at the least. A handler that is off
+	// its core more often is waiting for something.
+	pausesApart = 16
+)
+
+// stopwatch times one run of a handler, and tells what the handler took from what a busy machine did.
+// See journal/bugs/starved-machine-misjudges-handlers.md.
+type stopwatch struct {
+	// The run began so long after origin, which spares it a reading of the wall clock.
+	origin  time.Time
+	started time.Duration
+	// thread had used so much CPU time at readAt, which is at most leastPause before the run, and at the last look.
+	thread               thread
+	readAt, cpu, lookCPU time.Duration
+	// interruptions is the thread's count at readAt.
+	interruptions int64
+	// kept is how long the looks have found the run ready to go on, and kept from a core.
+	kept time.Duration
+}
+
+// start holds the goroutine to its thread until stop.
+func (s *stopwatch) start() {
+	runtime.LockOSThread()
+	s.started, s.kept = time.Since(s.origin), 0
+	if now := thisThread(); now != s.thread || s.started-s.readAt > leastPause {
+		s.thread, s.readAt, s.cpu, s.interruptions = now, s.started, now.cpuTime(), interruptions()
+	}
+	s.lookCPU = s.cpu
+}
+
+// look is for another goroutine, once in each lookEvery.
+func (s *stopwatch) look() {
+	before := s.lookCPU
+	s.lookCPU = s.thread.cpuTime()
+	if s.thread.runnable() || goroutinesWait() {
+		s.kept += max(0, lookEvery-(s.lookCPU-before))
+	}
+}
+
+// goroutinesWait reports whether any goroutine waits for the runtime to run it. A thread whose goroutine does so
+// looks asleep.
+func goroutinesWait() bool {
+	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(waiting)
+	return waiting[0].Value.Uint64() > 0
+}
+
+// stop returns how long the run lasted, how much of that its thread was on a core, and whether the kernel took that
+// core away.
+func (s *stopwatch) stop() (lasted, computed time.Duration, interrupted bool) {
+	defer runtime.UnlockOSThread()
+	lasted = time.Since(s.origin) - s.started
+	if lasted < leastPause {
+		return lasted, lasted, false
+	}
+	return lasted, min(lasted, s.thread.cpuTime()-s.cpu), interruptions() != s.interruptions
+}
+
+// waits sorts the times for which one kind of work's runs were off their cores into its own waits, and pauses.
+type waits struct {
+	// doubtful is the last such time, while it stands alone, and quiet counts down the runs after it.
+	doubtful time.Duration
+	quiet    int
+}
+
+// interrupt comes before own for a run that had its core taken away. A starved machine does that often, and a
+// handler that sleeps may meet it too. So the time counts only if the very run before was off its core as well.
+func (w *waits) interrupt() {
+	if w.quiet < pausesApart {
+		w.quiet = 0
+	}
+}
+
+// own returns the time that a run counts for.
+func (w *waits) own(lasted, computed time.Duration) time.Duration {
+	w.quiet = max(0, w.quiet-1)
+	if computed >= lasted/2 {
+		return computed
+	}
+	recurs, earlier := w.quiet > 0, w.doubtful
+	if *w = (waits{quiet: pausesApart}); recurs {
+		return lasted + earlier
+	}
+	w.doubtful = lasted - computed
+	return computed
+}

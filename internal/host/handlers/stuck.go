@@ -1,0 +1,111 @@
+package handlers
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/skip"
+)
+
+// Stuck is what a node's process offers against a handler that hangs or ends it. Each field may be left out.
+type Stuck struct {
+	// Tell gets the name of a run that has not returned, and "" if it does after all.
+	Tell func(run string)
+	// Restart ends the process and starts it again, since nothing else stops a run.
+	Restart func(run string)
+	// Dir keeps the admin's orders, and the name of a long run. A node that has none takes no orders.
+	Dir string
+	// Crash is the stack of the goroutine that ended the last process, if that was this same program.
+	Crash string
+	// Signed is the engine's to set, if it signs blocks before they are published. It gives the last one's height.
+	Signed func() uint64
+}
+
+const (
+	// longRunFile names a run from the watchdog's warning until it returns, so a quick one costs nothing.
+	longRunFile = "long-run"
+	// blockFrame is on the stack of each handler that runs in a block.
+	blockFrame = "broker.(*handlerContext).watched"
+	// waryFor is how long every run is named before it starts, after one that ended the process within the warning.
+	waryFor = time.Minute
+)
+
+// ErrOrdered ends a refusable attempt which has reached a call that the admin has ordered skipped.
+var ErrOrdered = errors.New("the block lacks the admin's order to skip a call")
+
+// Attempt is the execution of a block that is not decided, so that a handler which hangs in it can be left behind.
+type Attempt struct {
+	// Refusable says that another node chose the block's orders, and may have left one out.
+	Refusable bool
+	// Needed is set once a quorum has backed the block, and Dropped once the node must get on without it.
+	Needed, Dropped atomic.Bool
+}
+
+// Attempting says whose the runs to come are. They are a decided block's if attempt is nil.
+func (h *Watcher) Attempting(attempt *Attempt) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.attempt = attempt
+}
+
+// optional reports whether the block in hand may yet be replaced.
+func (h *Watcher) optional() bool { return h.attempt != nil && !h.attempt.Needed.Load() }
+
+// recallCrash finds the call, if any, in which the last process died.
+func (h *Watcher) recallCrash() {
+	noted, _ := os.ReadFile(filepath.Join(h.process.Dir, longRunFile)) // usually there is none
+	h.eraseNote()
+	if !strings.Contains(h.process.Crash, blockFrame) {
+		return
+	}
+	if runs := skip.Decode(noted); len(runs) == 1 {
+		h.fatal = &runs[0].Call
+		h.logger.Error("a handler ended this node's last process", "handler", h.fatal.String())
+	} else {
+		h.waryUntil = waryFor
+	}
+}
+
+// note names the run in hand in a file. That need not be synced, since it is to outlast only the process.
+func (h *Watcher) note() {
+	if h.noted || h.process.Dir == "" {
+		return
+	}
+	h.noted = true
+	if err := os.WriteFile(filepath.Join(h.process.Dir, longRunFile), skip.Encode(h.run.Order()), 0o600); err != nil {
+		h.logger.Warn("cannot record which handler is running", "error", err)
+	}
+}
+
+func (h *Watcher) eraseNote() {
+	h.noted = false
+	_ = os.Remove(filepath.Join(h.process.Dir, longRunFile)) // the next note replaces one that stays
+}
+
+// vet stops a run that must not begin. It reports whether the run is the fatal one, which is to hang in place of
+// ending the process again. The node then stays up to name it and to take the order.
+func (h *Watcher) vet(run *broker.Run) (fatal bool) {
+	if !h.optional() {
+		return false
+	}
+	if h.attempt.Refusable && h.orders.against(*run) {
+		panic(kv.Failure{Err: ErrOrdered})
+	}
+	return h.fatal != nil && *h.fatal == run.Call()
+}
+
+// worthLeaving reports whether the node gains by ending its process, to be rid of the run that is stuck.
+func (h *Watcher) worthLeaving() bool {
+	// The node cannot run the decided block before this one has ended.
+	dropped := h.attempt != nil && h.attempt.Dropped.Load()
+	ordered := h.optional() && h.orders.against(h.run)
+	// Others have run it to its end, so it was not what ended the last process.
+	acquitted := h.parked && !h.optional()
+	return dropped || ordered || acquitted
+}

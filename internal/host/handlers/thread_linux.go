@@ -1,0 +1,36 @@
+package handlers
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// thread is one of this process's threads.
+type thread int
+
+func thisThread() thread { return thread(unix.Gettid()) }
+
+func (t thread) cpuTime() time.Duration {
+	// This is the clock that pthread_getcpuclockid gives.
+	const perThreadSchedulerClock = 6
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^t<<3|perThreadSchedulerClock), &used) // a thread that runs a handler exists
+	return time.Duration(used.Nano())
+}
+
+// interruptions counts the times that the calling thread has had its core taken away.
+func interruptions() int64 {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_THREAD, &usage) // fails only for a wrong argument
+	return int64(usage.Nivcsw)                     //nolint:unconvert // It has 32 bits on some machines.
+}
+
+// runnable reports whether the thread is on a core or waiting for one, and not asleep.
+func (t thread) runnable() bool {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/stat", t)) // unless it is known to be, it is not
+	return bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
+}
