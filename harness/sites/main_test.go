@@ -21,6 +21,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -63,13 +64,7 @@ func startMinIO(t *testing.T) (string, *minio.Client) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
 	}
-	// A port that the system chooses could go to a client before the server has it. One for a network cannot.
-	spare, err := netfile.Generate(netfile.In(t.TempDir()),
-		netfile.Plan{Name: "ports", Ledgers: []netfile.LedgerPlan{testnet.Ledger("minio")}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	address, password := spare.Ledgers[0].Nodes[0].Address, os.Getenv("AWS_SECRET_ACCESS_KEY")
+	address, password := ports.Reserve(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
 	server.Env = []string{
 		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + bucketUser, "MINIO_ROOT_PASSWORD=" + password,

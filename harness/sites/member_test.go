@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -36,11 +36,7 @@ func TestAMembersArchiveIsPrivateAndALaterNodeCanRestoreFromIt(t *testing.T) {
 	}
 	fetch()
 	key := strings.TrimSpace(later.OK("member", "key", "port.node4", "--node"))
-	spare, err := netfile.Generate(netfile.In(t.TempDir()),
-		netfile.Plan{Name: "ports", Ledgers: []netfile.LedgerPlan{testnet.Ledger("spare")}})
-	o.Must(err)
-	o.OK("admin", "node", "add", "port", "port.node4", spare.Ledgers[0].Nodes[0].Address,
-		"--consensus", spare.Ledgers[0].Gateways[0].Address, "--key", key)
+	o.OK("admin", "node", "add", "port", "port.node4", ports.Reserve(t), "--consensus", ports.Reserve(t), "--key", key)
 	fetch()
 	later.Start("port.node4")
 	later.Eventually("calls port/echo --from archive", "early")

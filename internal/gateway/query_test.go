@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -48,7 +49,7 @@ func gatewayOf(t *testing.T, handlers ...ledgerv1connect.LedgerServiceHandler) *
 	t.Cleanup(serving.Wait)
 	var nodes []ledger.Node
 	for i, handler := range handlers {
-		listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
+		listener, err := rpcserver.Listen(t.Context(), ports.Reserve(t))
 		if err != nil {
 			t.Fatal(err)
 		}

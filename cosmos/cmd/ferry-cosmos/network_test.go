@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // asCommand makes the test binary the program, as being launched does.
@@ -66,6 +67,7 @@ func generate(t testing.TB, plan netfile.Plan) *network {
 	var err error
 	n.Network, err = netfile.Generate(n.layout, plan)
 	must(t, err)
+	testnet.KeepPorts(t, n.Network)
 	return n
 }
 

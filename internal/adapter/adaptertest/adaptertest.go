@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
@@ -42,7 +43,7 @@ func Start(t *testing.T, spec chain.Spec, chains ...chain.Chain) *Adapters {
 	a := &Adapters{t: t}
 	for i, node := range chains {
 		key, name := identity.NewKey(), fmt.Sprint("node", i)
-		a.Nodes = append(a.Nodes, ledger.Node{Name: name, Address: "127.0.0.1:0", Key: identity.Public(key)})
+		a.Nodes = append(a.Nodes, ledger.Node{Name: name, Address: ports.Reserve(t), Key: identity.Public(key)})
 		a.configs = append(a.configs, adapter.Config{
 			Spec: spec, Engine: "chain", Chain: node, Key: key, Keyring: keyring.Config{Dir: t.TempDir(), Key: key},
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("process", name),
@@ -62,7 +63,7 @@ func (a *Adapters) Start() {
 		if err != nil {
 			a.t.Fatal(err)
 		}
-		a.configs[i].Listener, a.Nodes[i].Address = listener, listener.Addr().String()
+		a.configs[i].Listener = listener
 	}
 	for i, config := range a.configs {
 		config.Keyring.Siblings = live.Of(slices.Delete(slices.Clone(a.Nodes), i, i+1))

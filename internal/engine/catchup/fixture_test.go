@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -163,7 +164,7 @@ func newLedger(t testing.TB, c *chain, size int) []*member {
 	var listeners []net.Listener
 	for i := range size {
 		key := identity.NewKey()
-		listener, err := rpcserver.Listen(context.Background(), "127.0.0.1:0")
+		listener, err := rpcserver.Listen(context.Background(), ports.Reserve(t))
 		must(t, err)
 		m := &member{t: t, chain: c, path: "data", options: store.Options{FS: vfs.NewMem(), GenerationBytes: 24 << 10},
 			config: Config{

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/attest"
@@ -108,6 +109,9 @@ func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *
 	}})
 	c.check(err)
 	c.ledger = c.network.Ledger("bank")
+	for _, node := range c.ledger.Nodes {
+		ports.Keep(t, node.Address, node.ConsensusAddress)
+	}
 	c.start(c.all()...)
 	return c
 }

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/sim/schedule"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -69,7 +70,7 @@ func (f *fixture) heldKeys() ([]ed25519.PrivateKey, error) {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, admin: identity.NewKey(), gateway: identity.NewKey(), address: "127.0.0.1:0"}
+	f := &fixture{t: t, admin: identity.NewKey(), gateway: identity.NewKey(), address: ports.Reserve(t)}
 	root, peerRoot := f.addValidators(4, 4), f.addValidators(1, 0)
 	terms := registry.DefaultTerms(100_000, 8<<20, time.Second)
 	f.Config = Config{
@@ -187,7 +188,6 @@ func (f *fixture) serve() *server {
 	f.t.Helper()
 	listener, err := net.Listen("tcp", f.address)
 	must(f.t, err)
-	f.address = listener.Addr().String()
 	config := f.Config
 	config.Listener = listener
 	ctx, cancel := context.WithCancel(f.t.Context())

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
@@ -20,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/testkit/ports"
 )
 
 const secret = "a secret of more than 26 characters"
@@ -44,10 +44,7 @@ func startS3(t *testing.T) (config Config, stop func()) {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address, user, password := listener.Addr().String(), "ferry", rand.Text()
-	must(t, listener.Close())
+	address, user, password := ports.Reserve(t), "ferry", rand.Text()
 	t.Setenv("AWS_ACCESS_KEY_ID", user)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", password)
 	t.Setenv("AWS_SESSION_TOKEN", "")

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -67,7 +68,7 @@ type memoryBlock struct {
 // NewMemory starts a ledger, until the test ends.
 func NewMemory(t *testing.T, spec Spec) *Memory {
 	m := &Memory{t: t, spec: spec, key: identity.NewKey()}
-	m.Node = ledger.Node{Name: "memory", Address: "127.0.0.1:0", Key: identity.Public(m.key)}
+	m.Node = ledger.Node{Name: "memory", Address: ports.Reserve(t), Key: identity.Public(m.key)}
 	m.broker = broker.New(broker.Config{
 		Network: spec.Network, Ledger: spec.Ledger, Contracts: spec.Contracts, Verifier: spec.Verifiers,
 	})
@@ -103,7 +104,6 @@ func (m *Memory) Start() {
 
 	listener, err := rpcserver.Listen(context.Background(), m.Node.Address)
 	must(m.t, err)
-	m.Node.Address = listener.Addr().String()
 	services := connect.NewServer()
 	m.Host.Register(services)
 	ctx, cancel := context.WithCancel(context.Background())

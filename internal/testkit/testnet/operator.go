@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/ports"
 )
 
 // With this variable set the test binary is ferry, and so are the processes that it starts.
@@ -62,6 +64,7 @@ type Operator struct {
 	Binary string
 	// OwnMemory has the nodes that Start runs remember apart from other tests' nodes, which may have the same keys.
 	OwnMemory bool
+	keepPorts sync.Once
 }
 
 // New returns an operator with an empty directory, whose processes stop with the test.
@@ -172,6 +175,7 @@ func (o *Operator) Network() *netfile.Network {
 // Start starts each process whose key the operator has and that is not running, or only those named.
 func (o *Operator) Start(only ...string) {
 	o.Helper()
+	o.keepPorts.Do(func() { KeepPorts(o.TB, o.Network()) })
 	specs := launch.Specs(o.Layout, slices.DeleteFunc(o.Network().Processes(), func(p netfile.Process) bool {
 		_, err := os.Stat(o.Layout.ProcessKey(p.Name))
 		old := o.Group.Process(p.Name)
@@ -183,6 +187,18 @@ func (o *Operator) Start(only ...string) {
 		}
 	}
 	o.Must(o.Group.StartAll(o.Context(), specs))
+}
+
+// KeepPorts keeps other tests off a network's ports. The claim that comes with a new network lasts only a minute.
+func KeepPorts(t testing.TB, network *netfile.Network) {
+	for _, p := range network.Processes() {
+		ports.Keep(t, p.Address)
+	}
+	for _, l := range network.Ledgers {
+		for _, node := range l.Nodes {
+			ports.Keep(t, node.ConsensusAddress)
+		}
+	}
 }
 
 // Stop shuts processes down.
