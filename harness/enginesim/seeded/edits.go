@@ -21,7 +21,7 @@ func Edits(goRoot, module string) []overlay.Edit {
 		return overlay.Edit{File: filepath.Join(goRoot, "src", file), Old: old, New: with}
 	}
 	after := func(file, old, more string) overlay.Edit { return replace(file, old, old+"\n"+more+"\n") }
-	thread := filepath.Join(module, "internal", "host", "thread_linux.go")
+	thread := filepath.Join(module, "internal", "host", "handlers", "thread_linux.go")
 	return []overlay.Edit{
 		{File: filepath.Join(module, "harness", "enginesim", "seeded", "link.go"), New: linkSource},
 		replace("runtime/seeded.go", "", runtimeSource),
