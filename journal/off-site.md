@@ -69,11 +69,15 @@ That was one run, on the busy machine, with `-destructions 2 -burst 2500 -calls-
 - **`restore` took a backup that the bucket had gone past,** if no peer had seen the later blocks. It looked only at whole spans.
 - **A node that had just joined could not restore.** It could open the new checkpoint, and not the copies of the earlier blocks of that span. The first checkpoint for a list of nodes now comes with those blocks' records. A model that followed the manual found this, and the next.
 - **`member init --archive` put the bucket's address in the public file.** It now goes beside each node's keys, where a node keeps what its siblings tell it.
+- **A copy that was dropped stayed missing behind the next checkpoint.** A checkpoint was taken to heal the hole, but it replaces only the writes, and `restore` refused for want of the records until their span was archived. On an idle ledger that is ten hours.
+  Refilling the queue from the store would have covered overflows, and not restarts. So each validator now looks once for the copy of every unarchived block, from 192 before its start, and owes the record of each that it misses until it has written that.
+  To go back to the last archived span instead would upload a whole history twice after an upgrade to rules 5. The test showed two more faults: a record without writes passed for a copy after a checkpoint, and a reader ignored the records that a new generation wrote for the one before.
 - **MinIO keeps deleted objects for five minutes,** which at 35,000 calls a second was 12 GB.
 
 ## What remains
 
 - Four validators upload a block four times, and a hundred would upload it a hundred times.
+- Validators look at the archive only when they have run a block. A ledger that falls idle during an outage mends its archive up to ten minutes after that.
 - The upload begins only once the block is decided.
 - A bucket from which all but one copy of the last block have vanished looks like one whose last block was never attested. Only the peers can tell then.
 - A simulated ledger has no copies, since it has no generations to restore it into.

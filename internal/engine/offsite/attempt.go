@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -19,9 +19,6 @@ import (
 
 // unprotectedAfter is how long attempts may leave the archive without a whole checkpoint before that is a trouble.
 const unprotectedAfter = time.Minute
-
-// mostRecent is more blocks than a sound archive lacks of its spans.
-const mostRecent = 3 * catalog.SpanBlocks
 
 var errUnvouched = errors.New("too few validators have signed one: give them all the same `archive`")
 
@@ -32,26 +29,34 @@ type attempt struct {
 	state  *store.Export
 }
 
-// attempt writes a checkpoint, unless the archive proves to need none.
+// attempt writes a checkpoint, unless the archive proves to need none, and the records that the last one needs.
 func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	began, height := time.Now(), a.record.GetHeight()
+	if k.arrears.owed == nil {
+		k.arrears = arrears{beforeRecent(height), map[uint64]bool{}}
+	}
 	seen, due, err := k.survey(ctx, a)
 	if turn := k.schedule.turn(a.Seat); due && turn > 0 {
 		wake.Sleep(ctx, turn)
 		seen, due, err = k.survey(ctx, a)
 	}
 	var took time.Duration
+	var unrecorded error
 	if due {
 		if seen.height == 0 {
-			err = k.putRecent(ctx, a)
+			k.oweRecent(height)
 		}
-		if err == nil {
-			err = k.putCheckpoint(ctx, a.Key, a.record, a.state)
-		}
-		if err == nil {
+		// The state is worth having even while some records are lacking.
+		unrecorded = k.putRecords(ctx, a.Seat, seen.checked)
+		if err = k.putCheckpoint(ctx, a.Key, a.record, a.state); err == nil {
 			took = time.Since(began)
 			seen, _, err = k.survey(ctx, a)
 		}
+	} else if err == nil {
+		unrecorded = k.putRecords(ctx, a.Seat, min(seen.checked, seen.height))
+	}
+	if unrecorded != nil {
+		k.schedule.distrustUpTo(height)
 	}
 	a.state.Release()
 	if took > 0 && seen.height == height {
@@ -62,23 +67,8 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	}
 	k.schedule.end(took)
 	if ctx.Err() == nil {
-		k.judge(seen, err)
+		k.judge(seen, cmp.Or(err, unrecorded))
 	}
-}
-
-// putRecent comes before the first checkpoint for the present nodes. A restore needs the records of the blocks that are
-// in no archived span, whose copies those nodes may not be able to open, or which may have none.
-func (k *Keeper) putRecent(ctx context.Context, a attempt) error {
-	end := a.record.GetHeight()
-	for height := max(k.config.Archived(), end-min(end, mostRecent)) + 1; height < end; height++ {
-		// A node that is still copying its history leaves the block to the others.
-		if record, _ := k.config.Store.Block(height); record != nil {
-			if err := k.putBlock(ctx, a.Key, Block{Record: record}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (k *Keeper) judge(seen standing, err error) {
@@ -135,8 +125,8 @@ func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool,
 	if err != nil || len(chunks) < len(c.keys) {
 		return false, err
 	}
-	lacking, err := k.firstLacking(ctx, height+1, upTo)
-	return lacking == 0, err
+	lacking, err := k.lacking(ctx, height+1, upTo, hasWrites)
+	return lacking == nil, err
 }
 
 // prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.

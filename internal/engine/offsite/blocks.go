@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,11 +18,16 @@ import (
 // folderBlocks keeps a listing of every validator's copies short.
 const folderBlocks = 256
 
+// recordSuffix ends the name of a copy without writes.
+const recordSuffix = ".attested"
+
+func hasWrites(o archive.Object) bool { return !strings.HasSuffix(o.Name, recordSuffix) }
+
 // Block is a decided block, none of which may change any more.
 type Block struct {
 	// Record has its attestation, or else a catchup.Note.
 	Record *ledgerv1.Block
-	// Writes are nil if the archive has them, and lacks only the attestation.
+	// Writes are nil if the archive has them or a later checkpoint, and lacks only the attested record.
 	Writes [][]byte
 }
 
@@ -53,7 +60,7 @@ func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) e
 	height := b.Record.GetHeight()
 	name := fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tagOf(key))
 	if b.Writes == nil {
-		name += ".attested"
+		name += recordSuffix
 	}
 	return f.Put(ctx, name, content)
 }
@@ -87,18 +94,20 @@ func notOurs(name string) error {
 	return fmt.Errorf("the archive's object %s is not signed as this ledger's, so %w", name, archive.ErrDamaged)
 }
 
-// firstLacking returns the first height in a range of which the folder has no copy, or zero.
-func (f folder) firstLacking(ctx context.Context, first, last uint64) (_ uint64, err error) {
+// lacking returns the heights in a range of which the folder has no copy that counts.
+func (f folder) lacking(
+	ctx context.Context, first, last uint64, counts func(archive.Object) bool,
+) (heights []uint64, err error) {
 	var listed map[uint64][]archive.Object
 	for height := first; height <= last; height++ {
 		if listed == nil || height%folderBlocks == 0 {
 			if listed, err = f.numbered(ctx, f.blocksPrefix(height/folderBlocks)); err != nil {
-				return 0, err
+				return nil, err
 			}
 		}
-		if listed[height] == nil {
-			return height, nil
+		if !slices.ContainsFunc(listed[height], counts) {
+			heights = append(heights, height)
 		}
 	}
-	return 0, nil
+	return heights, nil
 }

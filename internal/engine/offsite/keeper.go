@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// A block that finds so many others, or so many bytes, waiting for the archive gets no copy. A checkpoint follows.
+	// A block that finds so many others, or so many bytes, waiting for the archive is dropped. Its record follows,
+	// with a checkpoint.
 	mostQueued, mostQueuedBytes = 1024, 256 << 20
 	retryAfter                  = 250 * time.Millisecond
 	// overdueAfter is when a block that waits for its copy becomes a trouble.
@@ -67,6 +68,7 @@ type Keeper struct {
 	queuedBytes atomic.Int64
 	schedule    schedule
 	due         chan attempt
+	arrears     arrears
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
 	failingSince time.Time
 

@@ -95,12 +95,9 @@ func (r *Reader) hasBegun(f folder) (bool, error) {
 	return false, cmp.Or(err, errList)
 }
 
-// list returns the copies of a block from the generation that made it, and from any that began by attesting it.
+// list returns the copies of a block from the generation that made it, after any that later ones have added.
 func (r *Reader) list(height uint64) (all []lazyCopy, _ error) {
 	for _, f := range r.lineage {
-		if f.generation.Height > height+1 {
-			continue
-		}
 		copies, err := r.listIn(f, height)
 		if all = append(all, copies...); err != nil || f.generation.Height < height {
 			return all, err

@@ -5,7 +5,7 @@
 //
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
-//	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if that is all that it adds
+//	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
 //
 // Invariants:
 //   - A checkpoint counts only on the signatures of over a third of the validators, so one is honest.
@@ -14,6 +14,7 @@
 //   - With off-site blocks, a validator has written its copy before it signs. So an attested block has a copy from over
 //     a third of the validators, whatever the faulty ones did.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
+//   - A block before a checkpoint that has neither a copy nor a span in the archive is owed its record until it has.
 //   - A copy is deleted only behind the last two checkpoints, and once the archive has its span.
 //
 // Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md.

@@ -52,7 +52,7 @@ type schedule struct {
 func (s *schedule) distrustUpTo(height uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.distrusted = height
+	s.distrusted = max(s.distrusted, height)
 }
 
 // begin reports whether to look at the archive for a checkpoint of a stored block. If so, the caller owes an end.
