@@ -84,6 +84,9 @@ func TestABackupAndTheArchiveAreReadAndRestoredWithNoLedger(t *testing.T) {
 	w.backUpAll(backup)
 	w.destroy(false)
 	w.readsAlike("archive", listings, verdict)
+	if _, said, _ := w.Try("calls", "port/echo", "--from", "archive"); strings.Contains(said, "missing") {
+		t.Errorf("an archive with off-site blocks is in doubt: %s", said)
+	}
 	bucket.Down.Store(true)
 	w.readsAlike(backup, listings, verdict)
 	w.Expect("backup port --wait 1s "+filepath.Join(t.TempDir(), "other"), 1, "not complete")

@@ -181,6 +181,8 @@ func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
 		return strings.Contains(copies[len(copies)-1], "0"+strconv.FormatUint(last, 10)+".")
 	})
 	w.destroy(false)
+	w.Expect("calls port/echo --from archive", 0, "last", "later ones may be missing")
+	w.Expect("proof port/echo unknown --from archive", 1, "no call is saved", "later ones may be missing")
 	w.refuses("later ones may be missing", "--accept-loss")
 	w.Expect("restore port --accept-loss", 0, "Restored port", "You have accepted")
 	w.Start()

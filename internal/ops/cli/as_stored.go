@@ -31,6 +31,9 @@ func (a *app) readStored(
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "This copy of %s ends at block %d, of %s.\n", ledger.Name, s.Height,
 			time.UnixMilli(last.GetTimeUnixMs()).UTC().Format(timeToMillisecond))
+		if s.Doubt != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The ledger may not have ended there: %v.\n", s.Doubt)
+		}
 		return use(s)
 	})
 }
