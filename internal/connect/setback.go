@@ -33,10 +33,13 @@ func (s *Setback) Try(ctx context.Context, step func() error) error {
 	}
 	err := step()
 	if err == nil {
-		s.Last, s.Backoff = "", Backoff{}
+		s.Clear()
 	}
 	return err
 }
+
+// Clear follows a success, after which a failure is new again, and its pause is short.
+func (s *Setback) Clear() { s.Last, s.Backoff = "", Backoff{} }
 
 // Note records a failure, and logs it if it is a new one.
 func (s *Setback) Note(logger *slog.Logger, failure error) {

@@ -60,6 +60,9 @@ func (l *line) land(ctx context.Context, page []flight) error {
 	for _, a := range answers {
 		failed = cmp.Or(failed, a.err)
 	}
+	if failed == nil {
+		l.sending.Clear()
+	}
 	return cmp.Or(failed, broken)
 }
 

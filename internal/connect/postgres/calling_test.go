@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -152,4 +153,19 @@ func TestACallCanBeCancelledInTheTransactionThatMakesIt(t *testing.T) {
 	b.exec("SELECT bank.pay('ann', 'north/bank', 'x', 300); UPDATE ferry.calls SET cancel = true")
 	b.becomes("SELECT outcome, reason FROM ferry.calls", "rolled_back cancelled")
 	b.is(accounts, "ann 1000 0, bob 1000 0")
+}
+
+// The log names a failure unless it is the pair's last, which is forgotten together with the length of its pauses.
+func TestAPairThatSendsAgainForgetsItsFailures(t *testing.T) {
+	b := south(t)
+	p := b.connect()
+	for i, key := range []string{"first", "second"} {
+		b.exec("ALTER TABLE ferry.calls ADD CONSTRAINT jam CHECK (index IS NULL) NOT VALID;")
+		b.exec(insert(key))
+		b.Until("the failure is logged", func() bool {
+			return strings.Count(readFile(t, p.Log), "sending") > i
+		})
+		b.exec("ALTER TABLE ferry.calls DROP CONSTRAINT jam")
+		b.becomes(unended, "0")
+	}
 }

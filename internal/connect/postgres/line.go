@@ -33,6 +33,8 @@ type line struct {
 	name  string
 	pair  *ferryv1.Pair
 	woken chan struct{}
+	// sending belongs to run, and to land while a chain lasts.
+	sending *connect.Setback
 
 	mu sync.Mutex
 	// The rows that are visible in the snapshot seen have all been read, up to the ordinal unread.
@@ -100,11 +102,11 @@ func (l *line) tell(first int64, snapshot string) {
 }
 
 func (l *line) run(ctx context.Context) {
-	s := l.setback(l.name, "sending")
+	l.sending = l.setback(l.name, "sending")
 	for careful := false; ctx.Err() == nil; careful = true {
 		l.flying = map[int64]bool{}
 		if err := l.chain(ctx, careful); !errors.Is(err, errRefused) {
-			l.fail(ctx, s, err)
+			l.fail(ctx, l.sending, err)
 		}
 		l.tell(0, "")
 	}

@@ -241,3 +241,25 @@ func TestAConnectorDoesNotGuessWhatAnEarlierWorkerHasApplied(t *testing.T) {
 	fresh.connect("--from-block", fmt.Sprint(page.Calls[1].Height))
 	fresh.becomes(accounts, "ann 1021 0")
 }
+
+func TestABacklogIsVotedOnInLongRuns(t *testing.T) {
+	const calls = 300
+	b := south(t)
+	b.exec("CREATE TABLE runs (offers int)")
+	definition := b.show("SELECT pg_get_functiondef('ferry.vote_on'::regproc)")
+	b.exec(strings.Replace(definition, "BEGIN", "BEGIN INSERT INTO runs VALUES (cardinality(indexes));", 1))
+	b.Must(b.connect().Stop())
+	sender := b.Client("north").NewSender()
+	for range calls {
+		_, err := sender.Send(b.Ctx, payment(0, "ann", 1))
+		b.Must(err)
+	}
+	destination := b.Client("south")
+	b.Until("the calls have arrived", func() bool {
+		pairs, err := destination.Pairs(b.Ctx, &ferryv1.Pair{From: "north/bank", To: "south/bank"})
+		return err == nil && pairs[0].GetReceived() == calls
+	})
+	b.connect()
+	b.becomes(accounts, "ann 1300 0, bob 1000 0")
+	b.is("SELECT max(offers) > 64 FROM runs", "true")
+}

@@ -25,6 +25,8 @@ const (
 	silence = 15 * time.Second
 	// ownConnections serve the outbox's news and the two streams, which no pair may hold up.
 	ownConnections = 3
+	// maxRun is about as many calls as ferry.vote_on reserves before it returns, which then share one durable commit.
+	maxRun = 512
 )
 
 var errSession = errors.New("the session with the database failed")
@@ -115,7 +117,7 @@ func (t *term) run(ctx context.Context) error {
 		start(func() error {
 			return t.client.Work(ctx, client.Worker{
 				Service: t.Service, Cursor: verdicts, Vote: t.vote, Commit: t.takeVerdicts,
-				Concurrency: connect.Hands, Shared: true,
+				MaxRun: maxRun, Concurrency: connect.Hands, Shared: true,
 			})
 		})
 	}
