@@ -3,6 +3,8 @@ package adapter
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -73,18 +75,37 @@ func (s *source) read(ctx context.Context, trusted *types.Header, reader func(fe
 	})
 }
 
+// errAbandoned is the end of a request whose reader has given up. The others who shared it ask again.
+var errAbandoned = errors.New("the reader that asked has given up")
+
 func (s *source) leaf(ctx context.Context, trusted *types.Header, key []byte) ([]byte, error) {
-	hash := sha256.Sum256(slices.Concat(trusted.AppHash, key))
-	name := string(hash[:])
-	value, err, _ := s.asking.Do(name, func() (any, error) {
+	named := slices.Concat(trusted.AppHash, key)
+	hash := sha256.Sum256(named)
+	name, key := string(hash[:]), named[len(trusted.AppHash):] // A request may outlast its reader's own bytes.
+	for ctx.Err() == nil {
 		if value, known := s.leaves.Get(name); known {
 			return value, nil
 		}
-		value, err := s.node.Leaf(ctx, trusted, key)
-		if err == nil && len(value) <= recentLeafBytes {
-			s.leaves.Add(name, value)
+		select {
+		case answer := <-s.asking.DoChan(name, func() (any, error) { return s.ask(ctx, trusted, name, key) }):
+			if !errors.Is(answer.Err, errAbandoned) {
+				return answer.Val.([]byte), answer.Err
+			}
+		case <-ctx.Done():
 		}
-		return value, err
-	})
-	return value.([]byte), err
+	}
+	return nil, fmt.Errorf("the node has given no proof of its state at height %d: %w", trusted.Height-1, ctx.Err())
+}
+
+func (s *source) ask(ctx context.Context, trusted *types.Header, name string, key []byte) ([]byte, error) {
+	value, err := s.node.Leaf(ctx, trusted, key)
+	// gRPC and the node may see a deadline pass before its context does.
+	deadline, timed := ctx.Deadline()
+	if err != nil && (ctx.Err() != nil || timed && !time.Now().Before(deadline)) {
+		return nil, errAbandoned
+	}
+	if err == nil && len(value) <= recentLeafBytes {
+		s.leaves.Add(name, value)
+	}
+	return value, err
 }
