@@ -131,6 +131,12 @@ func (s Span) HasManifest(ctx context.Context, page []byte) (bool, error) {
 	return opens && slices.Equal(found, page), err
 }
 
+// ListsManifest reports whether there was a manifest for the present nodes, which may be damaged.
+func (c *Copy) ListsManifest() bool {
+	name := c.manifestName(c.archive.readers.Load())
+	return slices.ContainsFunc(c.manifests, func(o object) bool { return o.name == name })
+}
+
 // Copies yields each copy of a span whose key a manifest gives to this node, so it needs no state. They may be of any
 // history. A manifest that does not open comes as ErrDamaged, unless another does.
 func (a *Archive) Copies(ctx context.Context, span uint64) iter.Seq2[*Copy, error] {

@@ -22,14 +22,15 @@ var errUnkept = errors.New("the archive does not give back what this node has ju
 // a loss only if the archive then has every block of which there is a copy.
 func (s *search) stock() error {
 	place := s.archive.Span(s.span, s.entry.Key)
-	lacking, whole, err := s.lackedBy(place)
-	if turn := s.turn(); err == nil && !whole && turn > 0 {
+	lacking, shared, err := s.takeStock(place)
+	if turn := s.turn(); err == nil && (lacking != nil || !shared) && turn > 0 {
 		wake.Sleep(s.ctx, turn)
-		lacking, whole, err = s.lackedBy(place)
+		lacking, shared, err = s.takeStock(place)
 	}
 	if err != nil {
 		return err
 	}
+	whole := lacking == nil && shared
 	if s.wrote.Store(!whole); whole {
 		return nil
 	}
@@ -48,7 +49,10 @@ func (s *search) stock() error {
 	if err := writer.Flush(s.ctx); err != nil {
 		return err
 	}
-	if err := s.shareKey(); err != nil || len(written) == 0 {
+	if !shared {
+		err = place.PutManifest(s.ctx, s.page.Encode())
+	}
+	if err != nil || len(written) == 0 {
 		return cmp.Or(err, failure)
 	}
 	lacking, _, err = s.lackedBy(place)
@@ -58,11 +62,20 @@ func (s *search) stock() error {
 	return cmp.Or(err, failure)
 }
 
+// takeStock is lackedBy, and also reports whether the archive has a manifest that the present nodes can open.
+func (s *search) takeStock(place archive.Span) (lacking []uint64, shared bool, _ error) {
+	lacking, listed, err := s.lackedBy(place)
+	if err == nil && listed.ListsManifest() {
+		shared, err = place.HasManifest(s.ctx, s.page.Encode())
+	}
+	return lacking, shared, err
+}
+
 // lackedBy returns the heights of which the archive has no sound copy now, whatever was read before.
-func (s *search) lackedBy(place archive.Span) (heights []uint64, whole bool, _ error) {
+func (s *search) lackedBy(place archive.Span) (heights []uint64, _ *archive.Copy, _ error) {
 	listed, err := place.List(s.ctx, false)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	for i, leaf := range s.page.Leaves {
 		height, failure := catalog.FirstOf(s.span)+uint64(i), error(nil)
@@ -80,11 +93,10 @@ func (s *search) lackedBy(place archive.Span) (heights []uint64, whole bool, _ e
 		if archive.IsLoss(failure) {
 			heights = append(heights, height)
 		} else if failure != nil {
-			return nil, false, failure
+			return nil, nil, failure
 		}
 	}
-	shared, err := place.HasManifest(s.ctx, s.page.Encode())
-	return heights, shared && heights == nil, err
+	return heights, listed, nil
 }
 
 // toArchive returns the node's own block if that is sound, and else another copy.

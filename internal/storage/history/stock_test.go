@@ -2,9 +2,14 @@ package history
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tidewater.example/ferry/internal/storage/catalog"
@@ -76,4 +81,30 @@ func TestAMoveOutlastsAnOutageOfTheFormerPlaceAndReplacesWhatWasCopiedInPart(t *
 	n.stop()
 	must(t, os.RemoveAll(former))
 	start(t, config, d).checkReads(t)
+}
+
+func TestANodeFetchesASpansManifestOnceAtMostToArchiveIt(t *testing.T) {
+	t.Parallel()
+	_, bucket := newVersionedGroup(t)
+	target, err := url.Parse(strings.TrimSuffix(bucket.URL, "/bucket"))
+	must(t, err)
+	var fetches atomic.Uint64
+	counter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".manifest") {
+			fetches.Add(1)
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(counter.Close)
+	g := newGroup(t, 1, counter.URL+"/bucket")
+	g.list(1)
+	n := startUntold(t, g.config(0), g.disk())
+	n.History.stop()
+	n.workers.Wait()
+	n.latest.Store(g.blocks[chainBlocks])
+	for round := range uint64(2) {
+		if must(t, n.tend(t.Context(), 0)); fetches.Load() != round {
+			t.Fatalf("%d fetches by round %d", fetches.Load(), round)
+		}
+	}
 }
