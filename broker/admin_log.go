@@ -51,12 +51,23 @@ func (b *Block) signatures(signers ...registry.NamedKey) (signatures []registry.
 	return signatures
 }
 
+// voidFormer marks the signatures of keys that are no admin's any more.
+func (s *state) voidFormer(entry *registry.LogEntry) {
+	for i, signature := range entry.Signatures {
+		entry.Signatures[i].Void = signature.Void || !s.settings.IsAdmin(signature.Key)
+	}
+}
+
 // AdminLog returns up to limit encoded entries from a number on, and the number of the log's last.
 func (v *View) AdminLog(from uint64, limit int) (entries [][]byte, last uint64) {
 	last = v.logLength()
 	for number, size := max(from, 1), 0; number <= last && len(entries) < limit && size < maxLogBytes; number++ {
-		entry := v.reader.Get(logEntryKey(number))
-		entries, size = append(entries, append([]byte(nil), entry...)), size+len(entry)
+		entry := v.logEntry(number)
+		if entry.Standing == registry.Waiting {
+			v.voidFormer(&entry)
+		}
+		encoded := entry.Encode()
+		entries, size = append(entries, encoded), size+len(encoded)
 	}
 	return entries, last
 }

@@ -66,9 +66,7 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 	if _, enough := b.settings.Approvers(entry.SignedBy); !enough {
 		return b.await(&entry, waiting, signer.Key)
 	}
-	for i := range entry.Signatures {
-		entry.Signatures[i].Void = entry.Signatures[i].Void || !b.settings.IsAdmin(entry.Signatures[i].Key)
-	}
+	b.voidFormer(&entry)
 	result := b.makeChange(change, field)
 	switch {
 	case at >= 0 && result.Code.Refusal():
@@ -96,6 +94,7 @@ func (b *Block) await(entry *registry.LogEntry, waiting []proposal, signer regis
 	if isNew {
 		b.saveProposals(append(waiting, proposal{entry.Number, entry.LapsesMs, signer, sha256.Sum256(entry.Change)}))
 	}
+	b.voidFormer(entry)
 	result := refuse(event.Proposed, "change %d needs %d admins' keys, and is signed by %s", entry.Number,
 		b.settings.Need(), strings.Join(entry.Signers(), ", "))
 	result.Index = entry.Number

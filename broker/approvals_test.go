@@ -98,7 +98,9 @@ func TestG1TwoKeysReplaceAStolenOneAndItsSignaturesAreVoid(t *testing.T) {
 	f.logged(f.a, number, "made[second third]")
 	f.signs("fresh", approving(number, replace), event.NotFound)
 
+	f.logged(f.a, stolen, "waiting[]")
 	f.signs("second", approving(stolen, window), event.Proposed)
+	f.logged(f.a, stolen, "waiting[second]")
 	f.signs("fresh", window, event.Done)
 	f.logged(f.a, stolen, "made[second admin]")
 	f.equal(f.a.View().Registry().KeyWindowS, window.SetKeyWindowS)

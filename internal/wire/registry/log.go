@@ -45,7 +45,7 @@ type Signature struct {
 	Name   string `json:"name"`
 	Key    Key    `json:"key"`
 	Height uint64 `json:"height"`
-	// Void means that it was withdrawn, or that its key was no admin's any more when the change was made.
+	// Void means that it was withdrawn, or that its key ceased to be an admin's while the change waited.
 	Void bool `json:"void,omitempty"`
 }
 
