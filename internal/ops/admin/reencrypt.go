@@ -7,18 +7,13 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 var errFound = errors.New("the block has come")
 
-// Reencrypt retires the ledger's encryption key, and waits for the final block that adopts the next (R19).
-func (a *Admin) Reencrypt(ctx context.Context) (key string, height uint64, err error) {
-	retired, err := a.Admin(ctx, registry.Change{RetireKey: true})
-	if err != nil {
-		return "", 0, err
-	}
+// KeyAfter waits for the final block that adopts an encryption key, after one that has retired the last (R19).
+func (a *Admin) KeyAfter(ctx context.Context, retired uint64) (key string, height uint64, err error) {
 	request := &ledgerv1.FollowRequest{
 		From:     retired + 1,
 		Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES, ledgerv1.Section_SECTION_PROOF},

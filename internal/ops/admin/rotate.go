@@ -43,6 +43,22 @@ func (a *Admin) Rotate(ctx context.Context, from *registry.Registry, validators 
 	})
 }
 
+// ResumeRotation is Resume for a rotation to some validators, or to any if those are nil. It takes up none that the
+// network file has, or that another has overtaken.
+func (a *Admin) ResumeRotation(
+	ctx context.Context, current *registry.Registry, validators []identity.PublicKey,
+) ([]identity.PublicKey, uint64, error) {
+	change, height, err := a.Resume(ctx, current, Rotation, func(c registry.Change) bool {
+		return (validators == nil || c.Rotate.Equal(a.network.TrustRoot(a.Ledger, validators))) &&
+			!c.Rotate.Equal(a.network.TrustRoot(a.Ledger, a.Ledger.LatestValidators())) &&
+			(c.Rotate.Equal(current.Root) || c.Basis != nil && *c.Basis == current.BasisOf(c))
+	})
+	if height == 0 {
+		return nil, 0, err
+	}
+	return ValidatorsOf(&registry.Registry{Root: *change.Rotate}), height, nil
+}
+
 // syncedRotationRules is the first version of the rules under which every node syncs a rotation's attestation. Before
 // that, one that loses power may have to sign the block again, with a retired key.
 const syncedRotationRules = 5

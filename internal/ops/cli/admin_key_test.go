@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -95,4 +97,32 @@ func TestATokenTracesItsOwnCallsUntilItExpires(t *testing.T) {
 	o.Eventually("trace open --from port/echo"+asApp, "the token has expired")
 	o.Expect("admin token create port brief --services echo --expires never", 0, "final at height")
 	o.Expect("call port/echo customs/echo"+asApp, 0, "executed")
+}
+
+func TestG1ARotationOrANewEncryptionKeyThatWasApprovedLateIsNotProposedAgain(t *testing.T) {
+	o := testnet.Running(t)
+	second := enrol(o, "second", "admin")
+	enrol(o, "third", "admin")
+	o.Expect("admin key require port 2", 0, "final at height")
+	for i, line := range []string{"admin rotate port", "admin reencrypt port"} {
+		number := strconv.Itoa(4 + 2*i)
+		for range 2 {
+			ctx, interrupt := context.WithCancel(o.Context())
+			proposer := o.Command(ctx, strings.Fields(line)...)
+			stderr, err := proposer.StderrPipe()
+			o.Must(errors.Join(err, proposer.Start()))
+			said, _ := bufio.NewReader(stderr).ReadString('\n')
+			interrupt()
+			if _ = proposer.Wait(); !strings.Contains(said, "approve port "+number) {
+				t.Fatalf("%s said %q, and should wait for change %s", line, said, number)
+			}
+		}
+		o.Expect("admin approve port "+number+second, 0)
+		o.Expect(line, 0, "final at height", "an earlier run", "run it again")
+		approved(o, line, strconv.Itoa(5+2*i), second)
+	}
+	if rotations := o.Network().Ledger("port").Rotations; len(rotations) != 2 {
+		t.Errorf("the network file has the rotations %v", rotations)
+	}
+	o.Eventually("call customs/echo port/echo --key after", "executed")
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func (a *app) reencryptCommand() *cobra.Command {
@@ -20,12 +21,29 @@ is in flight, so no call is lost. A lost key, and the key of nodes that leave, a
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		return s.on(args[0], "replace the encryption key", func(client *admin.Admin) (uint64, error) {
-			key, height, err := client.Reencrypt(ctx)
+		var earlier uint64
+		if err := s.on(args[0], "replace the encryption key", func(client *admin.Admin) (uint64, error) {
+			current, err := client.Latest(ctx)
+			if err != nil {
+				return 0, err
+			}
+			_, earlier, err = client.Resume(ctx, current, admin.Reencryption,
+				func(registry.Change) bool { return true })
+			retired := earlier
+			if err == nil && retired == 0 {
+				retired, err = client.Admin(ctx, registry.Change{RetireKey: true})
+			}
+			if err != nil {
+				return 0, err
+			}
+			key, height, err := client.KeyAfter(ctx, retired)
 			if err == nil {
 				s.result.Details["encryption_key"] = key
 			}
 			return height, err
-		})
+		}); err != nil {
+			return err
+		}
+		return s.finishRenewal(args[0], admin.Reencryption, earlier)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -41,12 +42,20 @@ Retired keys can still forge old blocks, so those on this machine are deleted, a
 				return err
 			}
 		}
+		var earlier uint64
 		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (uint64, error) {
 			current, err := client.Latest(ctx)
 			if err != nil {
 				return 0, err
 			}
 			former = admin.ValidatorsOf(current)
+			var resumed []identity.PublicKey
+			if resumed, earlier, err = client.ResumeRotation(ctx, current, validators); earlier > 0 || err != nil {
+				if validators = resumed; slices.Equal(former, resumed) {
+					former = client.Ledger.LatestValidators()
+				}
+				return earlier, err
+			}
 			if validators == nil {
 				validators, err = client.Successors(current, *replace)
 				if errors.Is(err, netfile.ErrKeyElsewhere) {
@@ -71,8 +80,17 @@ Retired keys can still forge old blocks, so those on this machine are deleted, a
 			return err
 		}
 		s.retireKeys(ctx, args[0], admin.Without(former, validators))
-		return nil
+		return s.finishRenewal(args[0], admin.Rotation, earlier)
 	})
+}
+
+// finishRenewal takes the height of an earlier run's change, if that is what this one has seen through.
+func (s *session) finishRenewal(ledger string, kind admin.Renewal, earlier uint64) error {
+	if earlier > 0 {
+		s.result.Details["note"] = "this command has finished what an earlier run proposed; for newer keys, " +
+			"run it again"
+	}
+	return kind.Finish(s.layout(), ledger)
 }
 
 // retireKeys deletes the retired keys that it can, and names the rest. It fails nothing: the rotation is final, and
