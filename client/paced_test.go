@@ -191,6 +191,12 @@ func TestACallThatExpiresInABacklogIsNotOfferedW4(t *testing.T) {
 	late, err := port.Send(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Timeout: time.Millisecond})
 	n.Must(err)
 	last := order(n, port, 0, 1)
+	// A gateway tells the time by the last block that it has seen.
+	later := n.Metric("bank.node0", "ferry_ledger_height") + 1
+	n.Until("both gateways are past the deadline", func() bool {
+		const seen = "ferry_gateway_height"
+		return min(n.Metric("bank.gateway0", seen), n.Metric("bank.gateway1", seen)) >= later
+	})
 	var offers atomic.Int64
 	serve(t, n, client.Worker{MaxRun: 3, Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
 		offers.Add(int64(len(run.Offers)))

@@ -213,7 +213,13 @@ func TestWaitingForAnOutcomeKeepsNoPayload(t *testing.T) {
 	text := strings.Repeat("x", limit.PayloadBytes)
 	for i := range count {
 		call := &ferryv1.Call{From: "echo", To: "bank/desk", Key: strconv.Itoa(i), Text: text}
-		waiting.Go(func() { _, _ = port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true}) })
+		waiting.Go(func() {
+			// A ledger that is short of CPU refuses part of such a burst.
+			for refused := true; refused; {
+				_, err := port.Call(ctx, &ferryv1.CallRequest{Call: call, Wait: true})
+				refused = connect.CodeOf(err) == connect.CodeResourceExhausted
+			}
+		})
 	}
 	n.Until("the calls are saved", func() bool {
 		return n.Metric(gateway, `ferry_gateway_operations_total{answer="done"}`) == count

@@ -22,7 +22,9 @@ func TestAWarmStartHeedsTheProofThatAnEarlierRunKept(t *testing.T) {
 	sources = nil
 	var vouching [4]bool
 	s.drop(func(p *comet.Packet) bool {
-		vouching[p.From] = vouching[p.From] || bytes.Contains(p.Raw, []byte(`"witness":true`))
+		// A node that was stopped after it had signed the next block says so instead.
+		vouching[p.From] = vouching[p.From] || bytes.Contains(p.Raw, []byte(`"witness":true`)) ||
+			bytes.Contains(p.Raw, []byte(`"one_short":true`))
 		return false
 	})
 	s.start(1, 3)
