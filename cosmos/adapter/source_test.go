@@ -16,7 +16,7 @@ import (
 
 func TestAReaderThatGivesUpTakesNoOtherWithIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		answers, errAnswered := make(chan error), errors.New("the node has answered")
+		answers, errAnswered := make(chan struct{}), errors.New("the node has answered")
 		slow := func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker,
 			_ ...grpc.CallOption,
 		) error {
