@@ -95,6 +95,12 @@ func (b *s3) list(ctx context.Context, prefix string, versions bool) (found []ob
 	return found, context.Cause(ctx) // The library ends a listing that is cut short without an error.
 }
 
+// IsDenial reports whether a bucket has answered that it does not allow a request, or does not know its kind.
+func IsDenial(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusNotImplemented
+}
+
 func (b *s3) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
 }

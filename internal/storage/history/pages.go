@@ -144,7 +144,7 @@ func (s *search) offeredPages(yield func(*catalog.Page, error) bool) {
 		}
 	}
 	for _, place := range s.reach {
-		listed, err := place.Span(s.span, s.entry.Key).List(s.ctx, s.hasVersions(place))
+		listed, err := s.list(place, s.hasVersions(place))
 		if !yield(nil, s.noteSilence(place, err)) {
 			return
 		}

@@ -32,7 +32,7 @@ func (s *search) allSources() []source {
 	for _, place := range s.reach {
 		listed := func(versions bool) source {
 			return s.inPlace(place, func() ([]source, error) {
-				listed, err := place.Span(s.span, s.entry.Key).List(s.ctx, versions)
+				listed, err := s.list(place, versions)
 				return []source{fromCopy(listed)}, err
 			})
 		}
@@ -58,10 +58,20 @@ func (s *search) allSources() []source {
 	return slices.Concat([]source{s.siblingsCopies}, usual, rare)
 }
 
-// hasVersions reports whether a place is said to keep them, and has not been seen to fail at that.
+// list finds the span's objects in a place. A former one that denies its versions is taken to have none.
+func (s *search) list(place *archive.Archive, versions bool) (*archive.Copy, error) {
+	listed, err := place.Span(s.span, s.entry.Key).List(s.ctx, versions)
+	if versions && place != s.archive && archive.IsDenial(err) {
+		return s.list(place, false)
+	}
+	return listed, err
+}
+
+// hasVersions reports whether a place is said to keep them, and has not been seen to fail at that. The setting and the
+// probe say nothing of a former place.
 func (h *History) hasVersions(place *archive.Archive) bool {
 	why := *h.unsafe.Load()
-	return place == h.archive && len(h.config.Siblings.Get()) > 0 && (why == nil || errors.Is(why, errUnprobed))
+	return place != h.archive || len(h.config.Siblings.Get()) > 0 && (why == nil || errors.Is(why, errUnprobed))
 }
 
 // inPlace joins the sources that are found in a place when the first block is wanted. A place that has once failed to

@@ -3,9 +3,6 @@ package history
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -86,17 +83,13 @@ func TestAMoveOutlastsAnOutageOfTheFormerPlaceAndReplacesWhatWasCopiedInPart(t *
 func TestANodeFetchesASpansManifestOnceAtMostToArchiveIt(t *testing.T) {
 	t.Parallel()
 	_, bucket := newVersionedGroup(t)
-	target, err := url.Parse(strings.TrimSuffix(bucket.URL, "/bucket"))
-	must(t, err)
 	var fetches atomic.Uint64
-	counter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	g := newGroup(t, 1, guarded(t, bucket, func(r *http.Request) bool {
 		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, ".manifest") {
 			fetches.Add(1)
 		}
-		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		return true
 	}))
-	t.Cleanup(counter.Close)
-	g := newGroup(t, 1, counter.URL+"/bucket")
 	g.list(1)
 	n := startUntold(t, g.config(0), g.disk())
 	n.History.stop()
