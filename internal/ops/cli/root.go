@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -50,6 +51,10 @@ type app struct {
 	paths netfile.Layout
 }
 
+// Linux gives a signal to the process's first thread, and no handler runs while that waits for a file system that
+// hangs. So the main goroutine keeps that thread to itself, and does no work.
+func init() { runtime.LockOSThread() }
+
 // Main runs the process's command line and exits. The first SIGINT, SIGTERM or SIGHUP ends the
 // command's context; a second ends the process. Under nohup, SIGHUP stays ignored.
 func Main(options Options) {
@@ -61,7 +66,8 @@ func Main(options Options) {
 	context.AfterFunc(ctx, stop)
 	launch.WatchParent(stop)
 	a := &app{Options: options}
-	os.Exit(a.exit(a.root().ExecuteContextC(ctx)))
+	go func() { os.Exit(a.exit(a.root().ExecuteContextC(ctx))) }()
+	select {}
 }
 
 func (a *app) root() *cobra.Command {
