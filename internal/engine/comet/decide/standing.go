@@ -117,7 +117,9 @@ func (s *standing) seat(p *peer) {
 // Hear takes a peer's report.
 func (s *standing) Hear(from int, r Report) {
 	p := s.peers[from]
-	if !p.heard {
+	// Block 1 needs everyone, so a false claim must not outlast its node's mending. Any report could have been the
+	// first to arrive.
+	if !p.heard || max(s.height, r.Height, r.Decided) == 0 {
 		p.first = r.Height
 	}
 	if r.OneShort && p.testimony == nil || r.Witness && (p.testimony == nil || !p.testimony.Witness) {
