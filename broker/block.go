@@ -58,7 +58,7 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
-	// Effects, if set, is filled in as handlers run.
+	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
@@ -269,6 +269,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
 func (b *Block) End() Output {
 	b.workQueued()
 	b.dismissUnheard()
+	b.finishEffects()
 	if b.env.AfterHandlers != nil {
 		b.env.AfterHandlers()
 	}

@@ -12,37 +12,75 @@ type Effects map[string]uint32
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// gatheredEffectBytes are summed at once. A checksum of a few bytes costs several times what copying them does.
+const gatheredEffectBytes = 4 << 10
+
+// unsummed is what one service's latest runs have done, on its way into the Effects.
+type unsummed struct {
+	service string
+	bytes   []byte
+}
+
+// gatherEffects makes way for those of a service, and reports whether they are wanted.
+func (b *Block) gatherEffects(service string) bool {
+	if u := &b.unsummed; service != u.service || len(u.bytes) >= gatheredEffectBytes {
+		b.sumEffects(nil)
+		u.service = service
+	}
+	return b.env.Effects != nil
+}
+
+func (b *Block) addEffect(effect []byte) {
+	if len(effect) >= gatheredEffectBytes {
+		b.sumEffects(effect)
+	} else {
+		b.unsummed.bytes = append(b.unsummed.bytes, effect...)
+	}
+}
+
+// sumEffects brings the Effects up to date, with one more that follows all that were gathered.
+func (b *Block) sumEffects(last []byte) {
+	if u := &b.unsummed; len(u.bytes)+len(last) > 0 {
+		sum := crc32.Update(b.env.Effects[u.service], castagnoli, u.bytes)
+		b.env.Effects[u.service], u.bytes = crc32.Update(sum, castagnoli, last), u.bytes[:0]
+	}
+}
+
+func (b *Block) finishEffects() { b.gatherEffects("") }
+
 // noteEffects follows a run's commit, which sorts its writes, or its discard.
 func (h *handlerContext) noteEffects(failed *failure) {
 	b := h.block
-	if b.env.Effects == nil {
+	if !b.gatherEffects(h.service) {
 		return
 	}
-	sum, small := b.env.Effects[h.service], b.value[:0]
-	if failed != nil {
-		b.env.Effects[h.service] = crc32.Update(sum, castagnoli, append(small, failed.text...))
+	u := &b.unsummed
+	if u.bytes = codec.AppendBool(u.bytes, failed != nil); failed != nil {
+		u.bytes = append(u.bytes, failed.text...)
 		return
 	}
 	for _, w := range h.writes {
-		sum, small = crc32.Update(sum, castagnoli, w.value), append(small, w.key...)
+		u.bytes = append(u.bytes, w.key...)
+		b.addEffect(w.value)
 	}
 	for i := range h.sends {
 		s := &h.sends[i]
-		small = codec.AppendUints(append(small, s.digest[:]...), uint64(s.message.DeadlineMs))
+		u.bytes = codec.AppendUints(append(u.bytes, s.digest[:]...), uint64(s.message.DeadlineMs))
 	}
 	for _, e := range h.endings {
-		sum, small = crc32.Update(sum, castagnoli, e.result), codec.AppendUints(small, e.index, uint64(e.reason))
+		u.bytes = codec.AppendUints(u.bytes, e.index, uint64(e.reason))
+		b.addEffect(e.result)
 	}
 	for _, t := range h.timers {
-		sum, small = crc32.Update(sum, castagnoli, t.payload), codec.AppendUints(small, uint64(t.dueMs))
+		u.bytes = codec.AppendUints(u.bytes, uint64(t.dueMs))
+		b.addEffect(t.payload)
 	}
-	sum = crc32.Update(sum, castagnoli, b.events.Logs[h.logsFrom:])
-	b.env.Effects[h.service], b.value = crc32.Update(sum, castagnoli, small), small
+	b.addEffect(b.events.Logs[h.logsFrom:])
 }
 
 // noteResult adds what an Execute has returned.
 func (h *handlerContext) noteResult(result []byte) {
-	if effects := h.block.env.Effects; effects != nil {
-		effects[h.service] = crc32.Update(effects[h.service], castagnoli, result)
+	if h.block.gatherEffects(h.service) {
+		h.block.addEffect(result)
 	}
 }

@@ -32,7 +32,8 @@ type scratch struct {
 	// tally is where a segment's grows.
 	tally []byte
 	// value is where a record is encoded before it is kept.
-	value []byte
+	value    []byte
+	unsummed unsummed
 
 	mostSteps, smallBlocks int
 }
