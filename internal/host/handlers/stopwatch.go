@@ -12,14 +12,17 @@ const (
 	// pausesApart is how many runs lie between two pauses of a busy machine, at the least. A handler that is off
 	// its core more often is waiting for something.
 	pausesApart = 16
+	// A goroutine hardly ever changes threads between two runs that are under sameThreadWithin apart. Asking which
+	// it is on costs a third as much as a quick run.
+	sameThreadWithin = 10 * time.Microsecond
 )
 
 // stopwatch times one run of a handler, and tells what the handler took from what a busy machine did.
 // See journal/bugs/starved-machine-misjudges-handlers.md.
 type stopwatch struct {
-	// The run began so long after origin, which spares it a reading of the wall clock.
-	origin  time.Time
-	started time.Duration
+	// The run began, and the last one stopped, so long after origin. That spares them readings of the wall clock.
+	origin           time.Time
+	started, stopped time.Duration
 	// thread had used so much CPU time at readAt, which is at most leastPause before the run, and at the last look.
 	thread               thread
 	readAt, cpu, lookCPU time.Duration
@@ -33,8 +36,10 @@ type stopwatch struct {
 func (s *stopwatch) start() {
 	runtime.LockOSThread()
 	s.started, s.kept = time.Since(s.origin), 0
-	if now := thisThread(); now != s.thread || s.started-s.readAt > leastPause {
-		s.thread, s.readAt, s.cpu, s.interruptions = now, s.started, now.cpuTime(), interruptions()
+	if s.readAt == 0 || s.started-s.readAt > leastPause ||
+		s.started-s.stopped > sameThreadWithin && thisThread() != s.thread {
+		s.thread = thisThread()
+		s.readAt, s.cpu, s.interruptions = s.started, s.thread.cpuTime(), interruptions()
 	}
 	s.lookCPU = s.cpu
 }
@@ -60,9 +65,12 @@ func goroutinesWait() bool {
 // core away.
 func (s *stopwatch) stop() (lasted, computed time.Duration, interrupted bool) {
 	defer runtime.UnlockOSThread()
-	lasted = time.Since(s.origin) - s.started
-	if lasted < leastPause {
+	s.stopped = time.Since(s.origin)
+	if lasted = s.stopped - s.started; lasted < leastPause {
 		return lasted, lasted, false
+	}
+	if thisThread() != s.thread {
+		return lasted, 0, true // The readings are another thread's, so this one run passes for a pause.
 	}
 	return lasted, min(lasted, s.thread.cpuTime()-s.cpu), interruptions() != s.interruptions
 }

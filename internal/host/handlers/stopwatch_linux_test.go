@@ -49,3 +49,21 @@ func TestRunsThatOftenLoseTheirCoreCountNoWait(t *testing.T) {
 	})
 	threads.Wait()
 }
+
+// R9
+func TestARunIsNotTimedByAnotherThreadsClock(t *testing.T) {
+	s := stopwatch{origin: time.Now()}
+	s.start()
+	other := make(chan thread)
+	go func() { other <- thisThread() }()
+	s.thread, s.cpu = <-other, -time.Hour // as if the goroutine had just come from a busy thread
+	time.Sleep(2 * leastPause)
+	if _, computed, _ := s.stop(); computed != 0 {
+		t.Errorf("a run that slept counts as computing for %v", computed)
+	}
+	s.start()
+	compute()
+	if _, computed, _ := s.stop(); computed < 10*time.Millisecond {
+		t.Errorf("the next run counts as computing for %v", computed)
+	}
+}

@@ -143,8 +143,9 @@ func (h *Watcher) Ended() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	lasted, computed, interrupted := h.watch.stop()
+	t := h.timingOfRun()
 	if interrupted {
-		h.timingOfRun().waits.interrupt()
+		t.waits.interrupt()
 	}
 	if h.looks >= stuckAfterLooks {
 		h.logger.Warn("the handler has returned", "handler", h.run.String(), "took", lasted)
@@ -156,7 +157,7 @@ func (h *Watcher) Ended() {
 	if !h.optional() {
 		h.orders.returned(&h.run)
 	}
-	took := h.timingOfRun().waits.own(min(lasted, h.share), min(computed, h.share))
+	took := t.waits.own(min(lasted, h.share), min(computed, h.share))
 	if h.seenLong() {
 		took = max(took, h.seen())
 	}
