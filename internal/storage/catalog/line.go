@@ -66,7 +66,7 @@ func lineWith(record *ledgerv1.Block, events route.Hash, topics []Topic) Line {
 	return Line{record.GetHeight(), leafWith(record, events), record.GetTimeUnixMs(), topics}
 }
 
-// TopicsOf returns those of a block, in order. An event that does not decode has none, and is in no true block.
+// TopicsOf returns those of a block, in order.
 func TopicsOf(record *ledgerv1.Block) []Topic {
 	found := map[Topic]bool{}
 	var last Topic
@@ -75,15 +75,11 @@ func TopicsOf(record *ledgerv1.Block) []Topic {
 			last, found[t] = t, true
 		}
 	}
-	for outcome, err := range event.Outcomes(record.GetOutcomes()) {
-		if err == nil {
-			note(Topic{false, outcome.Reason != contract.Executed, outcome.Pair.From, outcome.Peer})
-		}
+	for end := range event.OutcomeEnds(record.GetOutcomes()) {
+		note(Topic{false, end.Reason != contract.Executed, end.Pair.From, end.Peer})
 	}
-	for verdict, err := range event.Verdicts(record.GetVerdicts()) {
-		if err == nil {
-			note(Topic{true, verdict.Reason != contract.Executed, verdict.Pair.To, verdict.Peer})
-		}
+	for end := range event.VerdictEnds(record.GetVerdicts()) {
+		note(Topic{true, end.Reason != contract.Executed, end.Pair.To, end.Peer})
 	}
 	return slices.SortedFunc(maps.Keys(found), Topic.compare)
 }

@@ -129,7 +129,15 @@ func (r *Reader) Hash() (hash [32]byte) {
 }
 
 // Bytes reads a byte string.
-func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
+func (r *Reader) Bytes() []byte {
+	// Most are names and keys, whose length is one byte.
+	if rest := r.input[r.read:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		r.read += end
+		return rest[1:end:end]
+	}
+	return r.Take(r.Uint())
+}
 
 // Text is Bytes as a string.
 func (r *Reader) Text() string { return Text(r.Bytes()) }
