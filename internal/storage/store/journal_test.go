@@ -192,6 +192,17 @@ func TestASearchThatDoesNotPayStopsAndThenRests(t *testing.T) {
 	}
 }
 
+func TestASearchRestsAfterListingFarMoreThanItQuoted(t *testing.T) {
+	known := &writes{large: []largeWrite{newLargeWrite(segmentAt(1))}}
+	for unquoted, rests := range map[int]bool{100 << 10: false, 4 << 20: true} {
+		j, sources := new(journal), []source{{bytes: noise(2, unquoted)}, {bytes: transactionAt(1)}}
+		first, second := j.quoted(known, sources), j.quoted(known, sources)
+		if first == nil || rests != (second == nil) {
+			t.Errorf("beside %d bytes, the two blocks have %d and %d parts", unquoted, len(first), len(second))
+		}
+	}
+}
+
 func FuzzQuotes(f *testing.F) {
 	f.Add(noise(1, 2000), 100, 900, []byte("between"))
 	f.Add(make([]byte, 2000), 0, 2000, []byte{0})

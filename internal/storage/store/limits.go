@@ -72,8 +72,10 @@ const (
 	anchorBytes      = 128
 	leastQuoteBytes  = 128
 	// A quote costs as much CPU as writing worthyQuoteBytes does. A block stops looking once its search has cost
-	// quoteCreditBytes more than it has saved, and the next restingBlocks do not look.
+	// quoteCreditBytes more than it has saved, and the next restingBlocks do not look. Nor do they if listing its
+	// anchors, at anchorCostBytes each, has used up the rest.
 	worthyQuoteBytes = 768
+	anchorCostBytes  = 4
 	quoteCreditBytes = 32 << 10
 	restingBlocks    = 3
 

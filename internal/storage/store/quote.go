@@ -33,8 +33,9 @@ const wordBytes = 8
 // concordance has the word at each anchorBytes of some sources.
 type concordance struct {
 	sources []source
-	// starts has the number of each source's first anchor.
-	starts []int
+	// starts has the number of each source's first anchor, of so many in all.
+	starts  []int
+	anchors int
 	// A slot has half of a word's hash above the number of its anchor. A word takes the place of any other.
 	slots []uint64
 	shift int
@@ -47,11 +48,11 @@ func hashWord(at []byte) uint64 { return binary.LittleEndian.Uint64(at) * 0x9e37
 func checkOf(hash uint64) uint64 { return hash>>8&(1<<32-1) | 1 }
 
 func newConcordance(sources []source) *concordance {
-	c, anchors := &concordance{sources: sources, credit: quoteCreditBytes}, 0
+	c := &concordance{sources: sources, credit: quoteCreditBytes}
 	for _, s := range sources {
-		c.starts, anchors = append(c.starts, anchors), anchors+len(s.bytes)/anchorBytes
+		c.starts, c.anchors = append(c.starts, c.anchors), c.anchors+len(s.bytes)/anchorBytes
 	}
-	c.slots = make([]uint64, slotsFor(anchors))
+	c.slots = make([]uint64, slotsFor(c.anchors))
 	c.shift = 64 - bits.TrailingZeros(uint(len(c.slots)))
 	for i, s := range sources {
 		for anchor := range len(s.bytes) / anchorBytes {
@@ -125,7 +126,7 @@ func (j *journal) quoted(w *writes, sources []source) [][]byte {
 		}
 		parts, literal = append(parts, rest), literal+len(rest)
 	}
-	if c.credit <= 0 {
+	if c.credit <= c.anchors*anchorCostBytes {
 		j.resting = restingBlocks
 	}
 	if len(quotes) == 0 {
