@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -221,8 +222,10 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	b.advanceSession(batch.Session, batch.Sequence)
 
 	b.results = emptied(b.results)
+	// A key that one operation replaces must not pass for a gateway's in the next.
+	byAdmin := b.settings.versions.Rules >= registry.AdminRules && b.settings.IsAdmin(batch.Session.Signer)
 	for run := range slices.Chunk(batch.Ops, runSteps) {
-		b.runOps(batch, run)
+		b.runOps(batch, run, byAdmin)
 	}
 	b.origin = nil
 	answer := event.BatchResult{Session: batch.Session, Sequence: batch.Sequence, Results: b.results}
@@ -230,10 +233,10 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 	return nil
 }
 
-func (b *Block) runOps(batch *txn.Batch, ops []txn.Op) {
+func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 	targets := b.prefetchOps(ops)
 	for i := range ops {
-		result := b.checkToken(batch, len(b.results))
+		result := b.checkToken(batch, len(b.results), byAdmin)
 		if result.Code.Refusal() {
 			b.stats.Steps++
 			b.results = append(b.results, result)

@@ -151,6 +151,6 @@ func (b *Block) releaseKey(p *pair, index uint64, c *callRecord) {
 	if dateMs, dated := txn.KeyDate(c.key); dated && txn.SettledNearDate(dateMs, b.nowMs) {
 		b.forgetLater(new(idOf(p.name.From, c.key)))
 	} else if index <= p.lastPlain {
-		b.setKey(new(idOf(p.name.From, c.key)), p, index, c, txn.AfterDigest{})
+		b.setKey(new(idOf(p.name.From, c.key)), p.number, index, c, txn.AfterDigest{})
 	}
 }

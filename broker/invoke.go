@@ -2,7 +2,6 @@ package broker
 
 import (
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -43,8 +42,7 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		return b.declined(failed)
 	}
 	// The record is that of a call, with index 1 on no pair.
-	record := append(codec.AppendUints(b.value[:0], 0, 1, b.env.Height), digest[:len(shortDigest{})]...)
-	b.set(b.keys.whole(id.bytes[:]), record)
+	b.setKey(&id, 0, 1, &callRecord{savedHeight: b.env.Height, digest: digest}, txn.AfterDigest{})
 	if b.noteKey(&id); id.dated() {
 		b.forgetLater(&id)
 	}

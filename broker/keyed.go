@@ -113,8 +113,8 @@ func (s *state) pairOf(k *keyed) *pair {
 	return k.pair
 }
 
-func (b *Block) setKey(id *keyID, p *pair, index uint64, call *callRecord, mark txn.AfterDigest) {
-	value := codec.AppendUints(b.value[:0], p.number, index, call.savedHeight)
+func (b *Block) setKey(id *keyID, pairNumber, index uint64, call *callRecord, mark txn.AfterDigest) {
+	value := codec.AppendUints(b.value[:0], pairNumber, index, call.savedHeight)
 	value = append(value, call.digest[:len(shortDigest{})]...)
 	if mark != (txn.AfterDigest{}) {
 		value = append(value, mark[:]...)

@@ -246,7 +246,7 @@ func (b *Block) save(s *send) {
 		b.saveLeg(s, &record)
 	}
 	if s.hasKey() {
-		b.setKey(&s.id, p, index, &record, s.mark)
+		b.setKey(&s.id, p.number, index, &record, s.mark)
 		b.noteKey(&s.id)
 	}
 	if s.waitlisted {

@@ -224,7 +224,7 @@ func (v *View) Inbox(
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
 			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
-				calls = append(calls, v.waiting(p, &call))
+				calls = append(calls, waitingCall(&call))
 				size += len(call.Body)
 			}
 		}
@@ -232,12 +232,12 @@ func (v *View) Inbox(
 	return v.pairStatus(p), calls, nil
 }
 
-func (v *View) waiting(p *pair, call *route.Message) *ferryv1.WaitingCall {
+func waitingCall(call *route.Message) *ferryv1.WaitingCall {
 	waiting := &ferryv1.WaitingCall{
 		Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
 	}
 	if call.Leg {
-		body, _ := v.openLeg(p, call) // No other is offered.
+		body, _ := route.DecodeLegBody(call.Body) // Only a sound one is offered.
 		waiting.Payload, waiting.Deal = body.Payload, (&event.Deal{Manifest: body.Manifest}).Status()
 	}
 	return waiting

@@ -48,9 +48,9 @@ func (g grant) covers(service string) bool { return g.services["*"] || g.service
 
 // checkToken refuses a batch's operation unless its token may act as its service now (R25), and notes the token as the
 // origin of the operation's calls. The gateway has checked it too, but by an earlier block. See journal/token-fence.md.
-func (b *Block) checkToken(batch *txn.Batch, position int) (refusal event.Result) {
+func (b *Block) checkToken(batch *txn.Batch, position int, byAdmin bool) (refusal event.Result) {
 	op, signer := &batch.Ops[position], batch.Session.Signer
-	if b.origin = nil; b.settings.versions.Rules >= registry.AdminRules && b.settings.IsAdmin(signer) {
+	if b.origin = nil; byAdmin {
 		return b.checkAdmin(signer, op)
 	}
 	if batch.Tokens == nil {
