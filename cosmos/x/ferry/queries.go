@@ -13,7 +13,8 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
-// queries implements modulev1.QueryServer.
+// queries implements modulev1.QueryServer. Unkept and MoreKeys are for adapters of the fourth release, which may serve
+// a chain whose nodes have this one.
 type queries struct{ keeper *Keeper }
 
 func (q queries) open(ctx context.Context) (state, *modulev1.Params, *broker.Registry, error) {

@@ -11,6 +11,7 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -112,7 +113,7 @@ func (s *session) take(
 		if !chained(records[i]) {
 			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
 		}
-		if commitment, known := proved[first+uint64(i)]; known && commitment != commitmentOf(records[i]) {
+		if commitment, known := proved[first+uint64(i)]; known && commitment != event.CommitmentOf(records[i]) {
 			return fmt.Errorf("it has given two blocks %d", first+uint64(i))
 		}
 		if err := s.config.Generation.Check(s.config.Network, s.config.Ledger, records[i]); err != nil {
@@ -143,7 +144,7 @@ func (s *session) take(
 		if err := s.commit(previous, change, Note(root, before), i < attested); err != nil {
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}
-		before, previous = records[i], commitmentOf(records[i])
+		before, previous = records[i], event.CommitmentOf(records[i])
 		if root, err = rootAfter(before, root); err != nil {
 			return err
 		}
@@ -164,7 +165,7 @@ func (s *session) commitmentAt(height uint64) (route.Hash, error) {
 		return route.Hash{}, nil
 	}
 	record, err := s.record(height)
-	return commitmentOf(record), err
+	return event.CommitmentOf(record), err
 }
 
 // confirmChain succeeds if enough peers have committed the last block, and it is chained to the others.
@@ -175,7 +176,7 @@ func (s *session) confirmChain(
 		if !reports(previous, record) {
 			return fmt.Errorf("block %d does not follow the one before", first+uint64(i))
 		}
-		previous = commitmentOf(record)
+		previous = event.CommitmentOf(record)
 	}
 	last := first + uint64(len(records)) - 1
 	return s.confirm(ctx, source, claim{previous[:], func(ctx context.Context, peer *link) ([]byte, error) {

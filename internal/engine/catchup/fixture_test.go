@@ -28,6 +28,7 @@ import (
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -247,9 +248,13 @@ func (m *member) commit() *ledgerv1.Block {
 	record := m.chain.execute(draft, draft.Height())
 	if draft.Height() > m.chain.unchained {
 		// Blocks take turns, so that every test meets both kinds of digest.
-		writes := WritesDigest(draft, unsortedRules-uint32(draft.Height()%2))
+		writes := draft.Digest()
+		if draft.Height()%2 == 1 {
+			writes = draft.SortedDigest()
+		}
 		record.Statements = append(record.Statements,
-			StateStatement("net", "bank", previous, record, writes, route.Seed{1}))
+			StateStatement("net", "bank", record.GetHeight(), writes,
+				event.Report(previous, record), route.Seed{1}))
 	}
 	draft.Seal()
 	must(m.t, m.store.Commit(record))
@@ -263,7 +268,9 @@ func (m *member) attest(record *ledgerv1.Block) {
 	rand.Shuffle(len(signers), func(i, j int) { signers[i], signers[j] = signers[j], signers[i] })
 	var err error
 	record.Attestation, err = quorum.Attest(m.chain.root(set), signers[:quorum.Threshold(len(signers))],
-		quorum.Header{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)})
+		quorum.Header{
+			Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: event.CommitmentOf(record),
+		})
 	must(m.t, err)
 	must(m.t, m.store.Attest(record))
 }

@@ -12,11 +12,7 @@ import (
 // Follows checks a block's time and events against its state statement, if it has one, and that it continues the
 // block before. That is nil for the first.
 func Follows(previous, untrusted *ledgerv1.Block) error {
-	var commitment route.Hash
-	if previous != nil {
-		commitment = commitmentOf(previous)
-	}
-	if chained(untrusted) && !reports(commitment, untrusted) {
+	if chained(untrusted) && !reports(event.CommitmentOf(previous), untrusted) {
 		return fmt.Errorf("the events of block %d are not those of its state statement", untrusted.GetHeight())
 	}
 	return nil

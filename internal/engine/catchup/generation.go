@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -46,7 +47,7 @@ func (s *session) readAncestry(ctx context.Context, source *link) (ancestry, err
 			if !reports(previous, record) {
 				return nil, fmt.Errorf("node %s: block %d does not follow the one before", source.name, height)
 			}
-			previous = commitmentOf(record)
+			previous = event.CommitmentOf(record)
 			proved[height] = previous
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 )
 
@@ -17,7 +18,7 @@ func recovered(t *testing.T) []*member {
 	c := newChain()
 	nodes := newLedger(t, c, 4)
 	advance(baseHeight-1, nodes[3])
-	g := generation.Generation{Number: 1, Height: baseHeight, Commitment: commitmentOf(nodes[3].commit())}
+	g := generation.Generation{Number: 1, Height: baseHeight, Commitment: event.CommitmentOf(nodes[3].commit())}
 	left := *c
 	nodes[1].chain, nodes[2].chain = &left, &left
 	c.load = func(_ kv.Store, record *ledgerv1.Block) {

@@ -14,6 +14,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -98,7 +99,7 @@ func TestAnEmptyNodeCopiesTheBlocksAfterALostRotation(t *testing.T) {
 	must(t, nodes[0].Backfill(ctx))
 	for height := uint64(rotationHeight + 1); height <= 100; height++ {
 		got, err := nodes[0].store.Block(height)
-		if want, _ := nodes[1].store.Block(height); err != nil || commitmentOf(got) != commitmentOf(want) {
+		if want, _ := nodes[1].store.Block(height); err != nil || event.CommitmentOf(got) != event.CommitmentOf(want) {
 			t.Errorf("block %d is %v: %v", height, got, err)
 		}
 	}

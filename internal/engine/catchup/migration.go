@@ -10,6 +10,7 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -169,5 +170,5 @@ func (s *session) effectOf(change *catchupv1.Change) ([]byte, error) {
 	if err := draft.Apply(change.GetWrites()); err != nil {
 		return nil, err
 	}
-	return stateDigests(commitmentOf(change.GetRecord()), change.GetRecord(), draft.SortedDigest()), nil
+	return stateDigests(event.CommitmentOf(change.GetRecord()), change.GetRecord(), draft.SortedDigest()), nil
 }

@@ -6,6 +6,7 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -15,10 +16,7 @@ import (
 func Replay(
 	into *store.Store, last *ledgerv1.Block, root route.TrustRoot, record *ledgerv1.Block, untrustedWrites []byte,
 ) (next route.TrustRoot, err error) {
-	var previous route.Hash
-	if last != nil {
-		previous = commitmentOf(last)
-	}
+	previous := event.CommitmentOf(last)
 	if next, err = rootAfter(record, root); err != nil {
 		return root, err
 	}

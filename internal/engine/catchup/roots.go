@@ -8,6 +8,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -83,7 +84,8 @@ func (n *Node) verify(trusted route.TrustRoot, first uint64, untrusted []*ledger
 		if err != nil {
 			return fmt.Errorf("block %d: %w", height, err)
 		}
-		if record.GetHeight() != height || attested.Height != height || attested.Commitment != commitmentOf(record) {
+		if record.GetHeight() != height || attested.Height != height ||
+			attested.Commitment != event.CommitmentOf(record) {
 			return fmt.Errorf("block %d is not what its validators attested", height)
 		}
 		if trusted, err = rootAfter(record, trusted); err != nil {

@@ -11,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -24,7 +25,7 @@ type seam struct {
 }
 
 func seamAt(record *ledgerv1.Block) seam {
-	at := seam{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record)}
+	at := seam{Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: event.CommitmentOf(record)}
 	at.Digest.add(record)
 	return at
 }

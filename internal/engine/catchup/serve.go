@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -86,7 +87,7 @@ func (s service) Commitment(
 	if err != nil {
 		return nil, coded(err)
 	}
-	commitment := commitmentOf(record)
+	commitment := event.CommitmentOf(record)
 	return &catchupv1.CommitmentResponse{Commitment: commitment[:]}, nil
 }
 

@@ -15,6 +15,7 @@ import (
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 const chunkDomain = "ferry/chunk/v1"
@@ -132,7 +133,7 @@ func (s *session) importState(ctx context.Context, height uint64) (size int, err
 		return 0, err
 	}
 	defer state.Abandon()
-	spool := s.openSpool(height, commitmentOf(record))
+	spool := s.openSpool(height, event.CommitmentOf(record))
 	defer spool.close()
 	var from []byte
 	for chunk := spool.next(); chunk != nil; chunk = spool.next() {

@@ -14,18 +14,10 @@ import (
 // A state statement's value is a salt, the digest of the writes, and that of the report.
 const stateValueBytes = route.SaltBytes + 2*sha256.Size
 
-// StateStatement is the last statement of every block. It ties the block to the commitment of the one before,
-// which is zero for the first, and covers its writes, its time and its events. The record needs its height,
-// its time, its sections and their seed. writes is the draft's digest. Outsiders see the statement's hash in
-// their proofs, so the block's seed salts it.
-func StateStatement(
-	network, ledger string, previous route.Hash, record *ledgerv1.Block, writes route.Hash, seed route.Seed,
-) []byte {
-	return StateStatementOf(network, ledger, record.GetHeight(), writes, event.Report(previous, record), seed)
-}
-
-// StateStatementOf is StateStatement, given the block's report.
-func StateStatementOf(network, ledger string, height uint64, writes, report route.Hash, seed route.Seed) []byte {
+// StateStatement is the last statement of every block. Its report ties the block to the commitment of the one before,
+// and covers its time and its events. writes is the draft's digest. Outsiders see the statement's hash in their
+// proofs, so the block's seed salts it.
+func StateStatement(network, ledger string, height uint64, writes, report route.Hash, seed route.Seed) []byte {
 	salt := seed.Conceal(writes)
 	return route.Claim{
 		Topic: route.StateTopic, Network: network, Ledger: ledger, Height: height,
@@ -42,17 +34,6 @@ func Seeded(record *ledgerv1.Block, seed route.Seed) bool {
 	value := statement[len(statement)-stateValueBytes:]
 	salt := seed.Conceal(route.Hash(value[route.SaltBytes:]))
 	return bytes.HasPrefix(value, salt[:route.SaltBytes])
-}
-
-// unsortedRules is the first version of the rules under which writes are digested in the order that they were made.
-const unsortedRules = 3
-
-// WritesDigest is what the state statement says of a draft, whose block ran under a version of the rules.
-func WritesDigest(draft *store.Draft, rules uint32) route.Hash {
-	if rules < unsortedRules {
-		return draft.SortedDigest()
-	}
-	return draft.Digest()
 }
 
 // states reports whether a block's state statement is that of its events and of a draft's writes. Each kind of digest
@@ -82,8 +63,4 @@ func lastStatement(record *ledgerv1.Block) []byte {
 		return statements[len(statements)-1]
 	}
 	return nil
-}
-
-func commitmentOf(record *ledgerv1.Block) route.Hash {
-	return route.Commit(record.GetStatements()).Root()
 }

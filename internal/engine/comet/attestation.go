@@ -12,6 +12,7 @@ import (
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -59,7 +60,7 @@ func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {
 	return &unattested{
 		record: record, root: root, since: time.Now(), agreeing: map[int][]byte{}, dissenting: map[int]bool{},
 		header: quorum.Header{
-			Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: commitmentOf(record),
+			Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(), Commitment: event.CommitmentOf(record),
 		},
 	}
 }

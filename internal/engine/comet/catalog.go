@@ -4,12 +4,13 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
 func hearingAfter(last *ledgerv1.Block) catalog.Hearing {
-	return catalog.Hearing{Height: last.GetHeight() + 1, Previous: commitmentOf(last)}
+	return catalog.Hearing{Height: last.GetHeight() + 1, Previous: event.CommitmentOf(last)}
 }
 
 // list adds the block before to the catalog, and counts the proposer's testimony on older ones. It follows the broker's

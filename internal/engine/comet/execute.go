@@ -112,8 +112,8 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 	}
 	events := event.DigestOf(record)
 	x.list(events, c.choices.Seed)
-	report := event.ReportOf(commitmentOf(x.last), record.GetTimeUnixMs(), events)
-	record.Statements = append(record.Statements, catchup.StateStatementOf(x.cfg.Network, x.cfg.Ledger,
+	report := event.ReportOf(event.CommitmentOf(x.last), record.GetTimeUnixMs(), events)
+	record.Statements = append(record.Statements, catchup.StateStatement(x.cfg.Network, x.cfg.Ledger,
 		record.GetHeight(), x.draft.Digest(), report, c.choices.Seed))
 	return &executed{
 		draft: x.draft, record: record, out: out, effects: x.effects, skipped: x.skipped,
@@ -169,14 +169,6 @@ func (x *execution) apply(txs [][]byte) {
 			}
 		}
 	}
-}
-
-// commitmentOf is zero before the first block.
-func commitmentOf(record *ledgerv1.Block) route.Hash {
-	if record == nil {
-		return route.Hash{}
-	}
-	return route.Commit(record.GetStatements()).Root()
 }
 
 // writeGenesis takes the genesis from the block and not from the network file, which may have

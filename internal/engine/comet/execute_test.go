@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/attest"
 	cometattest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -102,7 +103,7 @@ func TestHostileTransactionsChangeNothing(t *testing.T) {
 		slices.Concat([][]byte{second, first, first}, junk, [][]byte{second, third}),
 		slices.Concat(junk, [][]byte{first, third}), junk, [][]byte{third})
 	for i := range honest {
-		if commitmentOf(honest[i].record) != commitmentOf(hostile[i].record) ||
+		if event.CommitmentOf(honest[i].record) != event.CommitmentOf(hostile[i].record) ||
 			!slices.Equal(honest[i].record.GetResults(), hostile[i].record.GetResults()) {
 			t.Errorf("block %d differs", i+2)
 		}
@@ -126,7 +127,7 @@ func TestCommitmentCoversLogsAndErrorTexts(t *testing.T) {
 		"another error": func(contract.Context, contract.Call) error { return errors.New("b") },
 	} {
 		cfg.Contracts = map[string]contract.Contract{"note": {Send: send}}
-		commitment := commitmentOf(runBlocks(t, cfg, [][]byte{batchOf("bank", gateway, 1, 1)})[0].record)
+		commitment := event.CommitmentOf(runBlocks(t, cfg, [][]byte{batchOf("bank", gateway, 1, 1)})[0].record)
 		if other, same := seen[commitment]; same {
 			t.Errorf("%s and %s have one commitment", name, other)
 		}

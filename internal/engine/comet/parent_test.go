@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -36,7 +37,8 @@ func (c council) decide(m *manifest) []byte {
 func TestR15ANodeTakesOnlyTheDecisionOfItsOwnLastBlock(t *testing.T) {
 	c, own := newCouncil(4), route.Seed{1}
 	last := &ledgerv1.Block{Height: 9}
-	last.Statements = [][]byte{catchup.StateStatement("net", "bank", route.Hash{}, last, route.Hash{7}, own)}
+	last.Statements = [][]byte{catchup.StateStatement("net", "bank", last.GetHeight(), route.Hash{7},
+		event.Report(route.Hash{}, last), own)}
 	recent := must(openRecent(vfs.Default, t.TempDir()))
 	t.Cleanup(func() { _ = recent.close() })
 	b := &ballot{height: 10, last: last, shared: &shared{disk: &disk{recent: recent}, chain: &chain{epoch: c.Epoch}}}

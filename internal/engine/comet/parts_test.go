@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // with returns a content that goes on with more transactions.
@@ -97,7 +98,7 @@ func TestABlockIsTheSameHoweverManyOfItsPartsRanAhead(t *testing.T) {
 			t.Errorf("after %d contents the block saved %d calls, and skipped %d batches", len(seen),
 				block.out.Stats.Saved, block.skipped)
 		}
-		results = append(results, commitmentOf(block.record))
+		results = append(results, event.CommitmentOf(block.record))
 		block.draft.Abandon()
 		must(0, s.Close())
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // introduction is what a node tells one whose settings differ, before they part.
@@ -142,7 +143,7 @@ func (n *node) heedStrangers() error {
 	height, overlooked := uint64(n.chain.height()), slices.IndexFunc(heard.strangers, own.Overlooks)
 	if next := heard.successor; !next.IsZero() && !n.core.IsLevel() {
 		mark := n.disk.watermark.Mark()
-		data, state := Place{own, height, commitmentOf(n.chain.last)}, Place{own, mark.Height, mark.Digest}
+		data, state := Place{own, height, event.CommitmentOf(n.chain.last)}, Place{own, mark.Height, mark.Digest}
 		if data.Fits(next) && state.Fits(next) {
 			return &successorError{next, mark.Height}
 		}

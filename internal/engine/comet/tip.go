@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -69,7 +70,7 @@ func ReachOf(cfg Config) (height uint64, err error) {
 func contradicts(cfg Config, other Place) (differs bool, err error) {
 	err = withData(&cfg, func(s atRest) error {
 		own, _ := storedBlock(s.blocks, other.Height) // It may be damaged, or in the archive.
-		differs = own != nil && commitmentOf(own) != other.Commitment
+		differs = own != nil && event.CommitmentOf(own) != other.Commitment
 		return nil
 	})
 	return differs, err
@@ -92,7 +93,7 @@ func EndOf(cfg Config) (end End, err error) {
 		state := s.blocks.Final()
 		defer state.Release()
 		view := newExecutor(s.cfg).broker.View(state)
-		end.Height, end.Commitment = last.GetHeight(), commitmentOf(last)
+		end.Height, end.Commitment = last.GetHeight(), event.CommitmentOf(last)
 		end.Tip = hindsight.Tip{
 			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,
 			Heads: hindsight.HeadsIn(view),

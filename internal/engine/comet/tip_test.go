@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/store"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -37,7 +38,7 @@ func TestDataThatEndsInARotationYetToBeRunNamesThatBlockAndTheNextValidators(t *
 		must(0, errors.Join(r.keep(block), r.decide(decisionOf(block.manifest)), r.close(), blocks.Close()))
 		end = must(EndOf(*cfg))
 	}
-	want := Place{Height: 2, Commitment: commitmentOf(runBlocks(t, cfg, [][]byte{rotation})[0].record)}
+	want := Place{Height: 2, Commitment: event.CommitmentOf(runBlocks(t, cfg, [][]byte{rotation})[0].record)}
 	if end.Place != want || !end.Tip.Root.Equal(next) {
 		t.Errorf("it ends at %+v", end)
 	}

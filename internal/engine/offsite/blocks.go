@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -32,16 +33,12 @@ func (b Block) size() int {
 	return size
 }
 
-func commitmentOf(record *ledgerv1.Block) route.Hash {
-	return route.Commit(record.GetStatements()).Root()
-}
-
 func (f folder) blocksPrefix(number uint64) string { return f.name("b%010d/h", number) }
 
 // putBlock writes a voucher for the block's commitment, the record with its length, and the writes.
 func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
 	const headBytes = 128
-	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, commitmentOf(b.Record))...)
+	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, event.CommitmentOf(b.Record))...)
 	content = codec.AppendUints(content, uint64(proto.Size(b.Record)))
 	content, err := proto.MarshalOptions{}.MarshalAppend(content, b.Record)
 	if err != nil {
@@ -75,7 +72,7 @@ func (f folder) getBlock(ctx context.Context, o archive.Object, height uint64) (
 	r := codec.NewReader(content)
 	c := &blockCopy{voucher: readVoucher(&r), name: o.Name, record: new(ledgerv1.Block)}
 	err = proto.Unmarshal(r.Bytes(), c.record)
-	c.commitment, c.writes = commitmentOf(c.record), r.Rest()
+	c.commitment, c.writes = event.CommitmentOf(c.record), r.Rest()
 	if err != nil || r.Done() != nil || c.record.GetHeight() != height ||
 		!f.isSigned(c.voucher, blockDomain, c.commitment) {
 		return nil, notOurs(o.Name)

@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -157,7 +158,7 @@ func (f folder) getManifest(
 
 func attests(verifiers *route.Verifiers, root route.TrustRoot, untrusted []byte, record *ledgerv1.Block) bool {
 	attested, err := verifiers.Attested(root, untrusted)
-	return err == nil && attested.Height == record.GetHeight() && attested.Commitment == commitmentOf(record)
+	return err == nil && attested.Height == record.GetHeight() && attested.Commitment == event.CommitmentOf(record)
 }
 
 // importInto gives an empty store the state.

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -75,20 +76,21 @@ func (h *history) add(value string, copies int) {
 	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: int64(draft.Height()) << 12}
 	var previous route.Hash
 	if h.last != nil {
-		previous = commitmentOf(h.last)
+		previous = event.CommitmentOf(h.last)
 	}
 	if h.generation.BeginsAt(record.Height) {
 		record.Statements = [][]byte{h.generation.Statement("test", "port")}
 	}
 	record.Statements = append(record.Statements,
-		catchup.StateStatement("test", "port", previous, record, draft.Digest(), route.Seed{}))
+		catchup.StateStatement("test", "port", record.GetHeight(), draft.Digest(),
+			event.Report(previous, record), route.Seed{}))
 	record.Attestation = catchup.Note(h.root, h.last)
 	for _, key := range h.keys[:copies] {
 		h.must(h.putBlock(h.Context(), key, Block{record, draft.Writes()}))
 	}
 	draft.Seal()
 	h.must(h.blocks.Commit(record))
-	header := quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: commitmentOf(record)}
+	header := quorum.Header{Height: record.Height, TimeMs: record.TimeUnixMs, Commitment: event.CommitmentOf(record)}
 	signatures := map[int][]byte{}
 	for _, key := range h.keys {
 		signatures[Seat{h.root, key}.position()] = header.Sign(h.root, key)
@@ -118,7 +120,7 @@ func (h *history) wantRebuilt(marked *ledgerv1.Block, checkpoint uint64, value s
 	h.must(err)
 	path := h.TempDir()
 	done, err := reader.Rebuild(path, func(_ uint64, commitment route.Hash) bool {
-		return marked != nil && commitment == commitmentOf(marked)
+		return marked != nil && commitment == event.CommitmentOf(marked)
 	})
 	h.must(errors.Join(err, done.Doubt))
 	blocks, err := store.Open(path, store.Options{})
@@ -161,7 +163,7 @@ func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
 	draft.Abandon()
 	liar.add("forged", 0)
 	liar.checkpoint(1)
-	liar.generation = generation.Generation{Number: 1, Height: 4, Commitment: commitmentOf(liar.last)}
+	liar.generation = generation.Generation{Number: 1, Height: 4, Commitment: event.CommitmentOf(liar.last)}
 	liar.add("forged again", 1)
 	liar.checkpoint(1)
 	h.wantRebuilt(nil, 2, "fourth")
@@ -178,7 +180,7 @@ func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
 		left.add("false", 3)
 	}
 	left.checkpoint(3)
-	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: commitmentOf(h.last), VouchedMs: 1}
+	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: event.CommitmentOf(h.last), VouchedMs: 1}
 	h.add("true", 3)
 	h.wantRebuilt(nil, 0, "true")
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -116,7 +117,7 @@ func (s *signer) sign(record *ledgerv1.Block) error {
 func headerOf(record *ledgerv1.Block) quorum.Header {
 	return quorum.Header{
 		Height: record.GetHeight(), TimeMs: record.GetTimeUnixMs(),
-		Commitment: route.Commit(record.GetStatements()).Root(),
+		Commitment: event.CommitmentOf(record),
 	}
 }
 

@@ -4,14 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
 )
-
-// ledgersAtOnce bounds a survey's open files.
-const ledgersAtOnce = 256
 
 // Approvals sorts ledgers by whether they have one member as a peer.
 type Approvals struct {
@@ -27,28 +22,18 @@ func AskApprovals(ctx context.Context, network *netfile.Network, name string) (A
 	lists := make([]*[]string, len(network.Ledgers))
 	latest := network
 	var mu sync.Mutex
-	var asking errgroup.Group
-	asking.SetLimit(ledgersAtOnce)
-	for i, l := range network.Ledgers {
-		if l.Name == name || l.Retired {
-			continue
+	askOthers(ctx, network, name, nil, request, func(i int, answers Answers, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		switch latest = latest.With(answers.Later(latest)...); {
+		case err != nil:
+			lists[i] = &result.NoAnswer
+		case answers.Agree(func(a *memberv1.ExchangeResponse) bool { return len(a.GetAccepts()) > 0 }):
+			lists[i] = &result.Approved
+		default:
+			lists[i] = &result.NotYet
 		}
-		asking.Go(func() error {
-			answers, err := Exchange(ctx, Of(network, &l), nil, request)
-			mu.Lock()
-			defer mu.Unlock()
-			switch latest = latest.With(answers.Later(latest)...); {
-			case err != nil:
-				lists[i] = &result.NoAnswer
-			case answers.Agree(func(a *memberv1.ExchangeResponse) bool { return len(a.GetAccepts()) > 0 }):
-				lists[i] = &result.Approved
-			default:
-				lists[i] = &result.NotYet
-			}
-			return nil
-		})
-	}
-	_ = asking.Wait() // None fails.
+	})
 	for i, list := range lists {
 		if list != nil {
 			*list = append(*list, network.Ledgers[i].Name)

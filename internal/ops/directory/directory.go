@@ -17,7 +17,6 @@ import (
 	"crypto/ed25519"
 	"maps"
 	"slices"
-	"sync"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -131,26 +130,6 @@ func Push(
 	return Survey(ctx, network, record.Name, key, request, func(answer *memberv1.ExchangeResponse) bool {
 		return answer.GetRefusal() == ""
 	})
-}
-
-// Survey sends a request to every ledger but a member's own, and returns those whose answer is not the one wanted.
-func Survey(ctx context.Context, network *netfile.Network, own string, key ed25519.PrivateKey,
-	request *memberv1.ExchangeRequest, wanted func(*memberv1.ExchangeResponse) bool,
-) (others []string) {
-	var asking sync.WaitGroup
-	names := make([]string, len(network.Ledgers))
-	for i, l := range network.Ledgers {
-		if l.Name == own || l.Retired {
-			continue
-		}
-		asking.Go(func() {
-			if answers, err := Exchange(ctx, Of(network, &l), key, request); err != nil || !answers.Agree(wanted) {
-				names[i] = l.Name
-			}
-		})
-	}
-	asking.Wait()
-	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
 // Held lists the IDs of a network's records.

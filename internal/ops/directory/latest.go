@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"sync"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -13,11 +12,9 @@ import (
 func Latest(ctx context.Context, network *netfile.Network) *netfile.Network {
 	request := &memberv1.ExchangeRequest{Held: Held(network)}
 	answers := make([]Answers, len(network.Ledgers))
-	var asking sync.WaitGroup
-	for i, l := range network.Ledgers {
-		asking.Go(func() { answers[i], _ = Exchange(ctx, Ledger{Nodes: l.Nodes}, nil, request) }) // One is enough.
-	}
-	asking.Wait()
+	eachLedger(network, func(i int, l *netfile.Ledger) {
+		answers[i], _ = Exchange(ctx, Ledger{Nodes: l.Nodes}, nil, request) // One is enough.
+	})
 	for _, said := range answers {
 		network = network.With(said.Later(network)...)
 	}

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -119,7 +120,7 @@ func (h *History) keepVouched(ctx context.Context, height uint64) error {
 		if block.GetHeight() != height || h.verify(block) != nil {
 			continue
 		}
-		commitment := route.Commit(block.GetStatements()).Root()
+		commitment := event.CommitmentOf(block)
 		same[commitment] = append(same[commitment], from)
 		if h.config.Vouch(ctx, same[commitment]) {
 			return h.keep(block)

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -76,7 +77,8 @@ func (c *chain) attest(block *ledgerv1.Block, period int) {
 	if block.Height > unstated {
 		previous := route.Commit(c.blocks[block.Height-1].Statements).Root()
 		block.Statements = append(block.Statements,
-			catchup.StateStatement("net", "port", previous, block, route.Hash{}, route.Seed{}))
+			catchup.StateStatement("net", "port", block.GetHeight(), route.Hash{},
+				event.Report(previous, block), route.Seed{}))
 	}
 	var err error
 	block.Attestation, err = quorum.Attest(c.root(period), c.validators,

@@ -29,3 +29,11 @@ func DigestOf(record *ledgerv1.Block) route.Hash {
 		Offers: record.GetOffers(), Logs: record.GetLogs(), Notices: record.GetNotices(), Seed: record.GetSeed(),
 	}.Digest()
 }
+
+// CommitmentOf is the root of a record's statements. It is zero for nil, which stands before the first block.
+func CommitmentOf(record *ledgerv1.Block) route.Hash {
+	if record == nil {
+		return route.Hash{}
+	}
+	return route.Commit(record.GetStatements()).Root()
+}
