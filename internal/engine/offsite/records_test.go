@@ -125,7 +125,7 @@ func TestACheckpointIsNoCureWhileRecordsAreLacking(t *testing.T) {
 func TestALaterGenerationSuppliesTheRecordsThatAnEarlierOneDropped(t *testing.T) {
 	h := newHistory(t)
 	h.keeping().drop(5)
-	h.generation = generation.Generation{Number: 1, Height: 5, Commitment: commitmentOf(h.last)}
+	h.generation = generation.Generation{Number: 1, Height: 5, Commitment: event.CommitmentOf(h.last)}
 	h.add("restored", 3)
 	h.keeping().attempt()
 	h.wantRecords()
