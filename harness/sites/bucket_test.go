@@ -175,6 +175,11 @@ func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	w, archive := inDirectory(t, false)
 	w.fill(archive)
+	var call struct {
+		Settled uint64 `json:"settled_height"`
+	}
+	w.Decode(w.OK("call", "port/echo", "bank/echo", "--key", "last", "--json"), &call)
+	w.Until("node0 has the last outcome", func() bool { return call.Settled > 0 && w.height() >= call.Settled })
 	w.Until("the archive has the last block", func() bool {
 		last := w.height()
 		copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
