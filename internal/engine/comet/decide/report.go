@@ -143,11 +143,22 @@ func (n *Node) obstacle() string {
 		return n.unanswered
 	case n.facts.Unlifted != "":
 		return n.facts.Unlifted
+	case n.isHeldByAClaim():
+		return "it has no blocks, and only " + strings.Join(n.names(hasClaimed), ", ") + " has claimed any" + remedy +
+			"; if the ledger is new, that claim is false, and block 1 waits until its node is mended"
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")
 	}
 	return fmt.Sprint("it is catching up, and has block ", stored)
+}
+
+func hasClaimed(p *peer) bool { return p.first > 0 }
+
+// isHeldByAClaim reports whether a quorum is empty, while too few to be believed say that there are blocks.
+func (n *Node) isHeldByAClaim() bool {
+	empty := n.selves() + n.count(func(p *peer) bool { return !hasClaimed(p) })
+	return n.facts.Height == 0 && !n.cleared && n.count(hasClaimed) > 0 && 3*empty > 2*len(n.turns)
 }
 
 // Health counts the validators and those that sign, and names the nodes that do not. It allocates nothing while
