@@ -69,8 +69,13 @@ func (l *line) land(ctx context.Context, page []flight) error {
 // order passes on a cancel or a completion.
 func (l *line) order(ctx context.Context, r row) (err error) {
 	if r.Verb != "cancel" {
-		_, err = l.ledger.Complete(ctx,
-			&ferryv1.CompleteRequest{Pair: l.pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body})
+		request := &ferryv1.CompleteRequest{Pair: l.pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body}
+		_, err = l.ledger.Complete(ctx, request)
+		// Only its size can be invalid. The app cannot complete it again, so it ends as such a vote would.
+		if refusal, is := errors.AsType[*client.Refusal](err); is && refusal.Cause == ferryv1.Cause_CAUSE_INVALID {
+			request.Refuse, request.Result = true, []byte("result_too_large")
+			_, err = l.ledger.Complete(ctx, request)
+		}
 		return err
 	}
 	// A key whose row was not saved has no call, or else another's.

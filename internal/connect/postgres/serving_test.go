@@ -12,6 +12,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func payment(lane uint8, account string, amount int) client.Call {
@@ -262,4 +263,24 @@ func TestABacklogIsVotedOnInLongRuns(t *testing.T) {
 	b.connect()
 	b.becomes(accounts, "ann 1300 0, bob 1000 0")
 	b.is("SELECT max(offers) > 64 FROM runs", "true")
+}
+
+func TestACompletionThatIsTooLargeForItsCallerHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	north := ledger("north")
+	north.Terms.PayloadBytes = 4096
+	b := open(testnet.Start(t, north, ledger("south")), "south")
+	b.exec("INSERT INTO bank.accounts VALUES ('ann', 1000)")
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.connect()
+	call := payment(0, "ann", 5)
+	call.Long, call.Timeout = true, time.Hour
+	large, small := b.send(call), b.send(call)
+	b.becomes("SELECT count(*) FROM ferry.incoming", "2")
+	const complete = "SELECT ferry.complete(id, ferry.accept(%s)) FROM ferry.incoming WHERE index = %d"
+	b.is(fmt.Sprintf(complete, "to_jsonb(repeat('x', 5000))", 1), "true")
+	b.is(fmt.Sprintf(complete, "'7'", 2), "true")
+	small("executed 7")
+	large("rolled_back refused result_too_large")
+	b.becomes(accounts, "ann 1005 0")
 }
