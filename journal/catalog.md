@@ -66,6 +66,9 @@ Under rules 4 there is no key in the state, so this release archives nothing the
 Three ways to prove a block remain for spans that are not entered, in `old_proof.go` and `old_pins.go`: a pin, a sound sibling, and the chain. The guess by
 times is gone. A lone node that archived two histories and lost its pins now refuses to choose.
 
+The code that reads pins must stay for as long as the fourth release's data opens. A pin has the key of an old span's objects, and is the only proof of a span that has left every disk. A node that joins before
+the span is entered gets that key only from its siblings' pins, and so does a node of the fourth release during an upgrade. No new span is pinned.
+
 ## The probe
 
 Conditional puts do not help, since a faulty node leaves the condition out. A node writes an object, tries to delete that version with and without the

@@ -52,3 +52,21 @@ if no node had been shown it. Moving the vouch's time past such blocks would nee
 A [false history's clock](thaw.md) can still freeze a mended peer a second time. Ending that takes the generation in each seal, and relays of the last release refuse a longer seal.
 
 It is not smaller. Without tests, about 300 lines went and 1,100 came. Most of the new ones choose a generation in the commands, or pass it to nodes that missed it.
+
+## Proofs of a history that was left
+
+The same keys sign both histories, so `verify` accepted a proof from the false one for as long as its signers stayed in office.
+
+| Option | Why, or why not |
+|---|---|
+| Rotate the validators at each vouch | It is the only cure for a reader that is offline, so the manual advises it. But it needs the admin, and every true old proof would then need the admin's key. |
+| The validators name their generation's base and time | They know only the last generation, and a false block may be dated in the future. A simulated ledger has no generations. |
+| They compare the block's time with their index | It reads no block. But two histories of a ledger that is ahead can have the same times. |
+| **They compare the attested commitment with their own block's** | Chosen, since it is exact. Anyone may ask, so a node reads only a block whose attestation it is shown, and one at a time. |
+
+It costs `verify` one more round of requests. A true proof whose block no node can read now needs `--validators`. Nodes of the fourth release ignore the question, and count as saying yes.
+
+## A claim at the first block
+
+One lying validator can keep a new ledger from block 1, by claiming blocks or by staying away. To let a quorum of empty nodes outvote it would also begin a second history beside the one node that has kept its disk, so
+that stands in the fault model. The others used to remember the claim until they restarted. They now drop it once that node reports no block and no watermark.

@@ -137,6 +137,8 @@ type Host struct {
 	lastSearch lastSearch
 	recalled   *recall.Calls
 	sightings  *sighting.Book
+	// acknowledging has a value while a block is read for anyone who asks.
+	acknowledging chan struct{}
 	// readers are the goroutines that receive from Carry streams, fetch keys and write the sightings.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc
@@ -157,7 +159,7 @@ func New(config Config) (*Host, error) {
 		return nil, fmt.Errorf("read the decryption keys: %w", err)
 	}
 	h := &Host{
-		config: config, ring: ring,
+		config: config, ring: ring, acknowledging: make(chan struct{}, 1),
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,

@@ -54,6 +54,9 @@ func (s memberService) Exchange(
 				response.Roots[peer.Name] = receiver.Root.Encode()
 			}
 		}
+		if attestation := request.GetAttestation(); len(attestation) > 0 {
+			response.Block = s.acknowledge(ctx, r, attestation)
+		}
 		if name := request.GetRetiring(); name != "" {
 			caller, _ := rpcserver.Caller(ctx)
 			_, _, isPeer := r.Receiver(name)

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	trustRetired  = "trust-retired"
-	retiredAdvice = "give --" + trustRetired + " if nobody can have misused those keys"
+	trustRetired   = "trust-retired"
+	retiredAdvice  = "give --" + trustRetired + " if nobody can have misused those keys"
+	disownedAdvice = "do not act on it: it is forged, or of a lost history"
 	// confirmWait allows for a block that must come from the archive.
 	confirmWait = 30 * time.Second
 )
@@ -40,7 +41,9 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	}
 	var doubt error
 	if err == nil {
-		doubt = a.doubt(cmd, known, block.Root)
+		if doubt = a.doubt(cmd, known, block.Root); doubt == nil && !trustsRetired(cmd) {
+			doubt = a.checkOwned(cmd.Context(), known, block, statement)
+		}
 	} else {
 		var errRestarted error
 		if block, errRestarted = check(a.verifiers().AcrossRestarts(), first); errRestarted != nil {
@@ -51,8 +54,8 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 				retiredAdvice)
 		}
 	}
-	if doubt == nil {
-		return nil
+	if doubt == nil || errors.Is(doubt, proof.ErrDisowned) {
+		return doubt
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), confirmWait)
 	defer cancel()
@@ -69,7 +72,7 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	case err == nil:
 		return nil
 	case errors.Is(err, proof.ErrDisowned):
-		return hint.Next(fmt.Errorf("NOT proven: %w", err), "do not act on it: it is forged, or of a lost history")
+		return hint.Next(fmt.Errorf("NOT proven: %w", err), disownedAdvice)
 	}
 	return hint.Next(fmt.Errorf("%w, and the ledger has not confirmed it: %w", doubt, err),
 		"run this with its admin key while it is up, or %s", hint.Of(doubt))

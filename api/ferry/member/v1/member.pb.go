@@ -24,6 +24,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Block says whether an attested block is in a ledger's history.
+type Block int32
+
+const (
+	// The node was not asked, or runs an earlier release.
+	Block_BLOCK_UNSPECIFIED Block = 0
+	Block_BLOCK_OWN         Block = 1
+	// The ledger has another block at that height.
+	Block_BLOCK_DISOWNED Block = 2
+	// The node has no block at that height or cannot read it, or the attestation is not valid.
+	Block_BLOCK_UNKNOWN Block = 3
+)
+
+// Enum value maps for Block.
+var (
+	Block_name = map[int32]string{
+		0: "BLOCK_UNSPECIFIED",
+		1: "BLOCK_OWN",
+		2: "BLOCK_DISOWNED",
+		3: "BLOCK_UNKNOWN",
+	}
+	Block_value = map[string]int32{
+		"BLOCK_UNSPECIFIED": 0,
+		"BLOCK_OWN":         1,
+		"BLOCK_DISOWNED":    2,
+		"BLOCK_UNKNOWN":     3,
+	}
+)
+
+func (x Block) Enum() *Block {
+	p := new(Block)
+	*p = x
+	return p
+}
+
+func (x Block) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Block) Descriptor() protoreflect.EnumDescriptor {
+	return file_ferry_member_v1_member_proto_enumTypes[0].Descriptor()
+}
+
+func (Block) Type() protoreflect.EnumType {
+	return &file_ferry_member_v1_member_proto_enumTypes[0]
+}
+
+func (x Block) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Block.Descriptor instead.
+func (Block) EnumDescriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{0}
+}
+
 type ExchangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The IDs of records that the caller has, which the answer leaves out.
@@ -42,7 +98,9 @@ type ExchangeRequest struct {
 	Stored bool `protobuf:"varint,16,opt,name=stored,proto3" json:"stored,omitempty"`
 	// A node may hold its answer for as long as it serves records with this digest. It does so for the ledger's
 	// nodes, gateways, relays and admin.
-	AfterDigest   []byte `protobuf:"bytes,17,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
+	AfterDigest []byte `protobuf:"bytes,17,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
+	// Also say whether the ledger has the block of this attestation, which its present validators have signed.
+	Attestation   []byte `protobuf:"bytes,18,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +191,13 @@ func (x *ExchangeRequest) GetAfterDigest() []byte {
 	return nil
 }
 
+func (x *ExchangeRequest) GetAttestation() []byte {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 type ExchangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -150,7 +215,9 @@ type ExchangeResponse struct {
 	// What this node runs with, which no record says for certain.
 	Archive *Archive `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Stays the same for as long as all the ledger's records do.
-	Digest        []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The answer to `attestation`.
+	Block         Block `protobuf:"varint,9,opt,name=block,proto3,enum=ferry.member.v1.Block" json:"block,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +306,13 @@ func (x *ExchangeResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *ExchangeResponse) GetBlock() Block {
+	if x != nil {
+		return x.Block
+	}
+	return Block_BLOCK_UNSPECIFIED
 }
 
 // Archive has a ledger's `archive` and `archive_versioned`, as a network file does.
@@ -591,7 +665,7 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xe3\x01\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\x85\x02\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
@@ -601,7 +675,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\vdigest_only\x18\x06 \x01(\bR\n" +
 	"digestOnly\x12\x16\n" +
 	"\x06stored\x18\x10 \x01(\bR\x06stored\x12!\n" +
-	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\"\xc8\x03\n" +
+	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\x12 \n" +
+	"\vattestation\x18\x12 \x01(\fR\vattestation\"\xf6\x03\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
@@ -610,7 +685,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\adrained\x18\x05 \x01(\bR\adrained\x12H\n" +
 	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x122\n" +
 	"\aarchive\x18\a \x01(\v2\x18.ferry.member.v1.ArchiveR\aarchive\x12\x16\n" +
-	"\x06digest\x18\b \x01(\fR\x06digest\x1a8\n" +
+	"\x06digest\x18\b \x01(\fR\x06digest\x12,\n" +
+	"\x05block\x18\t \x01(\x0e2\x16.ferry.member.v1.BlockR\x05block\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -635,7 +711,12 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x12ValidatorsResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12+\n" +
-	"\x11consensus_address\x18\x03 \x01(\tR\x10consensusAddress2\xd0\x02\n" +
+	"\x11consensus_address\x18\x03 \x01(\tR\x10consensusAddress*T\n" +
+	"\x05Block\x12\x15\n" +
+	"\x11BLOCK_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tBLOCK_OWN\x10\x01\x12\x12\n" +
+	"\x0eBLOCK_DISOWNED\x10\x02\x12\x11\n" +
+	"\rBLOCK_UNKNOWN\x10\x032\xd0\x02\n" +
 	"\rMemberService\x12O\n" +
 	"\bExchange\x12 .ferry.member.v1.ExchangeRequest\x1a!.ferry.member.v1.ExchangeResponse\x12R\n" +
 	"\tOpenPairs\x12!.ferry.member.v1.OpenPairsRequest\x1a\".ferry.member.v1.OpenPairsResponse\x12U\n" +
@@ -655,39 +736,42 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 	return file_ferry_member_v1_member_proto_rawDescData
 }
 
+var file_ferry_member_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_ferry_member_v1_member_proto_goTypes = []any{
-	(*ExchangeRequest)(nil),    // 0: ferry.member.v1.ExchangeRequest
-	(*ExchangeResponse)(nil),   // 1: ferry.member.v1.ExchangeResponse
-	(*Archive)(nil),            // 2: ferry.member.v1.Archive
-	(*OpenPairsRequest)(nil),   // 3: ferry.member.v1.OpenPairsRequest
-	(*OpenPairsResponse)(nil),  // 4: ferry.member.v1.OpenPairsResponse
-	(*SkipRequest)(nil),        // 5: ferry.member.v1.SkipRequest
-	(*SkipResponse)(nil),       // 6: ferry.member.v1.SkipResponse
-	(*ValidatorsRequest)(nil),  // 7: ferry.member.v1.ValidatorsRequest
-	(*ValidatorsResponse)(nil), // 8: ferry.member.v1.ValidatorsResponse
-	nil,                        // 9: ferry.member.v1.ExchangeResponse.RootsEntry
-	nil,                        // 10: ferry.member.v1.ExchangeResponse.AcceptsEntry
-	(*v1.PairStatus)(nil),      // 11: ferry.v1.PairStatus
+	(Block)(0),                 // 0: ferry.member.v1.Block
+	(*ExchangeRequest)(nil),    // 1: ferry.member.v1.ExchangeRequest
+	(*ExchangeResponse)(nil),   // 2: ferry.member.v1.ExchangeResponse
+	(*Archive)(nil),            // 3: ferry.member.v1.Archive
+	(*OpenPairsRequest)(nil),   // 4: ferry.member.v1.OpenPairsRequest
+	(*OpenPairsResponse)(nil),  // 5: ferry.member.v1.OpenPairsResponse
+	(*SkipRequest)(nil),        // 6: ferry.member.v1.SkipRequest
+	(*SkipResponse)(nil),       // 7: ferry.member.v1.SkipResponse
+	(*ValidatorsRequest)(nil),  // 8: ferry.member.v1.ValidatorsRequest
+	(*ValidatorsResponse)(nil), // 9: ferry.member.v1.ValidatorsResponse
+	nil,                        // 10: ferry.member.v1.ExchangeResponse.RootsEntry
+	nil,                        // 11: ferry.member.v1.ExchangeResponse.AcceptsEntry
+	(*v1.PairStatus)(nil),      // 12: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	9,  // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	10, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
-	2,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
-	11, // 3: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 4: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
-	3,  // 5: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	7,  // 6: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	5,  // 7: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
-	1,  // 8: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	4,  // 9: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	8,  // 10: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	6,  // 11: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	11, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
+	3,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
+	0,  // 3: ferry.member.v1.ExchangeResponse.block:type_name -> ferry.member.v1.Block
+	12, // 4: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	1,  // 5: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
+	4,  // 6: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
+	8,  // 7: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	6,  // 8: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	2,  // 9: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	5,  // 10: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	9,  // 11: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	7,  // 12: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ferry_member_v1_member_proto_init() }
@@ -700,13 +784,14 @@ func file_ferry_member_v1_member_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_ferry_member_v1_member_proto_goTypes,
 		DependencyIndexes: file_ferry_member_v1_member_proto_depIdxs,
+		EnumInfos:         file_ferry_member_v1_member_proto_enumTypes,
 		MessageInfos:      file_ferry_member_v1_member_proto_msgTypes,
 	}.Build()
 	File_ferry_member_v1_member_proto = out.File
