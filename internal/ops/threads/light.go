@@ -36,7 +36,7 @@ func FitLight() (stop func()) { return start(followGauge) }
 
 func followGauge(ctx context.Context, collected wake.Signal) {
 	threads := map[bool]int{false: 1, true: runtime.GOMAXPROCS(0)}
-	defer runtime.GOMAXPROCS(threads[true])
+	defer use(threads[true])
 	g := gauge{heavy: true} // A start is a rush of work.
 	for began, used := time.Now(), cpuTime(); ; {
 		select {
@@ -47,7 +47,7 @@ func followGauge(ctx context.Context, collected wake.Signal) {
 		}
 		now, total := time.Now(), cpuTime()
 		g.observe(total-used, now.Sub(began))
-		runtime.GOMAXPROCS(threads[g.heavy])
+		use(threads[g.heavy])
 		began, used = now, total
 	}
 }

@@ -91,7 +91,7 @@ func govern(ctx context.Context, collected wake.Signal) {
 	if most == 1 {
 		return
 	}
-	defer runtime.GOMAXPROCS(most)
+	defer use(most)
 	timer := time.NewTimer(period)
 	defer timer.Stop()
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
@@ -99,9 +99,9 @@ func govern(ctx context.Context, collected wake.Signal) {
 	var rush wake.Signal // nil unless the process is quiet
 	for began, used := time.Now(), cpuTime(); ; {
 		if g.all {
-			runtime.GOMAXPROCS(most)
+			use(most)
 		} else {
-			runtime.GOMAXPROCS(1)
+			use(1)
 		}
 		select {
 		case <-ctx.Done():
@@ -124,6 +124,11 @@ func govern(ctx context.Context, collected wake.Signal) {
 			rush = collected
 		}
 	}
+}
+
+func use(threads int) {
+	wake.SetAlone(threads == 1)
+	runtime.GOMAXPROCS(threads)
 }
 
 func cpuTime() time.Duration {

@@ -15,9 +15,15 @@ import (
 const (
 	usualSlack   = 50 * time.Microsecond
 	monitorSlack = 10 * time.Millisecond
+	// The runtime rounds its wait for a timer down to a millisecond, and then wakes to wait one more. With loneSlack the
+	// first wait lasts as long as both. A thread among several cannot have that, as KeepTime explains.
+	loneSlack = time.Millisecond
 )
 
-var slackened atomic.Bool
+var slackened, alone atomic.Bool
+
+// SetAlone says whether the process runs its goroutines on one thread.
+func SetAlone(is bool) { alone.Store(is) }
 
 // SlowMonitor stretches the naps of the runtime's monitor. No thread can be named without a privilege, so it gives
 // all of them the slack, and the others drop it in KeepTime. Go cannot reach them all in a binary that uses cgo,
@@ -34,7 +40,11 @@ func SlowChildrensMonitors() { setSlack(monitorSlack) }
 // has just been woken waiting for a thread that naps before it takes another's work. The monitor runs no goroutine,
 // and starts threads that inherit its slack, so this is for a path that all others take often. It costs 0.1 µs.
 func KeepTime() {
-	if slackened.Load() {
+	switch {
+	case !slackened.Load():
+	case alone.Load():
+		setSlack(loneSlack)
+	default:
 		setSlack(usualSlack)
 	}
 }
