@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"maps"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -126,14 +127,15 @@ func (h *Host) Publish(p *Publication) {
 	h.feed.publish(p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
 	h.announceKey()
-	h.tellRoll(p)
-	p.pushes = nil
 	h.counts.published(p.block)
 	h.history.Published(p.block)
-	h.sightings.Published(p.block, p.roles.registry.Rotations)
 	if last != nil {
 		close(last.superseded)
 	}
+	runtime.Gosched() // On one thread, relays and gateways would otherwise wait for all that follows.
+	h.tellRoll(p)
+	p.pushes = nil
+	h.sightings.Published(p.block, p.roles.registry.Rotations)
 	if last != nil && last.block.GetHeight() < p.block.GetHeight() {
 		h.count(p)
 	}

@@ -3,6 +3,7 @@ package comet
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -241,6 +242,7 @@ func (n *node) commit() (done bool, err error) {
 		return false, err
 	}
 	n.signAndSend(stored)
+	runtime.Gosched() // On one thread, the signature would otherwise wait for all that follows.
 	n.keepDecided(b.last, stored, block)
 	block.draft.Seal()
 
