@@ -27,7 +27,13 @@ func (b *ballot) newDrafting(stamp time.Time) *drafting {
 
 // cutPart returns the block with one more part, or nil if too little waits.
 func (b *ballot) cutPart(part decide.CutPart) *content {
-	if b.drafting != nil && len(b.drafting.parts) == maxParts || b.waitingWork() < part.Work {
+	if b.drafting != nil && len(b.drafting.parts) == maxParts {
+		return nil
+	}
+	if waiting := b.waitingWork(); waiting < part.Work {
+		if b.drafting == nil {
+			b.core.FoundWork(waiting)
+		}
 		return nil
 	}
 	if b.drafting == nil {

@@ -13,6 +13,8 @@ const (
 	// machine that is partSlowdown times as slow as for the last block.
 	partTravel   = 4 * time.Millisecond
 	partSlowdown = 4
+	// lastLook is when the least part would be sent.
+	lastLook = partTravel + partSlowdown*leastPartWork
 )
 
 // cutAhead looks at the mempool each time that the wait for the slot has halved, and sends a part if what has
@@ -26,6 +28,17 @@ func (n *Node) cutAhead() {
 	b.nextLook = n.facts.Now.Add(left / 2)
 	n.wakeBy(b.nextLook)
 	n.do(CutPart{Stamp: n.nextSlot, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
+}
+
+// FoundWork answers a CutPart that made no part. If the mempool must grow manyfold to give one, the next look is the last.
+func (n *Node) FoundWork(waiting time.Duration) {
+	if b := n.ballot; waiting < leastPartWork/partSlowdown {
+		b.nextLook = later(b.nextLook, b.slot.Add(-lastLook))
+		if n.facts.Now.After(b.slot.Add(-2 * lastLook)) {
+			b.nextLook = b.slot
+		}
+		n.wakeBy(n.facts.Now)
+	}
 }
 
 // KeepsParts reports whether a Cut goes on from the parts that were sent, whose stamp is so old.
