@@ -54,11 +54,11 @@ func (h *Host) mayHold(peer, carrier string, bytes int) bool {
 // isPaced reports whether a transaction must wait for a planned cut, and so loses nothing by being held.
 func (h *Host) isPaced() bool { return h.config.CutsAtOnce == nil || !h.config.CutsAtOnce() }
 
-// awaitPace returns true once a block has left the ledger paced, or false when ctx ends.
+// awaitPace returns true once a block has left the ledger paced and parking pays, or false when ctx ends.
 func (h *Host) awaitPace(ctx context.Context) bool {
 	for ctx.Err() == nil {
 		latest := h.chain.latest.Load()
-		if h.holdInterval() > 0 && h.isPaced() {
+		if h.holdInterval() > 0 && h.isPaced() && h.parking.pays(time.Now(), h.holdInterval()) {
 			return true
 		}
 		select {

@@ -3,6 +3,8 @@ package host
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/outbox"
@@ -24,6 +26,10 @@ type parking struct {
 	open    bool
 	waiting []parked
 	bytes   int
+	// brought counts the tacit deliveries since a moment. sparse says that they were too few to be worth parking.
+	brought int
+	since   time.Time
+	sparse  atomic.Bool
 	// dozers has the switch of each stream that brings tacit deliveries.
 	dozers map[*outbox.Box]func(on bool)
 }
@@ -40,7 +46,9 @@ func (h *Host) deliver(next parked) {
 		if h.park(next) {
 			return
 		}
-		next.from.pace = atOnce
+		if !h.parking.sparse.Load() {
+			next.from.pace = atOnce
+		}
 	}
 	h.unparkRoute(next.peer)
 	h.admitDelivery(next)
@@ -50,9 +58,12 @@ func (h *Host) park(next parked) bool {
 	p := &h.parking
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.brought++; !p.open {
+		return false
+	}
 	var mayWait bool
 	h.intake.with(func(*mempool.Pool) { mayWait = h.mayHold(next.peer, next.from.carrier, len(next.raw)) })
-	if !p.open || !mayWait {
+	if !mayWait {
 		return false
 	}
 	if older, found := p.take(next.peer); found {

@@ -15,6 +15,9 @@ const (
 	readTime, unparkTime = 3 * time.Millisecond, 5 * time.Millisecond
 	// stragglers is how long after a release nothing is parked, so that what a busy node reads late still goes with it.
 	stragglers = 15 * time.Millisecond
+	// The timetable wakes a node six times in an interval, and parking spares it a wake-up for each delivery. So that
+	// takes leastParked in each, over judgedIntervals. See journal/light-blocks.md.
+	leastParked, judgedIntervals = 5, 4
 )
 
 // releaseForEver opens and empties the parking by the timetable, while any stream brings tacit deliveries. Those
@@ -35,6 +38,19 @@ func (h *Host) releaseForEver(ctx context.Context) {
 		over := cmp.Or(timetable.Release(0), timetable.Cut)
 		wake.Sleep(ctx, max(over-time.Since(began), 0)+stragglers)
 	}
+}
+
+// pays reports whether enough tacit deliveries have come lately. A new node assumes so.
+func (p *parking) pays(now time.Time, interval time.Duration) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if elapsed := now.Sub(p.since); p.since.IsZero() {
+		p.since = now
+	} else if elapsed >= judgedIntervals*interval {
+		p.sparse.Store(time.Duration(p.brought)*interval < leastParked*elapsed)
+		p.brought, p.since = 0, now
+	}
+	return !p.sparse.Load()
 }
 
 func (h *Host) closeParking() {
