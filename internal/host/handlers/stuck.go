@@ -52,6 +52,10 @@ func (h *Watcher) Attempting(attempt *Attempt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.attempt = attempt
+	// The watchdog would wake the process, only to find that nothing runs.
+	if attempt == nil && !h.running && h.watchdog != nil && h.watchdog.Stop() {
+		h.watchdog = nil
+	}
 }
 
 // optional reports whether the block in hand may yet be replaced.

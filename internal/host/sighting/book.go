@@ -58,8 +58,8 @@ type Book struct {
 	mu sync.Mutex
 	// byPeer has each peer's entries, oldest first, and changed has those of the peers that the file lacks.
 	byPeer, changed map[string][]entry
-	// unwritten is raised with changed, and published with each block that may have taken a delivery.
-	unwritten, published wake.Signal
+	// unwritten is raised with changed, and the other two with each block that may have taken a delivery.
+	unwritten, published, writable wake.Signal
 
 	own own
 	// behind is set while the node knows that its state is not its ledger's last.
@@ -82,7 +82,8 @@ type entry struct {
 
 // Open reads the file, as far as any damage.
 func Open(config Config, logger *slog.Logger) *Book {
-	b := &Book{config: config, logger: logger, unwritten: wake.NewSignal(), published: wake.NewSignal()}
+	b := &Book{config: config, logger: logger}
+	b.unwritten, b.published, b.writable = wake.NewSignal(), wake.NewSignal(), wake.NewSignal()
 	for i := range b.own.untold {
 		b.own.untold[i] = wake.NewSignal()
 	}

@@ -48,10 +48,12 @@ func (b *Book) Run(ctx context.Context) {
 	// room is how much may be added to the file. An earlier run may have left it torn.
 	room, added := 0, false
 	var syncDue <-chan time.Time
-	for stopping := b.config.File == ""; !stopping; wake.Sleep(ctx, writeGap) {
+	var written time.Time
+	for stopping := b.config.File == ""; !stopping; written = time.Now() {
 		sync := false
 		select {
 		case <-b.unwritten:
+			b.awaitTurn(ctx, written.Add(writeGap))
 		case <-syncDue:
 			sync, syncDue = true, nil
 		case <-ctx.Done():
@@ -74,6 +76,22 @@ func (b *Book) Run(ctx context.Context) {
 			b.logger.Warn("cannot record what was last seen of other ledgers", "error", err)
 			room, added = 0, true
 			wake.Raise(b.unwritten)
+		}
+	}
+}
+
+// awaitTurn waits until a write is due. A block that comes shortly before then takes the write among its own chores.
+func (b *Book) awaitTurn(ctx context.Context, due time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	for ctx.Err() == nil {
+		select {
+		case <-b.writable:
+			if time.Until(due) < writeGap/3 {
+				wake.Sleep(ctx, wake.Settle)
+				return
+			}
+		case <-ctx.Done():
 		}
 	}
 }

@@ -63,6 +63,7 @@ func (b *Book) Published(block *ledgerv1.Block, rotations []uint64) {
 		return
 	}
 	wake.Raise(b.published)
+	wake.Raise(b.writable)
 	b.own.latest, b.own.rotations = handoverOf(block), rotations
 	for _, untold := range b.own.untold {
 		wake.Raise(untold)
@@ -137,6 +138,7 @@ type teller struct {
 func (t *teller) run(ctx context.Context, untold wake.Signal, list func() *sightingv1.KeepRequest) {
 	defer t.hangUp()
 	var again, idle <-chan time.Time
+	var told time.Time
 	for retry := tellGap; ; {
 		select {
 		case <-ctx.Done():
@@ -147,7 +149,7 @@ func (t *teller) run(ctx context.Context, untold wake.Signal, list func() *sight
 		case <-untold:
 		case <-again:
 		}
-		wake.Sleep(ctx, tellAfter)
+		wake.Sleep(ctx, max(tellAfter, tellGap-min(time.Since(told), tellGap)))
 		select {
 		case <-untold:
 		default:
@@ -157,7 +159,7 @@ func (t *teller) run(ctx context.Context, untold wake.Signal, list func() *sight
 		} else {
 			again, retry = time.After(retry), min(2*retry, longestRetry)
 		}
-		wake.Sleep(ctx, tellGap-tellAfter)
+		told = time.Now()
 	}
 }
 

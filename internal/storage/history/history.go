@@ -45,7 +45,7 @@ import (
 
 const (
 	// settleTime leaves the cores to a new block's relays and gateways first.
-	settleTime = 100 * time.Millisecond
+	settleTime = wake.Settle
 	// retryAfter is the wait after a failure, and warnEvery how often one that lasts is logged.
 	retryAfter = time.Second
 	warnEvery  = time.Minute

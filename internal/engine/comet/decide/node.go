@@ -2,7 +2,7 @@ package decide
 
 import "time"
 
-// storeAfter leaves the cores to a block's deliveries and outcomes before the block is written.
+// storeAfter leaves the cores to a block's deliveries and outcomes before the block is written. It equals wake.Settle.
 const storeAfter = 25 * time.Millisecond
 
 // Config describes a node at its start.
