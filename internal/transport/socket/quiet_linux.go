@@ -57,14 +57,12 @@ type direction struct {
 }
 
 func (d *direction) call(fd uintptr) (done bool) {
+	wake.KeepTime() // Every thread that runs goroutines soon comes by here.
 	for d.errno = syscall.EINTR; d.errno == syscall.EINTR; {
 		d.count, _, d.errno = syscall.RawSyscall(d.trap, fd, uintptr(unsafe.Pointer(&d.buffer[0])),
 			uintptr(len(d.buffer)))
 	}
-	if done = d.errno != syscall.EAGAIN; !done {
-		wake.KeepTime() // Every thread that runs goroutines soon comes by here.
-	}
-	return done
+	return d.errno != syscall.EAGAIN
 }
 
 // transfer makes one read or write.
