@@ -23,3 +23,6 @@ func (r pausedReads) Published(p *Publication) {
 	r.Reads.Published(p)
 	r.midway()
 }
+
+// RestParking does what some intervals with few deliveries would.
+func (h *Host) RestParking() { h.parking.sparse.Store(true) }

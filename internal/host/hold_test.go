@@ -192,3 +192,16 @@ func TestALedgerThatCutsAtOnceHoldsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADeliveryThatIsNotWorthParkingStillWaitsForTheRelease(t *testing.T) {
+	f := newFixture(t)
+	holds, stream := f.gossipingWithCutIn(time.Hour), f.watch(f.relay)
+	f.Host.RestParking()
+	for i, want := range []time.Duration{0, 0, 2600 * time.Millisecond} {
+		delivery := f.call("echo", string(rune('a'+i)))
+		f.must(stream.Send(&ledgerv1.CarryRequest{Deliveries: [][]byte{delivery}, Tacit: true}))
+		if got := <-holds; got != want {
+			t.Errorf("delivery %d may wait for %v, want %v", i+1, got, want)
+		}
+	}
+}

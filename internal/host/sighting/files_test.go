@@ -103,3 +103,17 @@ func TestTheBookGrowsByItsChangesAndOutlastsATornOne(t *testing.T) {
 		}
 	})
 }
+
+func TestABlockBringsForwardOnlyAWriteThatIsNearlyDue(t *testing.T) {
+	const ms = time.Millisecond
+	writes := map[time.Duration]time.Duration{200 * ms: writeGap, 750 * ms: 775 * ms, 990 * ms: writeGap}
+	for block, want := range writes {
+		synctest.Test(t, func(t *testing.T) {
+			book, began := Open(Config{}, discard), time.Now()
+			time.AfterFunc(block, func() { book.Published(numbered(1), nil) })
+			if book.awaitTurn(t.Context(), began.Add(writeGap)); time.Since(began) != want {
+				t.Errorf("with a block after %v, the write came after %v, want %v", block, time.Since(began), want)
+			}
+		})
+	}
+}

@@ -12,8 +12,8 @@ import (
 // Beat is the time between two beats.
 const Beat = 2 * time.Second
 
-// Settle leaves the cores to a block's deliveries and outcomes. All the chores that follow a block wait for as long, and
-// so share a wake-up.
+// Settle leaves the cores to a block's deliveries and outcomes. All the chores that follow a block wait for as long,
+// and so share a wake-up.
 const Settle = 25 * time.Millisecond
 
 var phase atomic.Int64

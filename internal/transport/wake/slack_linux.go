@@ -15,8 +15,8 @@ import (
 const (
 	usualSlack   = 50 * time.Microsecond
 	monitorSlack = 10 * time.Millisecond
-	// The runtime rounds its wait for a timer down to a millisecond, and then wakes to wait one more. With loneSlack the
-	// first wait lasts as long as both. A thread among several cannot have that, as KeepTime explains.
+	// The runtime rounds its wait for a timer down to a millisecond, and then wakes to wait one more. With loneSlack
+	// the first wait lasts as long as both. A thread among several cannot have that, as KeepTime explains.
 	loneSlack = time.Millisecond
 )
 

@@ -30,7 +30,7 @@ func (n *Node) cutAhead() {
 	n.do(CutPart{Stamp: n.nextSlot, Work: max(leastPartWork, (left/2-partTravel)/partSlowdown)})
 }
 
-// FoundWork answers a CutPart that made no part. If the mempool must grow manyfold to give one, the next look is the last.
+// FoundWork answers a CutPart that made no part. If next to nothing waits, the next look is the last.
 func (n *Node) FoundWork(waiting time.Duration) {
 	if b := n.ballot; waiting < leastPartWork/partSlowdown {
 		b.nextLook = later(b.nextLook, b.slot.Add(-lastLook))

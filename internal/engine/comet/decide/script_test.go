@@ -154,6 +154,8 @@ func (s *script) tell(w words) {
 		n.Entered(n.ballot.Height, int32(w.number(1)))
 	case "wants":
 		n.Wants(n.ballot.Height)
+	case "found": // so many milliseconds of work
+		n.FoundWork(time.Duration(w.number(1)) * time.Millisecond)
 	case "hascut":
 		n.HasCut(Hash{w[1][0]})
 	case "offer":

@@ -1,0 +1,22 @@
+package wake
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyALoneThreadKeepsAMillisecondOfSlack(t *testing.T) {
+	runtime.LockOSThread()
+	defer slackened.Store(slackened.Swap(true))
+	defer SetAlone(false)
+	for is, want := range map[bool]time.Duration{true: loneSlack, false: usualSlack} {
+		SetAlone(is)
+		KeepTime()
+		if got, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); got != int(want) {
+			t.Errorf("alone %v: the slack is %d ns, want %v", is, got, want)
+		}
+	}
+}
