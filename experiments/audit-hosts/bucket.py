@@ -35,10 +35,22 @@ def serve(minio: str) -> subprocess.Popen[bytes]:
     return server
 
 
-def objects() -> dict[str, bytes]:
+def keys() -> list[str]:
     listing = request("GET", "?list-type=2").decode()
     assert "<IsTruncated>false" in listing
-    return {key: request("GET", f"/{key}") for key in re.findall("<Key>(.*?)</Key>", listing)}
+    return re.findall("<Key>(.*?)</Key>", listing)
+
+
+def objects() -> dict[str, bytes]:
+    """Nodes meanwhile delete the recovery files that a later checkpoint outdates. Nothing else may vanish."""
+    found = {}
+    for key in keys():
+        try:
+            found[key] = request("GET", f"/{key}")
+        except subprocess.CalledProcessError:
+            if ".recovery/" not in key or key in keys():
+                raise
+    return found
 
 
 def back_up_bucket() -> None:

@@ -214,7 +214,7 @@ RUNS = {"--overload": (OVERLOAD_FAULTS, f"-for 190s {OVERLOAD}"), "--uneven": (U
 def audit(faults: list[tuple[Any, ...]], flags: str) -> int:
     note_holders()
     began = time.monotonic()
-    load = subprocess.Popen(f"./audit run -dir net -max-silence 15s -keep history.gz {flags}".split())
+    load = subprocess.Popen(f"./audit run -dir net -max-silence {MAX_SILENCE}s -keep history.gz {flags}".split())
     try:
         for at, fault, *arguments in faults:
             time.sleep(max(0, began + at - time.monotonic()))

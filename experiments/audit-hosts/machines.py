@@ -20,6 +20,8 @@ Direction = tuple[Hosts, Hosts]
 
 SIMS, VALIDATORS, GATEWAYS, TENTH, RELAYS, LOAD = [0, 1, 2], [3, 4, 5, 6], [7, 8], [9], [10, 11], 12
 HOSTS = range(LOAD)
+# No fault explains a ledger's silence of more seconds than this.
+MAX_SILENCE = 15
 
 processes: dict[int, list[list[str]]] = {host: [] for host in [*HOSTS, LOAD]}
 running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
@@ -277,6 +279,9 @@ def aim(hosts: Hosts, moment: str, written_out: bool = False) -> None:
     # A node cannot reach the moment once too many others are held.
     deadline = time.monotonic() + 2
     while time.monotonic() < deadline and not all(mark.exists() for mark in marks):
+        time.sleep(0.02)
+    # A liar's turns can leave seconds between two blocks.
+    while time.monotonic() < deadline + MAX_SILENCE and not any(mark.exists() for mark in marks):
         time.sleep(0.02)
     time.sleep(0.2)
     held = sum(mark.exists() for mark in marks)
