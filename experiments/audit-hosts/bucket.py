@@ -2,7 +2,10 @@
 import re
 import secrets
 import subprocess
+import tempfile
 import time
+from pathlib import Path
+from urllib.parse import quote
 
 from machines import LOAD, address, environment
 
@@ -13,11 +16,26 @@ versions: dict[str, bytes] = {}
 snapshot: dict[str, bytes] = {}
 
 
-def request(method: str, path: str, body: bytes = b"") -> bytes:
-    command = ["curl", "-sSf", "-X", method, "--aws-sigv4", "aws:amz:us-east-1:s3", "--data-binary", "@-",
-               "--user", f"audit:{environment['AWS_SECRET_ACCESS_KEY']}", "--noproxy", "*",
-               "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "content-type: application/octet-stream"]
-    return subprocess.check_output([*command, URL + path], input=body)
+def request(method: str, bodies: dict[str, bytes]) -> dict[str, bytes]:
+    """Sends a request for each path, and returns the answers, but for any that found nothing. They share one process,
+    since a process for each of a thousand objects would put the next fault off by half a minute."""
+    with tempfile.TemporaryDirectory() as scratch:
+        files = {path: Path(scratch, str(n)) for n, path in enumerate(bodies)}
+        config = ""
+        for path, file in files.items():
+            config += f'url = "{URL}/{path}"\noutput = "{file}.answer"\n'
+            if method == "PUT" and path:
+                file.write_bytes(bodies[path])
+                config += f'upload-file = "{file}"\n'
+        command = ["curl", "-sS", "--no-progress-meter", "--parallel", "--parallel-max", "8", "--config", "-",
+                   "-X", method, "--aws-sigv4", "aws:amz:us-east-1:s3", "--noproxy", "*",
+                   "--user", f"audit:{environment['AWS_SECRET_ACCESS_KEY']}",
+                   "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--write-out", "%{url} %{http_code}\n"]
+        lines = subprocess.check_output(command, input=config, text=True).splitlines() if bodies else []
+        statuses = dict(line.removeprefix(f"{URL}/").split(" ") for line in lines)
+        assert set(statuses.values()) <= {"200", "404" if method == "GET" else "204"}, statuses
+        return {path: file.with_suffix(".answer").read_bytes() for path, file in files.items()
+                if method == "GET" and statuses[path] == "200"}
 
 
 def serve(minio: str) -> subprocess.Popen[bytes]:
@@ -31,25 +49,22 @@ def serve(minio: str) -> subprocess.Popen[bytes]:
     ready = ["curl", "-sf", "--noproxy", "*", f"http://{address(LOAD)}:9000/minio/health/cluster"]
     while server.poll() is None and subprocess.call(ready):
         time.sleep(0.1)
-    request("PUT", "")
+    request("PUT", {"": b""})
     return server
 
 
-def keys() -> list[str]:
-    listing = request("GET", "?list-type=2").decode()
-    assert "<IsTruncated>false" in listing
-    return re.findall("<Key>(.*?)</Key>", listing)
+def keys(after: str = "") -> list[str]:
+    query = f"?list-type=2&start-after={quote(after, safe='')}"
+    listing = request("GET", {query: b""})[query].decode()
+    page: list[str] = re.findall("<Key>(.*?)</Key>", listing)
+    return page if "<IsTruncated>false" in listing else page + keys(page[-1])
 
 
 def objects() -> dict[str, bytes]:
     """Nodes meanwhile delete the recovery files that a later checkpoint outdates. Nothing else may vanish."""
-    found = {}
-    for key in keys():
-        try:
-            found[key] = request("GET", f"/{key}")
-        except subprocess.CalledProcessError:
-            if ".recovery/" not in key or key in keys():
-                raise
+    listed = keys()
+    found = request("GET", dict.fromkeys(listed, b""))
+    assert all(key in found or ".recovery/" in key for key in listed), "an object of the history has vanished"
     return found
 
 
@@ -60,8 +75,8 @@ def back_up_bucket() -> None:
 def rewind_bucket(for_good: bool) -> None:
     """Puts the bucket back to its snapshot, which is empty if none was taken."""
     changed = {key: body for key, body in objects().items() if snapshot.get(key) != body}
-    for key in changed:
-        request(*(("PUT", f"/{key}", snapshot[key]) if key in snapshot else ("DELETE", f"/{key}", b"")))
+    request("PUT", {key: snapshot[key] for key in changed if key in snapshot})
+    request("DELETE", {key: b"" for key in changed if key not in snapshot})
     print("   objects rewound:", len(changed), flush=True)
     assert changed, "nothing had been archived"
     if not for_good:
@@ -71,15 +86,15 @@ def rewind_bucket(for_good: bool) -> None:
 def damage_bucket() -> None:
     """Gives every other object its neighbour's contents, and flips a bit in each of the rest."""
     versions.update(objects())
-    bodies = list(versions.values())
+    bodies, damaged = list(versions.values()), {}
     for n, (key, body) in enumerate(versions.items()):
         flipped = bytearray(body)
         flipped[len(body) // 2] ^= 1
-        request("PUT", f"/{key}", bodies[n - 1] if n % 2 else bytes(flipped))
+        damaged[key] = bodies[n - 1] if n % 2 else bytes(flipped)
+    request("PUT", damaged)
     print("   objects damaged:", len(versions), flush=True)
 
 
 def mend_bucket() -> None:
-    while versions:
-        key, body = versions.popitem()
-        request("PUT", f"/{key}", body)
+    request("PUT", versions)
+    versions.clear()
