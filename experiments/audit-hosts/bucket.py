@@ -1,4 +1,4 @@
-"""A MinIO of the run's own for the archive, and the harm that can come to its objects."""
+"""A bucket of the run's own for the archive, and the harm that can come to its objects."""
 import re
 import secrets
 import subprocess
@@ -9,8 +9,11 @@ from urllib.parse import quote
 
 from machines import LOAD, address, environment
 
-URL = f"http://{address(LOAD)}:9000/archive"
+ADDRESS = f"{address(LOAD)}:9000"
+URL = f"http://{ADDRESS}/bucket"
+environment.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16), AWS_REGION="us-east-1")
 
+servers: list[subprocess.Popen[bytes]] = []
 # versions has what a bucket's versions would: the objects that were lost or damaged, to be put back.
 versions: dict[str, bytes] = {}
 snapshot: dict[str, bytes] = {}
@@ -38,19 +41,30 @@ def request(method: str, bodies: dict[str, bytes]) -> dict[str, bytes]:
                 if method == "GET" and statuses[path] == "200"}
 
 
-def serve(minio: str) -> subprocess.Popen[bytes]:
-    secret = secrets.token_hex(16)
-    environment.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY=secret, AWS_REGION="us-east-1")
-    env = {"MINIO_ROOT_USER": "audit", "MINIO_ROOT_PASSWORD": secret, "MINIO_UPDATE": "off", "MINIO_BROWSER": "off",
-           "HOME": "."}
+def serve_versions() -> None:
+    """The audit's own bucket keeps every version, without which no CometBFT node lets go of a block."""
+    Path("archive").mkdir(exist_ok=True)
+    server = subprocess.Popen(["./audit", "bucket", "-dir", "archive", "-listen", ADDRESS], stdout=subprocess.PIPE)
+    servers.append(server)
+    assert server.stdout and server.stdout.readline(), "the bucket did not start"
+
+
+def serve_minio(minio: str) -> None:
+    env = {"MINIO_ROOT_USER": "audit", "MINIO_ROOT_PASSWORD": environment["AWS_SECRET_ACCESS_KEY"],
+           "MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "HOME": "."}
     with open("minio.log", "w") as log:
-        server = subprocess.Popen([minio, "server", "--address", f"{address(LOAD)}:9000", "archive"],
-                                  env=env, stdout=log, stderr=log)
-    ready = ["curl", "-sf", "--noproxy", "*", f"http://{address(LOAD)}:9000/minio/health/cluster"]
+        server = subprocess.Popen([minio, "server", "--address", ADDRESS, "archive"], env=env, stdout=log, stderr=log)
+    servers.append(server)
+    ready = ["curl", "-sf", "--noproxy", "*", f"http://{ADDRESS}/minio/health/cluster"]
     while server.poll() is None and subprocess.call(ready):
         time.sleep(0.1)
     request("PUT", {"": b""})
-    return server
+
+
+def stop_bucket() -> None:
+    while servers:
+        servers[-1].kill()
+        servers.pop().wait()
 
 
 def keys(after: str = "") -> list[str]:

@@ -12,7 +12,7 @@ from typing import Any
 
 sys.dont_write_bytecode = True
 
-from bucket import URL, back_up_bucket, damage_bucket, mend_bucket, rewind_bucket, serve
+from bucket import *
 from build import MOMENTS, RELEASES, build, build_released
 from machines import *
 
@@ -53,7 +53,7 @@ DISK_FAULTS: list[tuple[Any, ...]] = [
     (118, pause, [3, 8]), (130, resume, [3, 8]),
     (136, replace, [3]), (152, replace, [4]), (168, replace, [5]), (184, replace, [6]),
     (200, unplug, VALIDATORS + [0]), (203, start, VALIDATORS + [0]),
-    (215, move_archive, "archive", "away"), (217, restore, [5]), (227, move_archive, "away", "archive"),
+    (215, stop_bucket), (217, restore, [5]), (227, serve_versions),
     (240, unplug, GATEWAYS), (243, start, GATEWAYS),
     (250, replace, [3]), (252, unplug, [3]), (253, start, [3]), (268, pause, [6]), (280, resume, [6]),
 ]
@@ -246,10 +246,12 @@ def main() -> None:
         build_released(RELEASES[mode])
     wire()
     liars.extend(LIARS if mode == "--liars" else [])
-    server = serve(minio) if minio else None
     try:
-        plan("released" if mode in RELEASES else "audit", BLOCKS.get(mode, {}),
-             URL if server else os.path.abspath("archive"))
+        if minio:
+            serve_minio(minio)
+        else:
+            serve_versions()
+        plan("released" if mode in RELEASES else "audit", BLOCKS.get(mode, {}), URL)
         if mode in RELEASES:
             outdated.update(name for host in HOSTS for _, name in processes[host])
         install(HOSTS)
@@ -259,8 +261,7 @@ def main() -> None:
     finally:
         unstall()
         ended = kill(HOSTS)
-        if server:
-            server.kill()
+        stop_bucket()
         subprocess.call("rm -rf *.img *.backup archive audit auditliar released", shell=True)
     complaints.extend(f"{name} ended by itself, with status {status}" for name, status in ended.items())
     complaints.extend(f"{name} voted twice" for name in sorted(double_voters() - set(liars)))

@@ -115,7 +115,7 @@ def launch(host: int, role: str, name: str) -> subprocess.Popen[bytes]:
            "FERRY_MEMORY": f"{host}.memory"}
     program = f"./auditliar liar {host}/net" if name in liars else "./released" if name in outdated else "./audit"
     with open(f"{name}.log", "a") as log:
-        # The hosts' users share the archive, whose files are private to the one that wrote them.
+        # A host's memory is a directory of root's.
         command = f"setpriv --reuid {user(host)} --inh-caps +dac_override --ambient-caps +dac_override"
         command += f" {program} {role} {name} --dir {host}/net"
         return subprocess.Popen(command.split(), stdout=log, stderr=log, env=env | environment)
@@ -354,10 +354,6 @@ def repair(hosts: Hosts) -> None:
 def delete_data(hosts: Hosts) -> None:
     for h in hosts:
         sh(f"mv {h}/net/data {h}/deleted && rm -rf {h}/deleted")
-
-
-def move_archive(old: str, new: str) -> None:
-    os.rename(old, new)
 
 
 def clock(hosts: Hosts, seconds: int) -> None:

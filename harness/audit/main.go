@@ -1,10 +1,11 @@
 // Command audit holds a running network to Ferry's documented promises, from the outside.
 //
-// It is a ferry binary that also hosts the audit's escrow contract, with three more commands:
+// It is a ferry binary that also hosts the audit's escrow contract, with four more commands:
 //
 //	audit plan -dir DIR    write a network with both engines
 //	audit run -dir DIR     drive that network once it is up, and judge what was heard
 //	audit judge FILE       judge a kept history again
+//	audit bucket -dir DIR  serve a directory as a bucket with versions, so that nodes let go of old blocks
 //
 // It and its packages use the public API, the client, contract and node packages and the command line.
 // They import nothing else of the project, so a mistake in the product is not repeated here.
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/audit/drive"
 	"tidewater.example/ferry/harness/audit/escrow"
 	"tidewater.example/ferry/harness/audit/history"
@@ -31,7 +33,7 @@ import (
 )
 
 var commands = map[string]func(context.Context, *flag.FlagSet, []string) error{
-	"plan": plan, "run": run, "judge": rejudge,
+	"plan": plan, "run": run, "judge": rejudge, "bucket": serveBucket,
 }
 
 func main() {
@@ -152,4 +154,20 @@ func report(h *history.History) error {
 	r := judge.Judge(h)
 	fmt.Print(r)
 	return r.Err()
+}
+
+func serveBucket(ctx context.Context, flags *flag.FlagSet, args []string) error {
+	dir := flags.String("dir", "archive", "where to keep the objects")
+	address := flags.String("listen", "127.0.0.1:9000", "the address, at which anyone may read and write")
+	if err := flags.Parse(args); err != nil {
+		return err
+	}
+	bucket, err := buckettest.Start(*dir, *address)
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	fmt.Println(bucket.URL)
+	<-ctx.Done()
+	return nil
 }
