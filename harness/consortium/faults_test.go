@@ -51,6 +51,7 @@ func TestReplacingMachinesThroughFaults(t *testing.T) {
 	load := newLoad(t, "")
 	load.add(parties...)
 	survivor, gateway := bank.name+".node3", bank.name+".gateway0"
+	loseRecords := func() { bank.kill(survivor); bank.forget(survivor); bank.run(netfile.RoleLedger, survivor) }
 	faults := []func(){
 		func() {
 			paused := bank.machines[survivor].Group.Process(survivor)
@@ -58,20 +59,14 @@ func TestReplacingMachinesThroughFaults(t *testing.T) {
 			time.AfterFunc(3*time.Second, func() { _ = paused.Signal(syscall.SIGCONT) })
 		},
 		func() { bank.kill(gateway); bank.run(netfile.RoleGateway, gateway) },
-		func() {
-			bank.kill(survivor)
-			bank.Must(os.RemoveAll(bank.machines[survivor].Layout.Data))
-			bank.run(netfile.RoleLedger, survivor)
-		},
+		loseRecords,
 	}
 	for i, fault := range faults {
 		old, node := fmt.Sprint(bank.name, ".node", i), fmt.Sprint(bank.name, ".node", 4+i)
 		key := bank.enrol(node, "--node")
 		if i == len(faults)-1 {
-			// Its file now lists two machines that are gone. Once the third is, lost records need `member fetch`.
-			bank.kill(survivor)
-			bank.forget(survivor)
-			bank.run(netfile.RoleLedger, survivor)
+			// Its file now lists two machines that are gone.
+			loseRecords()
 			bank.awaitHeardOf(survivor, bank.name+".node5")
 		}
 		address, consensus := spareAddresses(t)
@@ -107,6 +102,11 @@ func TestReplacingMachinesThroughFaults(t *testing.T) {
 		bank.run(netfile.RoleLedger, fmt.Sprint(bank.name, ".node", i))
 	}
 	load.awaitCalls(port.name, bank.name)
+
+	// No other node of the survivor's file is left, so it can find its ledger only through other members.
+	loseRecords()
+	bank.awaitHeardOf(survivor, bank.name+".node6")
+	bank.Must(bank.machines[survivor].Group.Process(survivor).WaitReady(t.Context()))
 	load.check()
 	if rotations := bank.Network().Ledger(bank.name).Rotations; len(rotations) != len(faults) {
 		t.Errorf("the admin's file has %d rotations", len(rotations))

@@ -8,7 +8,8 @@
 //     A relay that has no ledger takes the first record of one in its file from that ledger.
 //   - More of that ledger's seats must say so than may lie. One is enough for a later record under an
 //     approved key, so a process with an old file needs only one node that is still there.
-//   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved.
+//   - Only a relay takes records from other ledgers: later ones, signed by a key that it has approved. Other
+//     processes use those only to find their own ledger's nodes.
 package directory
 
 import (

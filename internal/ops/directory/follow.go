@@ -237,14 +237,26 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 			return
 		}
 	}
-	if moved := f.moved(ctx, choices[0], turn); moved != nil && f.askNodes(ctx, moved, turn) {
+	heard := f.askAbroad(ctx, choices[0], turn)
+	if moved := moved(choices[0], heard); moved != nil && f.askNodes(ctx, moved, turn) {
 		f.answered = moved
+	} else if len(heard) > 0 && !same(heard, choices[0]) {
+		f.askSuccessors(ctx, heard)
 	}
 }
 
-// moved asks one node of another ledger, in turn, whether the process's own nodes have new addresses. They keep the
-// keys that it knows, so a false answer leads to nobody.
-func (f *follower) moved(ctx context.Context, own []netfile.Node, turn int) []netfile.Node {
+// askSuccessors turns to nodes that only another ledger has named. A thief with the record key could have listed them,
+// so nothing counts but the word of validators in office.
+func (f *follower) askSuccessors(ctx context.Context, heard []netfile.Node) {
+	if origin := f.origin(); len(origin.Roots) > 0 {
+		// Too few answers have no records.
+		answers, _ := Exchange(ctx, Ledger{Nodes: heard, Origin: origin, hearsay: true}, f.Key, f.beyondApproved())
+		f.approve(answers.Records()...)
+	}
+}
+
+// askAbroad asks one node of another ledger, in turn, which nodes the process's own ledger has now.
+func (f *follower) askAbroad(ctx context.Context, own []netfile.Node, turn int) []netfile.Node {
 	others := slices.DeleteFunc(slices.Clone(f.trusted.Ledgers), func(l netfile.Ledger) bool {
 		return l.Retired || l.Node(own[0].Name) != nil
 	})
@@ -254,7 +266,12 @@ func (f *follower) moved(ctx context.Context, own []netfile.Node, turn int) []ne
 	nodes := others[turn%len(others)].Nodes
 	answers, _ := Exchange(ctx, Ledger{Nodes: []netfile.Node{nodes[turn/len(others)%len(nodes)]}}, f.Key,
 		&memberv1.ExchangeRequest{Held: Held(f.trusted)}) // The next turn asks another.
-	heard := f.home(f.trusted.With(answers.Later(f.trusted)...))
+	return f.home(f.trusted.With(answers.Later(f.trusted)...))
+}
+
+// moved returns the known nodes at the addresses that were heard of, or nil if none has changed. They keep their keys,
+// so a false address leads to nobody.
+func moved(own, heard []netfile.Node) []netfile.Node {
 	moved := slices.Clone(own)
 	for i, node := range moved {
 		if at := slices.IndexFunc(heard, func(n netfile.Node) bool { return n.Key == node.Key }); at >= 0 {
