@@ -44,9 +44,10 @@ func (b *Block) timeAnswers(r *peerRoutes, delivery *route.Intake) {
 	timing.AnsweredUnixMs[r.peer.Name] = answeredMs
 }
 
-// timeSealing comes after the route is sealed.
+// timeSealing comes after the route is sealed. A route that has not changed may have been read only for a transaction
+// that was turned down, which must leave no trace.
 func (b *Block) timeSealing(r *peerRoutes) {
-	if r.saved > r.sealedCalls {
+	if r.dirty && r.saved > r.sealedCalls {
 		b.timed().Unsealed = append(b.timed().Unsealed, r.peer.Name)
 	}
 }

@@ -20,6 +20,7 @@ type relay struct {
 	wakesAt  time.Duration
 	tracks   []*track
 	cutOffOf *ledger
+	debts    map[[2]*ledger]debt
 }
 
 // track is a relay's part in one route.
@@ -174,12 +175,36 @@ func (r *relay) attend() {
 			if !r.reaches(l) {
 				break
 			}
-			if owed := l.finalized().Owed(peer.name); owed.Calls > 0 || owed.Ack {
+			if r.isOverdue(l, peer) {
 				r.check(l, peer)
 				r.check(peer, l)
 			}
 		}
 	}
+}
+
+// A real node summons no relay before a peer's receipts, or else its ack, have been owed for so long.
+const receiptsPatience, ackPatience = 8 * time.Second, time.Minute
+
+// debt is what a ledger has been owed since some time, with nothing paid.
+type debt struct {
+	calls    bool
+	receipts uint64
+	since    time.Duration
+}
+
+func (r *relay) isOverdue(l, peer *ledger) bool {
+	owed, between := l.finalized().Owed(peer.name), [2]*ledger{l, peer}
+	if owed.Calls == 0 && !owed.Ack {
+		delete(r.debts, between)
+		return false
+	}
+	d, known := r.debts[between]
+	if !known || d.calls != (owed.Calls > 0) || d.receipts != owed.Receipts {
+		d = debt{owed.Calls > 0, owed.Receipts, r.now}
+		r.debts[between] = d
+	}
+	return r.now-d.since >= ackPatience || d.calls && r.now-d.since >= receiptsPatience
 }
 
 func (r *relay) check(source, destination *ledger) {

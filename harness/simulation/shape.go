@@ -96,8 +96,10 @@ func (w *world) build() {
 	names := make([]string, oneOf(w, 1, 2, 3, 5))
 	for i := range names {
 		names[i] = fmt.Sprint("relay-", w.IntN(100), "-", i)
-		w.relays = append(w.relays,
-			&relay{world: w, name: names[i], delay: w.between(time.Millisecond, 20*time.Millisecond)})
+		w.relays = append(w.relays, &relay{
+			world: w, name: names[i], delay: w.between(time.Millisecond, 20*time.Millisecond),
+			debts: map[[2]*ledger]debt{},
+		})
 	}
 	w.roster = rank.NewRoster(names)
 	for _, r := range w.relays {
