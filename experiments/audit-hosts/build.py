@@ -68,7 +68,7 @@ MOMENTS = {
 
 # The first process to come to one of these statements leaves a file, which shows that the load has reached it.
 PATHS = {
-    "joining": ("internal/host/parked.go", "return parked{newer.peer, joined, newer.from}"),
+    "joining": ("internal/host/parking.go", "return parked{newer.peer, joined, newer.from}"),
     "forgetting-a-second": ("broker/seconds.go", "b.store.Delete(s.head)"),
     "forgetting-a-key": ("broker/seconds.go", "b.store.Delete(b.keys.whole(id.bytes[:]))"),
     "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
