@@ -66,3 +66,13 @@ func TestAGatewayThatAnswersOnlyWithTheBlockKeepsNoHandlerIdle(t *testing.T) {
 		t.Errorf("the handler cast %d votes of %d", votes, possible)
 	}
 }
+
+func TestVotesThatAreNotAnsweredTakeBoundedMemory(t *testing.T) {
+	const size = 128 << 10
+	// The second gateway answers only the first requests, which opens the window as far as it goes.
+	for _, g := range []*farGateway{{delay: time.Hour}, {delay: 31 * time.Second, height: 1}} {
+		if held := g.votesInAMinute(t, size) * size; held > 80<<20 {
+			t.Errorf("the worker holds %d bytes of results", held)
+		}
+	}
+}

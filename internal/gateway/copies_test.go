@@ -191,6 +191,19 @@ func TestAStandbyTakesOverFromCallsThatKeepExpiringW2(t *testing.T) {
 	first := c.holder()
 	c.send(quickLane)
 	c.next(first, quickLane)
+	c.vote(c.next(c.start(), quickLane))
+
+	// The second copy answers nothing more.
+	c.callUntilTakeover(first, 20*time.Millisecond, 0, func(int) (uint8, time.Duration) {
+		return 0, 500 * time.Millisecond
+	})
+}
+
+func TestAStandbyTakesOverFromCallsThatAGatewayKeepsPassingW2(t *testing.T) {
+	c := startCopies(t)
+	first := c.holder()
+	c.send(quickLane)
+	c.next(first, quickLane)
 	second := c.start()
 	c.vote(c.next(second, quickLane))
 	// A gateway passes live calls only on pairs that its worker has voted on.
@@ -201,23 +214,29 @@ func TestAStandbyTakesOverFromCallsThatKeepExpiringW2(t *testing.T) {
 	}
 
 	// The second copy answers nothing more.
+	c.callUntilTakeover(first, 5*time.Millisecond, 401, func(i int) (uint8, time.Duration) {
+		return uint8(firstLane + i%lanes), time.Duration(200+i*37%500) * time.Millisecond
+	})
+}
+
+// callUntilTakeover sends calls until a vote of the standby counts. That casts none for so many calls and runs.
+func (c copies) callUntilTakeover(
+	standby <-chan *ferryv1.Run, every time.Duration, idle int, shape func(int) (lane uint8, timeout time.Duration),
+) {
 	sender := c.port.NewSender()
-	flow := time.NewTicker(5 * time.Millisecond)
+	flow := time.NewTicker(every)
 	defer flow.Stop()
 	for i := 0; ; i++ {
 		select {
 		case <-flow.C:
-			_, err := sender.Send(c.Ctx, client.Call{
-				From: "echo", To: "bank/clerk", Lane: uint8(firstLane + i%lanes),
-				Timeout: time.Duration(200+i*37%500) * time.Millisecond,
-			})
+			lane, timeout := shape(i)
+			_, err := sender.Send(c.Ctx, client.Call{From: "echo", To: "bank/clerk", Lane: lane, Timeout: timeout})
 			c.Must(err)
-		case run, open := <-first:
+		case run, open := <-standby:
 			if !open {
-				t.Fatal("the first copy has not taken over")
+				c.t.Fatal("the first copy has not taken over")
 			}
-			// The standby answers only once calls have been expiring for a while.
-			if i > 400 && c.cast(run).Void == 0 {
+			if i >= idle && c.cast(run).Void == 0 {
 				return
 			}
 		}

@@ -144,6 +144,10 @@ func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
 				asked += l.infos + l.surveys
 			}
 		})
+		const mostToMeasure = 2 * 4 * 11 // For each node of each ledger, ten round trips and its height.
+		if asked > mostToMeasure {
+			t.Fatalf("the nodes were asked %d times", asked)
+		}
 		return asked
 	}
 	// A new stream measures the distance to its node, which takes longer on a busy machine. After that comes a time,

@@ -122,7 +122,10 @@ func TestASlowPeerIsWaitedFor(t *testing.T) {
 
 func TestALedgerThatWasPutBackWaitsForItsOnlyWitness(t *testing.T) {
 	onNode(t, func(n *node) {
-		witness := of("customs", 1, showing("customs", 50*time.Second, n.block(9, ago(0))))
+		backAt, later := time.Now().Add(time.Hour), n.block(9, ago(0))
+		witness := of("customs", 1, Source{Name: "customs", Ask: func(ctx context.Context, tip Tip) ([][]byte, error) {
+			return showing("customs", time.Until(backAt), later).Ask(ctx, tip)
+		}})
 		if found, took := n.start(witness, of("bank", 1, showing("bank", 0))); found.Proof == nil {
 			n.t.Errorf("it went on after %v, though customs has seen a later block", took)
 		}

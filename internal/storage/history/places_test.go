@@ -19,11 +19,17 @@ func ArchivedHeights(t *testing.T, config Config, height uint64) (found []uint64
 
 func TestTheArchiveShowsLaterSpansPastOneThatIsLost(t *testing.T) {
 	t.Parallel()
-	dir := t.TempDir()
-	config, _ := archivedIn(t, dir)
-	remove(t, objects(dir, 0, "*"))
-	if found := ArchivedHeights(t, config, 9); !slices.Equal(found, []uint64{65, 129}) {
-		t.Errorf("it shows %v", found)
+	for lost, wantError := range map[string]bool{"*": false, "*.manifest": false, "*.blocks": true} {
+		dir := t.TempDir()
+		config, _ := archivedIn(t, dir)
+		remove(t, objects(dir, 0, lost))
+		failed := false
+		for _, err := range config.Archived(t.Context(), 9) {
+			failed = failed || err != nil
+		}
+		if found := ArchivedHeights(t, config, 9); !slices.Equal(found, []uint64{65, 129}) || failed != wantError {
+			t.Errorf("without %s it shows %v, and fails: %v", lost, found, failed)
+		}
 	}
 }
 
