@@ -12,6 +12,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -125,7 +126,7 @@ func TestACheckpointIsNoCureWhileRecordsAreLacking(t *testing.T) {
 func TestALaterGenerationSuppliesTheRecordsThatAnEarlierOneDropped(t *testing.T) {
 	h := newHistory(t)
 	h.keeping().drop(5)
-	h.generation = generation.Generation{Number: 1, Height: 5, Commitment: commitmentOf(h.last)}
+	h.generation = generation.Generation{Number: 1, Height: 5, Commitment: event.CommitmentOf(h.last)}
 	h.add("restored", 3)
 	h.keeping().attempt()
 	h.wantRecords()
