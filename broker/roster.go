@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -14,8 +16,9 @@ type roster struct{ first, end uint64 }
 const (
 	// rosterSkips is how many ended calls first may pass when one more ends. Being over one lets it catch up.
 	rosterSkips = 8
-	// rosterPage is how many numbers one listing looks at.
-	rosterPage = 4096
+	// rosterPage is how many numbers one listing looks at. It ends sooner once it has rosterPageBytes, as legs may.
+	rosterPage      = 4096
+	rosterPageBytes = 1 << 20
 )
 
 func rosterOwner(service string) []byte { return codec.AppendBytes(nil, service) }
@@ -62,7 +65,12 @@ func (v *View) Pending(service string, from uint64) (calls []*ferryv1.PendingCal
 	if ahead, readsAhead := v.reader.(kv.Prefetcher); readsAhead {
 		ahead.Prefetch(entries)
 	}
+	number, size := r.first, 0
 	for key := range entries {
+		if size >= rosterPageBytes {
+			return calls, number
+		}
+		number++
 		if stored := v.reader.Get(key); stored != nil {
 			in := codec.NewReader(stored)
 			call := &ferryv1.PendingCall{Index: in.Uint(), Height: in.Uint(), DeadlineUnixMs: in.Int()}
@@ -73,7 +81,7 @@ func (v *View) Pending(service string, from uint64) (calls []*ferryv1.PendingCal
 			if l := v.legAt(v.pair(v.routesWith(peer), false, name), call.Index); l != nil {
 				l.describe(call)
 			}
-			calls = append(calls, call)
+			calls, size = append(calls, call), size+proto.Size(call)
 		}
 	}
 	return calls, next

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,5 +26,20 @@ func TestNoReadIsSentFromABlockThatTheGatewayHasNotFollowed(t *testing.T) {
 	// It has no connection, so an answer would end the test with a panic.
 	if err := g.recheckedStream(ctx, nil).Send(res); connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("the read ends with %v", err)
+	}
+}
+
+func TestEveryUnaryReadOfTheLedgerIsRechecked(t *testing.T) {
+	t.Parallel()
+	others := []string{
+		"Call", "CallBatch", "Withdraw", "Cancel", "Invoke", "Vote", "Complete", "Applied", "Report", "Info",
+	}
+	service := ferryv1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService")
+	for i := range service.Methods().Len() {
+		method := service.Methods().Get(i)
+		isRead := !method.IsStreamingServer() && !slices.Contains(others, string(method.Name()))
+		if listed := unaryReads[fmt.Sprintf("/%s/%s", service.FullName(), method.Name())]; listed != isRead {
+			t.Errorf("%s is among the unary reads: %t", method.Name(), listed)
+		}
 	}
 }

@@ -165,7 +165,7 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same "+
 			"`archive`; if the ledger was ever reseated, add its present --validators")
 	}
-	l.Archive, l.ArchiveVersioned = archive.Place, archive.Versioned
+	l.Archive = archive.Place
 	_, err = create(path, network, roll)
 	return err
 }

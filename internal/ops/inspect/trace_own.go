@@ -18,10 +18,6 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 	t := Trace{Service: service, Call: CallOf(found)}
 	if t.Call.Deal != nil {
 		t.explainDeal()
-		return []Trace{t}, nil
-	}
-	if t.Call.Deal != nil {
-		t.explainDeal()
 	} else if t.Call.Index > 0 {
 		t.Steps = stepsOf(t.Call.Pair)
 	}

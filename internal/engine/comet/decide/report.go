@@ -160,16 +160,6 @@ func (n *Node) Health() (validators, signing int, idle []string) {
 	return len(n.turns), n.signers, append([]string{n.cfg.Name}, idle...)
 }
 
-// Seated names one connected peer for each other validator that has one.
-func (n *Node) Seated() []string {
-	taken := map[int]bool{noTurn: true}
-	return n.names(func(p *peer) bool {
-		first := p.connected && !taken[p.turn]
-		taken[p.turn] = taken[p.turn] || first
-		return first
-	})
-}
-
 // IsLevel reports whether the node has caught up, and is in touch with a quorum that has not left it behind.
 func (n *Node) IsLevel() bool { return n.cleared && !n.lagging && 3*n.reached > 2*len(n.turns) }
 
