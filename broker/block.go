@@ -59,7 +59,7 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
-	// Effects, if set, is filled in as handlers run.
+	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.
 	AfterHandlers func()
@@ -272,6 +272,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 func (b *Block) End() Output {
 	b.workQueued()
 	b.dismissUnheard()
+	b.finishEffects()
 	if b.env.AfterHandlers != nil {
 		b.env.AfterHandlers()
 	}
