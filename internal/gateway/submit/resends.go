@@ -63,8 +63,11 @@ func (r resends) join(op *txn.Op, t *ticket) bool {
 
 // hold returns nil unless later attempts can join the operation.
 func (r resends) hold(op *txn.Op, t *ticket) *heldCall {
+	if !mayBeResend(op) {
+		return nil
+	}
 	place := placeOf(op)
-	if !mayBeResend(op) || r[place] != nil {
+	if r[place] != nil {
 		return nil
 	}
 	held := &heldCall{token: t.box.token, service: t.service, key: op.Key, place: place, content: contentOf(op)}
