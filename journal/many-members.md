@@ -8,6 +8,7 @@ One machine can run 300 ledgers at 1,500 calls/s, or real messages on 40 ledgers
 Does p99.9 stay under 5 s in every window, with at most 0.01% of calls lost to refusals, expiry and stalls, and for under 2 ms a call in calm? If not, which class of traffic misses, at which hop, and on which hosts?
 
 Each later run asked whether the changes made for the one before held at full size. For the fourth: does `patching` hold when a far relay makes twelve reads at once?
+For the fifth: does it hold when a relay reads all its routes' tails in one request, and at which hop do the slowest calls of each window then wait? One machine can show one far hub, but not 300 restarts across oceans at this load, and the scenario itself fixes the 75 hosts.
 
 ## A rehearsal found the bench at fault
 

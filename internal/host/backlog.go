@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -30,6 +31,31 @@ const (
 func (s service) ReadRoute(
 	ctx context.Context, request *ledgerv1.ReadRouteRequest,
 ) (*ledgerv1.ReadRouteResponse, error) {
+	return s.readRoute(ctx, request, false)
+}
+
+// ReadTails holds one answer at a time, so it is charged as one read. No route may keep those after it waiting.
+func (s service) ReadTails(
+	ctx context.Context, request *ledgerv1.ReadTailsRequest, link ledgerv1connect.LedgerServiceReadTailsServerStream,
+) error {
+	if err := checkCount("routes", len(request.GetRoutes()), maxWatches); err != nil {
+		return err
+	}
+	for _, tail := range request.GetRoutes() {
+		if err := s.Authorize(ctx, Relay); err != nil {
+			return err
+		}
+		response, _ := s.readRoute(ctx, tail, true) // The relay learns the reason when it reads the route alone.
+		if err := link.Send(&ledgerv1.ReadTailsResponse{Deliveries: response.GetDeliveries()}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s service) readRoute(
+	ctx context.Context, request *ledgerv1.ReadRouteRequest, hurried bool,
+) (*ledgerv1.ReadRouteResponse, error) {
 	if announcement := request.GetAnnouncement(); len(announcement) > 0 {
 		s.admitAnnouncement(announcement)
 	}
@@ -38,6 +64,9 @@ func (s service) ReadRoute(
 	wished, err := read(s, func(p reading) (*wish, error) { return wishOf(p, relay, request), nil })
 	if err != nil {
 		return nil, err
+	}
+	if hurried && s.feed.readers.mustWait(*wished) {
+		return new(ledgerv1.ReadRouteResponse), nil
 	}
 	allowed, err := s.feed.readers.admit(ctx, *wished)
 	if err != nil {

@@ -2,9 +2,13 @@ package host_test
 
 import (
 	"bytes"
+	"math"
+	"slices"
+	"strings"
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -19,5 +23,25 @@ func TestTheFirstReadOfABacklogIsShort_R13(t *testing.T) {
 	f.must(err)
 	if size := len(bytes.Join(response.GetDeliveries(), nil)); size == 0 || size > limit.SegmentBytes+limit.ProofBytes {
 		t.Errorf("it brought %d bytes", size)
+	}
+}
+
+func (f *fixture) readTails(relay *ledger.Client, routes ...*ledgerv1.ReadRouteRequest) (counts []int) {
+	f.must(relay.ReadTails(f.ctx, routes, func(_ int, deliveries [][]byte) { counts = append(counts, len(deliveries)) }))
+	return counts
+}
+
+// Read one by one, they would overdraw the relay's account many times.
+func TestAThousandTailsAreOneRequest_R13(t *testing.T) {
+	f := newFixture(t)
+	f.submit(1, 100)
+	f.Step()
+	routes := []*ledgerv1.ReadRouteRequest{
+		{Peer: peerName}, {Peer: strings.Repeat("n", 64), After: math.MaxUint64}, {Peer: peerName, After: 9},
+		{Peer: peerName, After: 1},
+	}
+	got := f.readTails(f.relay, slices.Repeat(routes, 256)...)
+	if !slices.Equal(got, slices.Repeat([]int{1, 0, 0, 1}, 256)) {
+		t.Errorf("the answers have %v deliveries", got)
 	}
 }

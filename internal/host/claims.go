@@ -13,10 +13,11 @@ import (
 
 // Each charge is about the request and its answer, both as they are built and as they are encoded.
 var (
-	// A relay needs one stream and four reads, and may be doubled. From far away it makes up to twelve small reads.
+	// A relay needs one stream and four reads, and may be doubled.
 	relayClaims = map[string]rpcserver.Claim{
 		ledgerv1connect.LedgerServiceCarryProcedure:     {RequestBytes: 2 * limit.DeliveryBytes, Bytes: 16 << 20},
 		ledgerv1connect.LedgerServiceReadRouteProcedure: {RequestBytes: 1 << 20, Bytes: 2 * readBytes},
+		ledgerv1connect.LedgerServiceReadTailsProcedure: {RequestBytes: 128 << 10, Bytes: 2 * readBytes},
 	}
 	siblingClaims = map[string]rpcserver.Claim{
 		sightingv1connect.SightingServiceLendProcedure:      {RequestBytes: smallRequestBytes, Bytes: 4 << 20},

@@ -114,6 +114,18 @@ func (r *routeReaders) admit(ctx context.Context, w wish) (allowed int, _ error)
 	return next.allowed, nil
 }
 
+// mustWait reports whether admit would now hold a read back.
+func (r *routeReaders) mustWait(w wish) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	route := r.byRoute[w.peer]
+	if route == nil {
+		return false
+	}
+	rivals := route.rivals(w)
+	return w.backlog && rivals > 0 || rivals >= crowd
+}
+
 // await lets go of the lock until either signal comes, or reports false at the end of ctx.
 func (r *routeReaders) await(ctx context.Context, rested <-chan time.Time, turn <-chan struct{}) bool {
 	r.mu.Unlock()

@@ -105,3 +105,16 @@ func TestReadsFitTheLink(t *testing.T) {
 		}
 	})
 }
+
+func TestATailIsLeftOutJustIfItsReadWouldWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readers routeReaders
+		for relay := range crowd + 2 {
+			foretold := readers.mustWait(wish{registry.Key{byte(relay)}, "peer", 0, leastReadBytes, true})
+			began := time.Now()
+			if readers.readAfter(t.Context(), relay, 0); foretold != (time.Since(began) > 0) {
+				t.Errorf("relay %d waited %v, and mustWait said %v", relay, time.Since(began), foretold)
+			}
+		}
+	})
+}

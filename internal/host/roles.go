@@ -40,6 +40,7 @@ func (r Role) String() string {
 var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceCarryProcedure:     Relay,
 	ledgerv1connect.LedgerServiceReadRouteProcedure: Relay,
+	ledgerv1connect.LedgerServiceReadTailsProcedure: Relay,
 	ledgerv1connect.LedgerServiceSurveyProcedure:    Relay | Member | Reader,
 	ledgerv1connect.LedgerServiceInfoProcedure:      Relay | Member | Reader,
 	ledgerv1connect.LedgerServiceSubmitProcedure:    Member,

@@ -22,16 +22,8 @@ const informedEvery, informedWithin = 10 * time.Millisecond, time.Second
 // hesitateEvery is how soon a relay that hesitates finds that it has become the first on duty.
 const hesitateEvery = 100 * time.Millisecond
 
-const (
-	// maxFetches bounds the reads from one source at a time, and so their memory.
-	maxFetches = 4
-	// A relay that has changed nodes lacks a block or two of each route, and a hub has hundreds. From further than
-	// farTrip such a read is nearly all waiting, so one of up to lightSegments counts as one part in lightParts.
-	// A node charges each read alike to the relay's account, which has room for no more. See journal/many-members.md.
-	farTrip       = 10 * time.Millisecond
-	lightSegments = 8
-	lightParts    = 3
-)
+// maxFetches bounds the requests to one source at a time, and so their memory.
+const maxFetches = 4
 
 // A fetch is one read of a route from its source.
 type fetch struct {
@@ -99,31 +91,39 @@ func (t *track) hesitate(ctx context.Context) {
 	}
 }
 
-func (t *track) partsOfRead(after uint64) int64 {
-	if t.source.roundTrip() > farTrip && t.account().head <= after+lightSegments {
-		return 1
+// request runs one of the link's maxFetches, and leaves a node that does not answer it.
+func (l *link) request(ctx context.Context, ask func(context.Context) error) error {
+	if err := l.fetches.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return lightParts
+	defer l.fetches.Release(1)
+	l.relay.metrics.fetches.Inc()
+	err := ask(mux.WithSilence(ctx, fetchSilence))
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		l.client.Move()
+	}
+	return err
 }
 
+// read asks for a tail together with those of other routes, and for anything else alone.
 func (t *track) read(ctx context.Context, after uint64) ([]decide.Parcel, error) {
-	parts := t.partsOfRead(after)
-	if err := t.source.fetches.Acquire(ctx, parts); err != nil {
-		return nil, err
+	var deliveries [][]byte
+	if status := t.status(); status.Failures == 0 && status.Head <= after+tailSegments {
+		deliveries = t.source.readTail(ctx, &ledgerv1.ReadRouteRequest{Peer: t.destination.name, After: after})
 	}
-	defer t.source.fetches.Release(parts)
-	t.relay.metrics.fetches.Inc()
-	response, err := t.source.client.ReadRoute(mux.WithSilence(ctx, fetchSilence), &ledgerv1.ReadRouteRequest{
-		Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),
-	})
-	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
-		t.source.client.Move()
-	}
-	if err != nil {
-		return nil, err
+	if len(deliveries) == 0 {
+		if err := t.source.request(ctx, func(ctx context.Context) error {
+			response, err := t.source.client.ReadRoute(ctx, &ledgerv1.ReadRouteRequest{
+				Peer: t.destination.name, After: after, Announcement: t.destination.announced.get(),
+			})
+			deliveries = response.GetDeliveries()
+			return err
+		}); err != nil {
+			return nil, err
+		}
 	}
 	var parcels []decide.Parcel
-	for _, encoded := range response.GetDeliveries() {
+	for _, encoded := range deliveries {
 		delivery, err := envelope.Decode(encoded)
 		if err != nil {
 			return nil, err

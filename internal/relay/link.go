@@ -36,6 +36,7 @@ type link struct {
 	// stream is nil unless the ledger has answered on it.
 	stream    atomic.Pointer[stream]
 	fetches   *semaphore.Weighted
+	tails     tails
 	delay     delay
 	announced announced
 	duty      duty
@@ -52,7 +53,7 @@ type link struct {
 }
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
-	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches * lightParts)}
+	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches)}
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,

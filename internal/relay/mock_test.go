@@ -55,6 +55,8 @@ type mockLedger struct {
 	full, forge bool
 	// holds makes it tell of a timetable, though one too fast for anything to wait.
 	holds bool
+	// onlyTails makes it fail each ReadRoute.
+	onlyTails bool
 }
 
 type mockStream struct {
@@ -344,6 +346,16 @@ func (l *mockLedger) read(ctx context.Context, body func()) error {
 func (l *mockLedger) ReadRoute(
 	ctx context.Context, request *ledgerv1.ReadRouteRequest,
 ) (*ledgerv1.ReadRouteResponse, error) {
+	var fails bool
+	if l.net.do(func() { fails = l.onlyTails }); fails {
+		return l.UnimplementedLedgerServiceHandler.ReadRoute(ctx, request)
+	}
+	return l.readRoute(ctx, request)
+}
+
+func (l *mockLedger) readRoute(
+	ctx context.Context, request *ledgerv1.ReadRouteRequest,
+) (*ledgerv1.ReadRouteResponse, error) {
 	response := &ledgerv1.ReadRouteResponse{}
 	return response, l.read(ctx, func() {
 		if response.Head = l.head(request.GetPeer()); nodeOf(ctx).lie != nil {
@@ -353,6 +365,24 @@ func (l *mockLedger) ReadRoute(
 			response.Deliveries = append(response.Deliveries, l.delivery(request.GetPeer(), n))
 		}
 	})
+}
+
+func (l *mockLedger) ReadTails(
+	ctx context.Context, request *ledgerv1.ReadTailsRequest, link ledgerv1connect.LedgerServiceReadTailsServerStream,
+) error {
+	if l.net.released {
+		return l.UnimplementedLedgerServiceHandler.ReadTails(ctx, request, link)
+	}
+	for _, tail := range request.GetRoutes() {
+		response, err := l.readRoute(ctx, tail)
+		if err == nil {
+			err = link.Send(&ledgerv1.ReadTailsResponse{Deliveries: response.GetDeliveries()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *mockLedger) Survey(ctx context.Context, _ *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {

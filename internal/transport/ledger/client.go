@@ -185,6 +185,7 @@ var answerBytes = map[string]int{
 	ledgerv1connect.LedgerServiceSurveyProcedure:    128 << 10,
 	ledgerv1connect.LedgerServiceCarryProcedure:     limit.DeliveryBytes,
 	ledgerv1connect.LedgerServiceReadRouteProcedure: 2 * limit.DeliveryBytes,
+	ledgerv1connect.LedgerServiceReadTailsProcedure: 2 * limit.DeliveryBytes,
 }
 
 // entryNodes is how many of a ledger's nodes its clients start with, unless it takes more to include a sound one.

@@ -29,6 +29,8 @@ const (
 	LedgerServiceCarryProcedure = "/ferry.ledger.v1.LedgerService/Carry"
 	// LedgerServiceReadRouteProcedure is the procedure name of the LedgerService's ReadRoute RPC.
 	LedgerServiceReadRouteProcedure = "/ferry.ledger.v1.LedgerService/ReadRoute"
+	// LedgerServiceReadTailsProcedure is the procedure name of the LedgerService's ReadTails RPC.
+	LedgerServiceReadTailsProcedure = "/ferry.ledger.v1.LedgerService/ReadTails"
 	// LedgerServiceSurveyProcedure is the procedure name of the LedgerService's Survey RPC.
 	LedgerServiceSurveyProcedure = "/ferry.ledger.v1.LedgerService/Survey"
 	// LedgerServiceInfoProcedure is the procedure name of the LedgerService's Info RPC.
@@ -74,6 +76,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ReadRoute"),
 			Procedure:  LedgerServiceReadRouteProcedure,
+		}
+	})
+	ledgerServiceReadTailsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ReadTails"),
+			Procedure:  LedgerServiceReadTailsProcedure,
 		}
 	})
 	ledgerServiceSurveySpec = sync.OnceValue(func() connect.Spec {
@@ -189,6 +198,8 @@ type LedgerServiceClient interface {
 	Carry(context.Context) (LedgerServiceCarryClientStream, error)
 	// ReadRoute returns deliveries that continue an outgoing route. For relays.
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
+	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
+	ReadTails(context.Context, *v1.ReadTailsRequest) (LedgerServiceReadTailsClientStream, error)
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -259,6 +270,26 @@ func (s LedgerServiceCarryClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LedgerServiceReadTailsClientStream is the client stream for the LedgerService's ReadTails RPC.
+type LedgerServiceReadTailsClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LedgerServiceReadTailsClientStream) Receive() (*v1.ReadTailsResponse, error) {
+	var res v1.ReadTailsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LedgerServiceReadTailsClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LedgerServiceFollowClientStream is the client stream for the LedgerService's Follow RPC.
 type LedgerServiceFollowClientStream struct {
 	stream connect.ClientStream
@@ -285,6 +316,8 @@ type LedgerServiceHandler interface {
 	Carry(context.Context, LedgerServiceCarryServerStream) error
 	// ReadRoute returns deliveries that continue an outgoing route. For relays.
 	ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error)
+	// ReadTails answers many reads in order. The answer is empty for one that would fail or have to wait. For relays.
+	ReadTails(context.Context, *v1.ReadTailsRequest, LedgerServiceReadTailsServerStream) error
 	// Survey returns every head and cursor. For relays and members.
 	Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error)
 	// Info is for relays and members too.
@@ -320,6 +353,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 	server.Register(
 		connect.Method{Spec: ledgerServiceCarrySpec(), Handler: adapter.carry},
 		connect.Method{Spec: ledgerServiceReadRouteSpec(), Handler: adapter.readRoute},
+		connect.Method{Spec: ledgerServiceReadTailsSpec(), Handler: adapter.readTails},
 		connect.Method{Spec: ledgerServiceSurveySpec(), Handler: adapter.survey},
 		connect.Method{Spec: ledgerServiceInfoSpec(), Handler: adapter.info},
 		connect.Method{Spec: ledgerServiceSubmitSpec(), Handler: adapter.submit},
@@ -362,6 +396,21 @@ func (s LedgerServiceCarryServerStream) Send(res *v1.CarryResponse) error {
 	return s.stream.Send(res)
 }
 
+// LedgerServiceReadTailsServerStream is the server stream for the LedgerService's ReadTails RPC.
+type LedgerServiceReadTailsServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LedgerServiceReadTailsServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LedgerServiceReadTailsServerStream) Send(res *v1.ReadTailsResponse) error {
+	return s.stream.Send(res)
+}
+
 // LedgerServiceFollowServerStream is the server stream for the LedgerService's Follow RPC.
 type LedgerServiceFollowServerStream struct {
 	stream connect.ServerStream
@@ -386,6 +435,10 @@ func (UnimplementedLedgerServiceHandler) Carry(context.Context, LedgerServiceCar
 
 func (UnimplementedLedgerServiceHandler) ReadRoute(context.Context, *v1.ReadRouteRequest) (*v1.ReadRouteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.ReadRoute is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) ReadTails(context.Context, *v1.ReadTailsRequest, LedgerServiceReadTailsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.ReadTails is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Survey(context.Context, *v1.SurveyRequest) (*v1.SurveyResponse, error) {
@@ -466,6 +519,14 @@ func (c *ledgerServiceClient) ReadRoute(ctx context.Context, req *v1.ReadRouteRe
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *ledgerServiceClient) ReadTails(ctx context.Context, req *v1.ReadTailsRequest) (LedgerServiceReadTailsClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, ledgerServiceReadTailsSpec(), req)
+	if err != nil {
+		return LedgerServiceReadTailsClientStream{}, err
+	}
+	return LedgerServiceReadTailsClientStream{stream: stream}, nil
 }
 
 func (c *ledgerServiceClient) Survey(ctx context.Context, req *v1.SurveyRequest) (*v1.SurveyResponse, error) {
@@ -604,6 +665,14 @@ func (h ledgerServiceHandler) readRoute(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) readTails(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ReadTailsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.ReadTails(ctx, &req, LedgerServiceReadTailsServerStream{stream: stream})
 }
 
 func (h ledgerServiceHandler) survey(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
