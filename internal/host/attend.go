@@ -85,7 +85,7 @@ func (h *Host) reviewRoll() {
 		return
 	}
 	h.feed.roll.Open(muster.Ledger{
-		Interval: h.config.Interval, Owed: h.owed,
+		Owed:  h.owed,
 		Peers: func() []string { return slices.Collect(maps.Keys(h.chain.latest.Load().heads)) },
 	})
 }
@@ -104,9 +104,10 @@ func (h *Host) owed(peers []string) (owed []broker.Owed) {
 	return owed
 }
 
-// tellRoll follows the pushes of a published block.
+// tellRoll follows the pushes of a published block. It waits for no read of the state.
 func (h *Host) tellRoll(p *Publication) {
 	h.feed.roll.SetKeyReplaced(p.key.Height > 1)
+	h.feed.roll.SetInterval(h.interval())
 	if len(p.pushes) == 0 {
 		return
 	}
@@ -120,7 +121,7 @@ func (h *Host) tellRoll(p *Publication) {
 	for i, push := range p.pushes {
 		peers[i] = push.bare.GetPeer()
 	}
-	h.feed.roll.Sealed(slices.Compact(peers))
+	go h.feed.roll.Sealed(slices.Compact(peers))
 }
 
 // hasTurn reports whether this node makes one of a block's roll calls. Relays heed any node, so each call is made by

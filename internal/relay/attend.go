@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	musterv1 "tidewater.example/ferry/api/ferry/muster/v1"
 	"tidewater.example/ferry/api/ferry/muster/v1/musterv1connect"
+	"tidewater.example/ferry/internal/transport/ration"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -63,7 +64,7 @@ func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell fu
 	var (
 		ranked *view
 		answer musterv1.AttendRequest
-		paidAt time.Duration
+		pace   ration.Ration
 	)
 	for {
 		if v := p.relay.view.Load(); v != ranked {
@@ -74,9 +75,8 @@ func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell fu
 		if err != nil {
 			return err
 		}
-		now := p.relay.now()
-		paidAt = max(paidAt, now) + summonsEvery + overdueEvery*time.Duration(len(summons.GetOverdue()))
-		wake.Sleep(ctx, paidAt-now-summonsBurst)
+		price := summonsEvery + overdueEvery*time.Duration(len(summons.GetOverdue()))
+		wake.Sleep(ctx, pace.Charge(p.relay.now(), price)-summonsBurst)
 		tell(word{AttendResponse: summons, node: node})
 	}
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"sync"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/ration"
 )
 
 // An inquiry, which is an audit or a comparison, opens a connection to every node of a ledger. On starved machines
@@ -17,26 +19,20 @@ const (
 
 // inquiries is the budget. The zero value is whole.
 type inquiries struct {
-	mu sync.Mutex
-	// wholeAt is when it will be again.
-	wholeAt time.Duration
+	mu     sync.Mutex
+	ration ration.Ration
 }
 
 func (b *inquiries) spend(now time.Duration) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	after := max(b.wholeAt, now) + inquiryEvery
-	if after-now > mostInquiries*inquiryEvery {
-		return false
-	}
-	b.wholeAt = after
-	return true
+	return b.ration.Spend(now, inquiryEvery, mostInquiries*inquiryEvery)
 }
 
 func (b *inquiries) reward() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.wholeAt -= rewardInquiries * inquiryEvery
+	b.ration.Refund(rewardInquiries * inquiryEvery)
 }
 
 // mayInquire spends nothing if there are no other nodes, or the last inquiry's connections are still open.

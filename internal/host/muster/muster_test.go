@@ -222,3 +222,30 @@ func TestR13ASegmentThatNeedsNoAckIsCheckedEverMoreRarely(t *testing.T) {
 		p.want("summoned five times in an hour", func(r *fakeRelay) bool { return r.check == 5 }, 0)
 	})
 }
+
+func TestR16ASlowLedgerSummonsNobodyWithinTwoOfItsBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newParade(t, 8)
+		p.SetInterval(time.Minute)
+		p.seal(broker.Owed{Calls: 1})
+		p.pass(2 * time.Minute)
+		p.want("summoned early", checked)
+		p.pass(answerSlack)
+		p.want("summoned", checked, 0, 1)
+	})
+}
+
+func TestTheRollIsCalledWhileTheLedgerIsBeingRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, read := newParade(t, 2), false
+		p.debts.Owed = func([]string) []broker.Owed {
+			if read = p.mu.TryLock(); read {
+				p.mu.Unlock()
+			}
+			return nil
+		}
+		if p.Sealed([]string{"b"}); !read {
+			t.Error("a slow disk would hold up the roll call, and with it the next block")
+		}
+	})
+}

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/transport/ration"
 )
 
 const (
 	// A peer's receipts are overdue after two blocks and answerSlack. That doubles for a peer that has proved slower,
-	// up to longestPatience.
+	// once at least, and on up to longestPatience.
 	answerSlack, longestPatience = 2 * time.Second, 8 * time.Second
 	// Each wave of summonses goes to twice as many relays as the last. Once all have had one, they take turns, and all
 	// come round in repeatWaves.
@@ -30,10 +31,8 @@ const (
 	grain = time.Second
 )
 
-// Ledger is what a roll reads of its node's last published block. It does so under its own lock.
+// Ledger is what a roll reads of its node's last published block.
 type Ledger struct {
-	// Interval is the time between blocks, or zero.
-	Interval time.Duration
 	// Peers lists those for which a segment has ever been cut.
 	Peers func() []string
 	// Owed gives what the ledger awaits from each of some peers, or nil if the state cannot be read.
@@ -47,8 +46,9 @@ type debts struct {
 	// The timer rings at ringsAt, or not at all if that is zero.
 	timer   *time.Timer
 	ringsAt time.Time
-	// wholeAt is when the ration will be whole again.
-	wholeAt time.Time
+	// The ration's moments count from openedAt.
+	ration   ration.Ration
+	openedAt time.Time
 }
 
 type debt struct {
@@ -78,13 +78,32 @@ func (d *debts) sample() map[string]bool {
 	return peers
 }
 
-// Sealed reports the peers for which the last published block has segments.
+// Sealed reports the peers for which the last published block has segments. It reads the ledger.
 func (r *Roll) Sealed(peers []string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.lockToRead()()
 	if r.gathered {
 		r.expect(peers)
 	}
+}
+
+func (r *Roll) lockToRead() (unlock func()) {
+	r.reading.Lock()
+	r.mu.Lock()
+	return func() {
+		r.mu.Unlock()
+		r.reading.Unlock()
+	}
+}
+
+// owed needs lockToRead. It lets go of mu meanwhile, so that no block or relay waits for the disk.
+func (r *Roll) owed(peers []string) []broker.Owed {
+	if len(peers) == 0 {
+		return nil
+	}
+	read := r.debts.Owed
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	return read(peers)
 }
 
 func (r *Roll) expect(peers []string) {
@@ -98,12 +117,9 @@ func (r *Roll) expect(peers []string) {
 			fresh = append(fresh, peer)
 		}
 	}
-	if len(fresh) == 0 {
-		return
-	}
-	for i, owed := range d.Owed(fresh) {
+	for i, owed := range r.owed(fresh) {
 		debt := d.byPeer[fresh[i]]
-		debt.renew(now, owed, d.Interval)
+		debt.renew(now, owed, r.interval)
 		r.lookAt(debt.dueAt)
 	}
 }
@@ -114,7 +130,8 @@ func (d *debt) renew(now time.Time, owed broker.Owed, interval time.Duration) {
 	if d.owed.Calls > 0 && !d.since.IsZero() {
 		patience = 2 * d.patience
 	}
-	*d = debt{owed: owed, patience: min(max(patience, answerSlack+2*interval), longestPatience)}
+	least := answerSlack + 2*interval
+	*d = debt{owed: owed, patience: min(max(patience, least), max(2*least, longestPatience))}
 	if owed.Calls > 0 {
 		d.dueAt = now.Add(d.patience)
 	} else if owed.Ack {
@@ -132,8 +149,7 @@ func (r *Roll) lookAt(at time.Time) {
 }
 
 func (r *Roll) look() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.lockToRead()()
 	d, now := &r.debts, time.Now()
 	var due []string
 	for peer, debt := range d.byPeer {
@@ -142,7 +158,7 @@ func (r *Roll) look() {
 		}
 	}
 	live := r.live()
-	for _, peer := range d.standing(now, due) {
+	for _, peer := range r.standing(now, due) {
 		for _, a := range d.wave(now, d.byPeer[peer], live) {
 			a.overdue[peer] = true
 			a.ask()
@@ -155,15 +171,13 @@ func (r *Roll) look() {
 }
 
 // standing returns the peers that have not paid, the longest overdue first, and renews the debts of the rest.
-func (d *debts) standing(now time.Time, peers []string) (overdue []string) {
-	if len(peers) == 0 {
-		return nil
-	}
-	for i, owed := range d.Owed(peers) {
+func (r *Roll) standing(now time.Time, peers []string) (overdue []string) {
+	d := &r.debts
+	for i, owed := range r.owed(peers) {
 		if debt := d.byPeer[peers[i]]; debt.stands(owed) {
 			debt.since, overdue = cmp.Or(debt.since, now), append(overdue, peers[i])
 		} else {
-			debt.renew(now, owed, d.Interval)
+			debt.renew(now, owed, r.interval)
 		}
 	}
 	slices.SortFunc(overdue, func(a, b string) int {
@@ -191,10 +205,10 @@ func (d *debts) wave(now time.Time, debt *debt, live []*Attendant) (wave []*Atte
 	case first < len(live):
 		count, rest, kept = min(first+len(Duties), len(live)-first), waveEvery, 0
 	}
-	price, spent := refillTime/time.Duration(max(leastRation, 2*len(live))), max(d.wholeAt.Sub(now), 0)
-	for ; len(wave) < count && spent+price+kept <= refillTime; spent += price {
+	price := refillTime / time.Duration(max(leastRation, 2*len(live)))
+	for len(wave) < count && d.ration.Spend(now.Sub(d.openedAt), price, refillTime-kept) {
 		wave = append(wave, live[(first+len(wave))%len(live)])
 	}
-	debt.summoned, debt.dueAt, d.wholeAt = debt.summoned+len(wave), now.Add(rest), now.Add(spent)
+	debt.summoned, debt.dueAt = debt.summoned+len(wave), now.Add(rest)
 	return wave
 }

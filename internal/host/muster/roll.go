@@ -34,13 +34,15 @@ var Duties = [...]musterv1.Duty{musterv1.Duty_DUTY_CARRY, musterv1.Duty_DUTY_WAT
 
 // Roll is the relays that attend one node. It is safe for concurrent use, and the zero value is closed.
 type Roll struct {
-	mu sync.Mutex
+	// reading is held while the ledger is read, and is taken before mu.
+	reading, mu sync.Mutex
 	// attendants are in order of rank.
 	attendants []*Attendant
 	// gather is nil while the roll is closed, and gathered says that it has rung.
 	gather      *time.Timer
 	gathered    bool
 	keyReplaced bool
+	interval    time.Duration
 	debts       debts
 	// reportedAt is when Report last passed anything on, and reported has the same for each ledger.
 	reportedAt time.Time
@@ -78,11 +80,10 @@ func (r *Roll) Open(ledger Ledger) {
 	if r.gather != nil {
 		return
 	}
-	r.debts = debts{Ledger: ledger, byPeer: map[string]*debt{}}
+	r.debts = debts{Ledger: ledger, byPeer: map[string]*debt{}, openedAt: time.Now()}
 	r.reported = map[string]time.Time{}
 	r.gather = time.AfterFunc(gathering, func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+		defer r.lockToRead()()
 		if r.gathered = r.gather != nil; r.gathered {
 			r.assign()
 			r.expect(ledger.Peers())
@@ -92,8 +93,7 @@ func (r *Roll) Open(ledger Ledger) {
 
 // Close is for a node that stops serving, and so ends its streams. The ledger is not read again.
 func (r *Roll) Close() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.lockToRead()()
 	if r.gather != nil {
 		r.gather.Stop()
 		r.debts.stop()
@@ -106,6 +106,13 @@ func (r *Roll) SetKeyReplaced(replaced bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.keyReplaced = replaced
+}
+
+// SetInterval gives the ledger's time between blocks.
+func (r *Roll) SetInterval(interval time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.interval = interval
 }
 
 // Join adds a relay until its Leave. It may be a visitor that looks for work, so the roll is called for it.
