@@ -125,6 +125,7 @@ func (l *link) serve(reached func()) error {
 	}
 	s := newStream(ctx, cancel, l.relay.now, l.relay.strained)
 	s.moved, s.unsentName = carry.Moved, l.relay.config.Name
+	l.askAhead(s)
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
@@ -164,6 +165,17 @@ func (l *link) serve(reached func()) error {
 			l.setStream(s)
 		}
 		l.dispatch(response)
+	}
+}
+
+// askAhead has a new stream's greeting bring the tracks' heads and cursors, which spares each a round trip.
+func (l *link) askAhead(s *stream) {
+	for _, t := range l.relay.allTracks() {
+		if t.source == l {
+			s.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_PROGRESS)
+		} else if t.destination == l {
+			s.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
+		}
 	}
 }
 

@@ -56,6 +56,9 @@ func (t *Transport) Await(bytes int) (done func(answered bool)) {
 // Silent reports whether the server has been found silent on the present connection, and not been heard since.
 func (t *Transport) Silent() bool { return t.awaited.Silent() }
 
+// Connected is silence.Watch.Connected.
+func (t *Transport) Connected(took time.Duration) { t.awaited.Connected(took) }
+
 // Trip is silence.Watch.Trip.
 func (t *Transport) Trip() time.Duration { return t.awaited.Trip() }
 

@@ -85,11 +85,14 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 	if config.AnyServer {
 		tlsConfig.VerifyConnection = nil
 	}
+	var transport *mux.Transport
 	dial := func(ctx context.Context) (net.Conn, error) {
+		began := time.Now()
 		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
 		if err != nil {
 			return nil, err
 		}
+		transport.Connected(time.Since(began))
 		if config.Unprobed != nil && config.Unprobed() {
 			_ = raw.(*net.TCPConn).SetKeepAlive(false) // a failure costs only packets
 		}
@@ -104,7 +107,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		return secure, nil
 	}
 	ping := cmp.Or(config.Ping, defaultPing)
-	transport := mux.NewTransport(dial, mux.Config{
+	transport = mux.NewTransport(dial, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
 		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping, Silent: config.Silent,
 	})

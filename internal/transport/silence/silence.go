@@ -17,7 +17,7 @@ import (
 const (
 	// leastWait lets a busy process get round to its sockets.
 	leastWait = 40 * time.Millisecond
-	// unmeasuredWait leaves time for a handshake across an ocean.
+	// unmeasuredWait leaves time to connect across an ocean.
 	unmeasuredWait = 200 * time.Millisecond
 	// longestWait bounds what a peer gains by echoing slowly.
 	longestWait = 10 * time.Second
@@ -97,6 +97,14 @@ func (w *Watch) Echoed() time.Duration {
 		w.probed = 0
 	}
 	return w.trips.shortest
+}
+
+// Connected gives the time that a connection took to open, which stands for the round trip until an echo has come. It
+// can only lengthen the wait, since a proxy may have answered.
+func (w *Watch) Connected(took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.trips.connecting = took
 }
 
 // Trip is the shortest round trip so far, or zero.
@@ -187,8 +195,8 @@ func (w *Watch) judge(heard time.Duration) (probe, silent bool) {
 
 // trips is what the echoes have shown.
 type trips struct {
-	measured bool
-	shortest time.Duration
+	measured             bool
+	shortest, connecting time.Duration
 	// queued is how much longer than that a slow one took, as of a moment.
 	queued, at time.Duration
 }
@@ -210,7 +218,7 @@ func (t *trips) queuedAt(now time.Duration) time.Duration {
 
 // wait is how long the peer has for an answer, and again for an echo.
 func (t *trips) wait(now time.Duration) time.Duration {
-	usual := unmeasuredWait
+	usual := max(unmeasuredWait, leastWait+2*t.connecting)
 	if t.measured {
 		usual = leastWait + 2*t.shortest
 	}
