@@ -27,7 +27,7 @@ func TestTheFirstReadOfABacklogIsShort_R13(t *testing.T) {
 }
 
 func (f *fixture) readTails(relay *ledger.Client, routes ...*ledgerv1.ReadRouteRequest) (counts []int) {
-	f.must(relay.ReadTails(f.ctx, routes, func(_ int, deliveries [][]byte) { counts = append(counts, len(deliveries)) }))
+	f.must(relay.ReadTails(f.ctx, routes, func(_ int, tail [][]byte) { counts = append(counts, len(tail)) }))
 	return counts
 }
 

@@ -82,7 +82,7 @@ func (l *link) sendTails(ctx context.Context, r *tailsRequest) {
 	// After an error each route is read alone, which reports it if it lasts.
 	_ = l.request(ctx, func(ctx context.Context) error {
 		l.tails.seal(r)
-		return l.client.ReadTails(ctx, r.routes, func(route int, deliveries [][]byte) { r.answers[route] <- deliveries })
+		return l.client.ReadTails(ctx, r.routes, func(route int, tail [][]byte) { r.answers[route] <- tail })
 	})
 	l.tails.seal(r)
 	for _, answer := range r.answers {

@@ -48,7 +48,7 @@ func main() {
 		all := slices.DeleteFunc(slices.Clone(trips),
 			func(t trip) bool { return second(t) < window[0] || second(t) >= window[1] })
 		slow := all[sort.Search(len(all), func(i int) bool { return all[i].took() > 1000*numbers[0] }):]
-		fmt.Printf("\nseconds %v: %d of %d are slow. Calls, longest, and mean ms to save, arrive, decide, settle, hear\n",
+		fmt.Printf("\nseconds %v: %d of %d are slow. Calls, longest, mean ms to save, arrive, decide, settle, hear\n",
 			window, len(slow), len(all))
 		show(all, 2, func(t trip) string { return fmt.Sprint("all, worker ", t.worker) })
 		show(slow, 2, func(t trip) string { return fmt.Sprint("slow, worker ", t.worker) })

@@ -110,7 +110,7 @@ func TestEachMoveFromASilentPeerDoublesTheWait(t *testing.T) {
 }
 
 func TestAHandshakeAcrossAnOceanIsWaitedFor(t *testing.T) {
-	for trip, silentAfter := range map[time.Duration]time.Duration{0: 401 * ms, 210 * ms: 600 * ms, 280 * ms: 700 * ms} {
+	for trip, within := range map[time.Duration]time.Duration{0: 401 * ms, 210 * ms: 600 * ms, 280 * ms: 700 * ms} {
 		synctest.Test(t, func(t *testing.T) {
 			w := New(Config{Probe: func() {}, Judged: func() {}, Excused: func(time.Duration) bool { return false }})
 			defer w.Await(time.Now())()
@@ -119,8 +119,8 @@ func TestAHandshakeAcrossAnOceanIsWaitedFor(t *testing.T) {
 			if time.Sleep(trip + 10*ms); w.Silent() {
 				t.Errorf("%v away, the peer is silent before its handshake can have come", trip)
 			}
-			if time.Sleep(silentAfter - 2*trip - 10*ms); !w.Silent() {
-				t.Errorf("%v away, a hung peer is not silent after %v", trip, silentAfter)
+			if time.Sleep(within - 2*trip - 10*ms); !w.Silent() {
+				t.Errorf("%v away, a hung peer is not silent after %v", trip, within)
 			}
 		})
 	}
