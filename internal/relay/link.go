@@ -36,6 +36,7 @@ type link struct {
 	// stream is nil unless the ledger has answered on it.
 	stream    atomic.Pointer[stream]
 	fetches   *semaphore.Weighted
+	tails     tails
 	delay     delay
 	announced announced
 	duty      duty
@@ -52,7 +53,7 @@ type link struct {
 }
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
-	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches * lightParts)}
+	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches)}
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
@@ -124,6 +125,7 @@ func (l *link) serve(reached func()) error {
 	}
 	s := newStream(ctx, cancel, l.relay.now, l.relay.strained)
 	s.moved, s.unsentName = carry.Moved, l.relay.config.Name
+	l.askAhead(s)
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
@@ -163,6 +165,17 @@ func (l *link) serve(reached func()) error {
 			l.setStream(s)
 		}
 		l.dispatch(response)
+	}
+}
+
+// askAhead has a new stream's greeting bring the tracks' heads and cursors, which spares each a round trip.
+func (l *link) askAhead(s *stream) {
+	for _, t := range l.relay.allTracks() {
+		if t.source == l {
+			s.watchOutgoing(t.destination.name, ledgerv1.Interest_INTEREST_PROGRESS)
+		} else if t.destination == l {
+			s.watchIncoming(t.source.name, ledgerv1.Interest_INTEREST_PROGRESS)
+		}
 	}
 }
 
