@@ -20,6 +20,8 @@ Direction = tuple[Hosts, Hosts]
 
 SIMS, VALIDATORS, GATEWAYS, TENTH, RELAYS, LOAD = [0, 1, 2], [3, 4, 5, 6], [7, 8], [9], [10, 11], 12
 HOSTS = range(LOAD)
+# No fault explains a ledger's silence of more seconds than this.
+MAX_SILENCE = 15
 
 processes: dict[int, list[list[str]]] = {host: [] for host in [*HOSTS, LOAD]}
 running: dict[int, list[subprocess.Popen[bytes]]] = {host: [] for host in HOSTS}
@@ -113,7 +115,7 @@ def launch(host: int, role: str, name: str) -> subprocess.Popen[bytes]:
            "FERRY_MEMORY": f"{host}.memory"}
     program = f"./auditliar liar {host}/net" if name in liars else "./released" if name in outdated else "./audit"
     with open(f"{name}.log", "a") as log:
-        # The hosts' users share the archive, whose files are private to the one that wrote them.
+        # A host's memory is a directory of root's.
         command = f"setpriv --reuid {user(host)} --inh-caps +dac_override --ambient-caps +dac_override"
         command += f" {program} {role} {name} --dir {host}/net"
         return subprocess.Popen(command.split(), stdout=log, stderr=log, env=env | environment)
@@ -278,6 +280,9 @@ def aim(hosts: Hosts, moment: str, written_out: bool = False) -> None:
     deadline = time.monotonic() + 2
     while time.monotonic() < deadline and not all(mark.exists() for mark in marks):
         time.sleep(0.02)
+    # A liar's turns can leave seconds between two blocks.
+    while time.monotonic() < deadline + MAX_SILENCE and not any(mark.exists() for mark in marks):
+        time.sleep(0.02)
     time.sleep(0.2)
     held = sum(mark.exists() for mark in marks)
     print(f"   held: {held} of {len(marks)}", flush=True)
@@ -349,10 +354,6 @@ def repair(hosts: Hosts) -> None:
 def delete_data(hosts: Hosts) -> None:
     for h in hosts:
         sh(f"mv {h}/net/data {h}/deleted && rm -rf {h}/deleted")
-
-
-def move_archive(old: str, new: str) -> None:
-    os.rename(old, new)
 
 
 def clock(hosts: Hosts, seconds: int) -> None:
