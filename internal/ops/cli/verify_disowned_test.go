@@ -8,6 +8,14 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
+func bySignaturesAlone(o *testnet.Operator) (flag string) {
+	var validators []string
+	for _, key := range o.Network().Ledger("port").Validators {
+		validators = append(validators, key.String())
+	}
+	return " --validators " + strings.Join(validators, ",")
+}
+
 // Both ledgers go back, so that neither freezes the other.
 func TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {
@@ -41,14 +49,10 @@ func TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused(t *testing.T) {
 			o.Eventually(prove("paid", "tea"), `result "tea"`)
 			o.Eventually(kept, `result "salt"`)
 
-			var validators []string
-			for _, key := range o.Network().Ledger("port").Validators {
-				validators = append(validators, key.String())
-			}
 			var signed struct {
 				Height uint64 `json:"settled_height"`
 			}
-			o.Decode(o.OK(strings.Fields(left+" --json --validators "+strings.Join(validators, ","))...), &signed)
+			o.Decode(o.OK(strings.Fields(left+" --json"+bySignaturesAlone(o))...), &signed)
 			saveUpTo(o, "later", signed.Height)
 			o.Eventually(left, "NOT proven", "the ledger made no such block")
 		})

@@ -118,7 +118,9 @@ func TestAFileThatMissedARotationDoesNotVouchForItsValidators(t *testing.T) {
 // A member's own validators can sign any bytes as a name, such as those with which a terminal erases a line.
 func TestAProofWithAnImpossibleNameIsRefused(t *testing.T) {
 	f := newForger(testnet.Running(t))
-	f.Expect("verify "+f.resign(time.Now(), strings.NewReplacer("echo", "ohce")), 0, "port/ohce -> customs/ohce")
+	possible := "verify " + f.resign(time.Now(), strings.NewReplacer("echo", "ohce"))
+	f.Expect(possible+bySignaturesAlone(f.Operator), 0, "port/ohce -> customs/ohce")
+	f.Expect(possible, 1, "the ledger made no such block")
 	for _, edit := range [][]string{{"echo", "\x1b[2K"}, {"customs", "bank/x "}} {
 		f.Expect("verify "+f.resign(time.Now(), strings.NewReplacer(edit...)), 1, "NOT proven", "cannot be a name")
 	}
