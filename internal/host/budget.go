@@ -20,6 +20,9 @@ const (
 	maxSpeedup = 3
 	// leastSteps keeps routes moving when the time goes on work that takes no step, such as asking held pairs again.
 	leastSteps = 512
+	// A node that has just started keeps a budget for its first youngBlocks, by when its clients have resent what they
+	// held. That begins at firstSteps.
+	firstSteps, youngBlocks = 10_000, 8
 )
 
 // budget keeps a block to the steps that this node can execute in about an interval. Otherwise a block
@@ -32,6 +35,16 @@ type budget struct {
 	steps int
 	// speed is in steps a second.
 	speed float64
+	// young counts down the blocks after a start. Until it is zero, a quick block leaves steps as it is.
+	young int
+}
+
+// StartSlowly is for a node that comes back. It knows no speed yet, and all that has piled up meanwhile would go into
+// one block. See journal/audit.md.
+func (h *Host) StartSlowly() {
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	h.budget.steps, h.budget.young = firstSteps, youngBlocks
 }
 
 // Took reports how long a block took to execute, and notes that in its record.
@@ -49,13 +62,14 @@ func (b *budget) learn(interval time.Duration, steps uint64, took time.Duration)
 	}
 	allowed := interval + max(interval/4, leastOverrun)
 	fitting := max(leastSteps, int(b.speed*allowed.Seconds()))
+	b.young = max(b.young-1, 0)
 	switch {
 	case b.steps > 0 && int(steps) >= b.steps/2:
 		// One quick block may only have had its core to itself, and the next would take all that has piled up.
 		b.steps = min(fitting, maxSpeedup*b.steps)
 	case interval > 0 && took >= allowed/3:
 		b.steps = fitting
-	default:
+	case b.young == 0:
 		b.steps = 0
 	}
 	return b.speed

@@ -71,3 +71,17 @@ func TestDeliveriesComeFirstInABudgetButBatchesKeepAPartR9(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBudgetOfAStartEndsAfterSomeQuickBlocks(t *testing.T) {
+	h := new(Host)
+	h.StartSlowly()
+	for block := range youngBlocks {
+		if h.budget.steps != firstSteps {
+			t.Fatalf("after %d quick blocks the budget is %d", block, h.budget.steps)
+		}
+		h.budget.learn(time.Second, 10, time.Millisecond)
+	}
+	if h.budget.steps != 0 {
+		t.Errorf("the budget stays at %d", h.budget.steps)
+	}
+}

@@ -129,6 +129,8 @@ func (c *chain) start() error {
 		if err := c.commitGenesis(); err != nil {
 			return fmt.Errorf("genesis: %w", err)
 		}
+	} else {
+		c.host.StartSlowly()
 	}
 
 	last, err := c.store.Block(c.store.Height())
