@@ -27,15 +27,13 @@ const (
 	// The rate of garbage is remembered for about fadeTime. If the room followed it down at once, the runtime would
 	// give back pages that the next block needs, and faulting them in costs more than collecting.
 	fadeTime = 10 * time.Second
-	// Huge pages save more than clearing and holding them costs once the room has been hugeFromBytes for fadeTime.
-	hugeFromBytes = mostBytes / 2
 )
 
 // Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the environment turns
 // that off.
 var Limit = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
-		(&governor{at: time.Now(), smallAt: time.Now(), allocated: readHeap().allocated}).adjust()
+		(&governor{at: time.Now(), allocated: readHeap().allocated}).adjust()
 	}
 })
 
@@ -63,9 +61,6 @@ type governor struct {
 	allocated float64
 	// rate is in bytes a second.
 	rate float64
-	// smallAt is when the room was last under hugeFromBytes.
-	smallAt time.Time
-	huge    bool
 	// lull collects if the work has stopped, since the runtime would keep a burst's memory for minutes.
 	lull   *time.Timer
 	lulled atomic.Bool
@@ -105,13 +100,6 @@ func (g *governor) adjust() {
 	if room > 2*leastBytes {
 		filled := time.Duration(room / g.rate * float64(time.Second))
 		g.lull = time.AfterFunc(max(fadeTime, 3*filled), g.giveBack)
-	}
-	if room < hugeFromBytes {
-		g.smallAt = g.at
-	} else if !g.huge && g.at.Sub(g.smallAt) > fadeTime {
-		g.huge = true
-		useHugePages()
-		g.allocated = readHeap().allocated
 	}
 	// Nothing refers to this object, so the next collection runs its cleanup.
 	runtime.AddCleanup(new(*byte), (*governor).adjust, g)
