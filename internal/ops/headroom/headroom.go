@@ -22,6 +22,9 @@ const (
 	// The room is within these bounds, and never over maxPercent of the live heap.
 	leastBytes, mostBytes = 4 << 20, 128 << 20
 	maxPercent            = 200
+	// A lean process has leanPercent in place of that, or the garbage of leanSeconds if that is more. A relay of large
+	// segments would otherwise collect for each of them.
+	leanPercent, leanSeconds = 50, 1
 	// A busy heap that is too large for mostBytes may have largePercent, or twice what a collection scans.
 	largePercent = 20
 	// The rate of garbage is remembered for about fadeTime. If the room followed it down at once, the runtime would
@@ -31,16 +34,16 @@ const (
 
 // Limit adjusts the collector after each collection, for the rest of the process. A GOGC in the environment turns
 // that off.
-var Limit = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		(&governor{at: time.Now(), allocated: readHeap().allocated}).adjust()
-	}
-})
+func Limit() { start(false) }
 
-// Fix sets the collector's target, as a percentage of the live heap. A GOGC in the environment overrides it.
-func Fix(percent int) {
+// LimitLean is Limit for a process that keeps nothing, and of which a machine may have hundreds.
+func LimitLean() { start(true) }
+
+var started sync.Once
+
+func start(lean bool) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
+		started.Do((&governor{lean: lean, at: time.Now(), allocated: readHeap().allocated}).adjust)
 	}
 }
 
@@ -57,6 +60,7 @@ func readHeap() heap {
 
 // A governor is as the last collection left it.
 type governor struct {
+	lean      bool
 	at        time.Time
 	allocated float64
 	// rate is in bytes a second.
@@ -77,6 +81,9 @@ func (g *governor) observe(now time.Time, h heap) float64 {
 	room := max(leastBytes, math.Sqrt(g.rate*h.scanned*worthSeconds))
 	if room > mostBytes {
 		room = max(mostBytes, h.live*largePercent/100, 2*h.scanned)
+	}
+	if g.lean {
+		return min(room, max(h.live*leanPercent/100, g.rate*leanSeconds))
 	}
 	return min(room, h.live*maxPercent/100)
 }

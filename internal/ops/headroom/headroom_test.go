@@ -49,3 +49,18 @@ func TestRoomFollowsTheRateOfGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestALeanProcessHasRoomOnlyWhileGarbageComesFast(t *testing.T) {
+	const mib = 1 << 20
+	g, h := governor{lean: true, at: time.Now()}, heap{live: 6 * mib, scanned: 2 * mib}
+	for _, step := range []struct{ rate, room float64 }{{1, 3}, {30, 30}, {1000, 128}, {1, 3}} {
+		var room float64
+		for range 100 {
+			h.allocated += step.rate * mib
+			room = g.observe(g.at.Add(time.Second), h) / mib
+		}
+		if room < step.room-1 || room > step.room+1 {
+			t.Errorf("at %v MiB/s it has %.1f MiB", step.rate, room)
+		}
+	}
+}

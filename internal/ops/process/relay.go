@@ -10,8 +10,7 @@ import (
 )
 
 func runRelay(ctx context.Context, p *process) error {
-	// A relay allocates little, so a small heap costs it few collections and saves it page faults.
-	headroom.Fix(50)
+	headroom.LimitLean()
 	defer threads.Fit()()
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
