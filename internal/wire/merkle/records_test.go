@@ -79,7 +79,7 @@ func BenchmarkRecords(b *testing.B) {
 
 func TestALeafOfAnyLengthHasItsSHA256(t *testing.T) {
 	var builder merkle.Builder
-	for size := range 5 * sha256.BlockSize {
+	for size := range 20 * sha256.BlockSize {
 		leaf := bytes.Repeat([]byte{byte(size)}, size)
 		if builder.Add(leaf); builder.Finish() != sha256.Sum256(append([]byte{0}, leaf...)) {
 			t.Errorf("a leaf of %d bytes has another hash", size)
