@@ -31,10 +31,12 @@ func checkRoles(s *session) {
 			evidence = nil // the caller got as far as hearing that nobody is frozen
 		}
 		_, _, adminLog := c.AdminLog(s.ctx, 1, 1)
+		tails := c.ReadTails(s.ctx, []*ledgerv1.ReadRouteRequest{{Peer: s.name}}, func(int, [][]byte) {})
 		return map[string]error{
 			"Evidence":  evidence,
 			"Carry":     errorOf(stream.Receive()),
 			"ReadRoute": errorOf(c.ReadRoute(s.ctx, &ledgerv1.ReadRouteRequest{Peer: s.name})),
+			"ReadTails": tails,
 			"Survey":    errorOf(c.Survey(s.ctx, &ledgerv1.SurveyRequest{})),
 			"Info":      errorOf(c.Info(s.ctx, &ledgerv1.InfoRequest{})),
 			"Submit":    errorOf(c.Submit(s.ctx, &ledgerv1.SubmitRequest{})),
@@ -52,7 +54,7 @@ func checkRoles(s *session) {
 			"Query":    errorOf(c.Query(s.ctx, &ledgerv1.QueryRequest{Service: mirrorService})),
 		}
 	}
-	forRelays := strings.Fields("Carry ReadRoute Survey Info")
+	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
 		"Query Evidence Pending AdminLog")
 	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending AdminLog")
