@@ -25,6 +25,9 @@ const (
 	// A lean process has leanPercent in place of that, or the garbage of leanSeconds if that is more. A relay of large
 	// segments would otherwise collect for each of them.
 	leanPercent, leanSeconds = 50, 1
+	// Any other has at most scannedPercent of what a collection scans on top of that. Payloads cost a collection
+	// nothing, and so earn no more. See journal/light-blocks.md.
+	scannedPercent = 150
 	// A busy heap that is too large for mostBytes may have largePercent, or twice what a collection scans.
 	largePercent = 20
 	// The rate of garbage is remembered for about fadeTime. If the room followed it down at once, the runtime would
@@ -82,10 +85,11 @@ func (g *governor) observe(now time.Time, h heap) float64 {
 	if room > mostBytes {
 		room = max(mostBytes, h.live*largePercent/100, 2*h.scanned)
 	}
+	lean := max(h.live*leanPercent/100, g.rate*leanSeconds)
 	if g.lean {
-		return min(room, max(h.live*leanPercent/100, g.rate*leanSeconds))
+		return min(room, lean)
 	}
-	return min(room, h.live*maxPercent/100)
+	return min(room, max(leastBytes, lean+h.scanned*scannedPercent/100), h.live*maxPercent/100)
 }
 
 func (g *governor) giveBack() {

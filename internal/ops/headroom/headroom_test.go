@@ -37,6 +37,7 @@ func TestRoomFollowsTheRateOfGarbage(t *testing.T) {
 		{"a large heap", 5, 300, 2000, 400, 400},
 		{"a small heap", 5, 300, 20, 40, 40},
 		{"light work", 120, 2, 100, 39, 41},
+		{"light work on a small heap, half of it payloads", 1, 2, 20, 25, 25},
 		{"quiet with a large heap", 90, 0, 2000, 4, 4},
 	} {
 		var room float64
