@@ -3,6 +3,7 @@ package comet
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,6 +94,7 @@ func (b *ballot) tryAfter(before *trial, c *content) {
 		e.afterHandlers = sync.OnceFunc(func() {
 			t.passed.Store(true)
 			wakeDriver()
+			runtime.Gosched() // Even on one thread, the prevote travels while the block is sealed.
 		})
 		var err error
 		t.block, err = t.run(b.ctx, &execution{executor: e, draft: b.disk.store.Begin(), last: b.last}, c)
