@@ -43,7 +43,7 @@ const (
 	maxPatience = 3 * time.Hour
 	// Patience that has grown falls to patienceSlack times the wait for an answer.
 	patienceSlack = 4
-	// The pause after a failure doubles between these bounds.
+	// The pause after a failure grows between these bounds.
 	minPause = 10 * time.Millisecond
 	maxPause = time.Second
 )
@@ -169,7 +169,7 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 			last = failover.ErrHung
 		}
 		wake.Sleep(ctx, max(pause, retryAfter(failure)))
-		pause = min(2*pause, maxPause)
+		pause = nextPause(pause, err)
 	}
 	if last != nil {
 		return fmt.Errorf("%w; last attempt: %w", context.Cause(ctx), last)

@@ -45,6 +45,7 @@ func callWithin[Request proto.Message, Response any](ctx context.Context, c *Cli
 	answers := make(chan answer)
 	from := c.stay.Load()
 	asked, waiting := 0, 0
+	var others []int
 	defer func() {
 		cancel()
 		for range waiting {
@@ -58,7 +59,13 @@ func callWithin[Request proto.Message, Response any](ctx context.Context, c *Cli
 	why, refusers := errSilent, map[connect.Code][]string{}
 	for {
 		if asked < len(c.nodes) {
-			index := (from.index + asked) % len(c.nodes)
+			index := from.index
+			if asked == 1 {
+				others = c.successors(from.index)
+			}
+			if asked > 0 {
+				index = others[asked-1]
+			}
 			asked++
 			waiting++
 			timer.Reset(patience)

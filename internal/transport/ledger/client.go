@@ -244,8 +244,8 @@ func (c *Client) leave(from *stay, why error) { c.moveTo(from, (from.index+1)%le
 // leaveSilent moves on from a node that has hung, unless all seem to have.
 func (c *Client) leaveSilent(index int) {
 	from := c.stay.Load()
-	for step := 1; step < len(c.nodes) && from.index == index; step++ {
-		if next := (index + step) % len(c.nodes); !c.nodes[next].link.Mux.Silent() && !c.shuns(next) {
+	for _, next := range c.successors(index) {
+		if from.index == index && !c.nodes[next].link.Mux.Silent() && !c.shuns(next) {
 			c.nodes[next].link.Mux.Succeed(c.nodes[index].link.Mux)
 			c.moveTo(from, next, errSilent)
 			return

@@ -141,3 +141,28 @@ func nearest(current int, distances []time.Duration, sound func(index int) bool)
 	}
 	return current
 }
+
+// successors returns the other nodes, in the order in which to try them when one fails.
+func (c *Client) successors(failed int) []int {
+	trips := make([]time.Duration, len(c.nodes))
+	for index, n := range c.nodes {
+		trips[index] = n.link.Mux.Trip()
+	}
+	return nearFirst(failed, trips, func(index int) bool {
+		return !c.shuns(index) && !inLast(shunnedFor, c.nodes[index].left)
+	})
+}
+
+// nearFirst keeps the client's own order, unless the next node is known to be much further than a sound one, which then
+// goes first. A round trip that is not known is zero. A node that has just failed is not sound, so far ones get a turn.
+func nearFirst(failed int, trips []time.Duration, sound func(index int) bool) (order []int) {
+	for step := 1; step < len(trips); step++ {
+		order = append(order, (failed+step)%len(trips))
+	}
+	for at, index := range order {
+		if trips[index] > 0 && sound(index) && !asNear(trips[order[0]], trips[index]) {
+			order[0], order[at] = index, order[0]
+		}
+	}
+	return order
+}

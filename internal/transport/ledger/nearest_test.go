@@ -58,3 +58,21 @@ func TestOnlyRoundTripsThatAgreeAreADistance(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailedNodeIsFollowedByANearOne(t *testing.T) {
+	const near, far = time.Millisecond, 85 * time.Millisecond
+	for name, c := range map[string]struct {
+		trips   []time.Duration
+		unsound int
+		want    [3]int
+	}{
+		"one site":            {[]time.Duration{near, near, 5 * near, near}, -1, [3]int{2, 3, 0}},
+		"two sites":           {[]time.Duration{near, near, far, far}, -1, [3]int{0, 3, 2}},
+		"the near one failed": {[]time.Duration{near, near, far, far}, 0, [3]int{2, 3, 0}},
+		"not all are known":   {[]time.Duration{0, near, far, 0}, -1, [3]int{2, 3, 0}},
+	} {
+		if got := nearFirst(1, c.trips, func(index int) bool { return index != c.unsound }); [3]int(got) != c.want {
+			t.Errorf("%s: the order is %v, want %v", name, got, c.want)
+		}
+	}
+}

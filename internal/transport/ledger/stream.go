@@ -65,8 +65,8 @@ func (l *lease) failed(err error) error {
 		}
 	case l.stay.ctx.Err() != nil:
 		err = connect.NewError(connect.CodeUnavailable, "the client has left this node")
-	case l.ctx.Err() == nil:
-		l.client.leave(l.stay, err)
+	case l.ctx.Err() == nil && len(l.client.nodes) > 1:
+		l.client.moveTo(l.stay, l.client.successors(l.stay.index)[0], err)
 	}
 	return l.client.wrap(err)
 }
