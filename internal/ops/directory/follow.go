@@ -180,6 +180,9 @@ func sorted(records map[string]*member.Record) (list []*member.Record) {
 }
 
 func follows(network *netfile.Network, record *member.Record) bool {
+	if record.Number == 0 {
+		return false // This spares writing out the file's record, which a start would do for each member and node.
+	}
 	present := network.Record(record.Name)
 	return present != nil && record.Follows(present) == nil
 }

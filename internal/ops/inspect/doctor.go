@@ -9,6 +9,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -59,8 +60,8 @@ type Diagnosis struct {
 // Diagnose watches the network until it can tell what is wrong, or until ctx ends.
 func (in *Inspector) Diagnose(ctx context.Context) (Diagnosis, *Snapshot, error) {
 	var doctor Doctor
-	for {
-		s := in.Snapshot(ctx)
+	for registries := map[string]*registry.Registry{}; ; {
+		s := in.snapshot(ctx, registries, nil)
 		if err := ctx.Err(); err != nil {
 			return Diagnosis{}, nil, err
 		}
@@ -88,8 +89,12 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 	}
 	healthy := Diagnosis{Findings: []Finding{}, Conclusive: true, Stopped: map[string]Kind{}}
 	v := visit{d, healthy, network, s, map[waitKey]*wait{}}
+	incoming := map[string][]*Route{}
+	for i, r := range s.Routes {
+		incoming[r.To] = append(incoming[r.To], &s.Routes[i])
+	}
 	for i := range s.Ledgers {
-		v.ledger(&s.Ledgers[i])
+		v.ledger(&s.Ledgers[i], incoming[s.Ledgers[i].Name])
 		v.Unlisted += s.Ledgers[i].HeldPairs - min(s.Ledgers[i].HeldPairs, heldLimit)
 	}
 	for i := range s.Routes {
@@ -141,15 +146,15 @@ func (v *visit) leg(ledger string) time.Duration {
 	return 2*(l.Interval()+l.Jitter()) + l.Finality()
 }
 
-func (v *visit) ledger(l *Ledger) {
+func (v *visit) ledger(l *Ledger, incoming []*Route) {
 	listed := v.network.Ledger(l.Name)
 	var open uint64
 	blockDue := listed.MakesEmptyBlocks()
-	for _, r := range v.snapshot.Routes {
-		if r.To == l.Name && r.Source != nil {
+	for _, r := range incoming {
+		if r.Source != nil {
 			open += r.Source.Unanswered()
 		}
-		if r.To == l.Name && r.Destination != nil && r.Destination.Pending > r.Destination.Cursor {
+		if r.Destination != nil && r.Destination.Pending > r.Destination.Cursor {
 			blockDue = true
 		}
 	}

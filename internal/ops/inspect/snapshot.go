@@ -213,6 +213,11 @@ type reading struct {
 
 // Snapshot reads the named ledgers, or all if none is named. It returns within ReadTimeout.
 func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot {
+	return in.snapshot(ctx, map[string]*registry.Registry{}, ledgers)
+}
+
+// snapshot reads only the registries that it is not given, and adds those. Each grows with the network.
+func (in *Inspector) snapshot(ctx context.Context, known map[string]*registry.Registry, ledgers []string) *Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
 	defer cancel()
 	s := &Snapshot{
@@ -229,7 +234,7 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	for _, l := range in.network.Ledgers {
 		if len(ledgers) == 0 || slices.Contains(ledgers, l.Name) {
 			r := &reading{Ledger: Ledger{Name: l.Name, Engine: l.Engine, Own: in.admins[l.Name] != nil}}
-			readings = append(readings, r)
+			r.registry, readings = known[l.Name], append(readings, r)
 			if l.Retired && !r.Own {
 				r.Unreachable = retired
 				continue
@@ -250,6 +255,7 @@ func (in *Inspector) Snapshot(ctx context.Context, ledgers ...string) *Snapshot 
 	s.merge(readings)
 	for _, r := range readings {
 		in.addRecent(s, r)
+		known[r.Name] = r.registry
 	}
 	in.compareRoots(ctx, s)
 	if len(ledgers) == 0 {
@@ -270,11 +276,13 @@ func whyShut(status *ferryv1.RouteStatus) string {
 
 // dropRetired leaves out each ledger that has retired or is gone, with its routes, unless calls to it are still open.
 func (s *Snapshot) dropRetired() {
+	owed, closed := map[string]bool{}, map[string]bool{}
+	for _, r := range s.Routes {
+		owed[r.To] = owed[r.To] || r.Source != nil && r.Source.Unanswered() > 0
+		closed[r.From] = closed[r.From] || r.Destination != nil && r.Destination.Frozen == gone
+	}
 	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
-		owed := func(r Route) bool { return r.To == l.Name && r.Source != nil && r.Source.Unanswered() > 0 }
-		closed := func(r Route) bool { return r.From == l.Name && r.Destination != nil && r.Destination.Frozen == gone }
-		if l.Unreachable != retired && (l.Read() || !slices.ContainsFunc(s.Routes, closed)) ||
-			slices.ContainsFunc(s.Routes, owed) {
+		if l.Unreachable != retired && (l.Read() || !closed[l.Name]) || owed[l.Name] {
 			return false
 		}
 		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool { return r.From == l.Name || r.To == l.Name })
@@ -300,10 +308,12 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 			return err
 		})
 		requests.Go(func() (err error) { r.survey, err = client.Survey(ctx, &ledgerv1.SurveyRequest{}); return err })
-		requests.Go(func() error {
-			current, err := client.Current(ctx)
+		requests.Go(func() (err error) {
+			if r.registry == nil {
+				r.registry, err = client.Current(ctx)
+			}
 			if err == nil {
-				r.registry, r.Retiring, r.pace = current, retiringIn(current), current.Pace
+				r.Retiring, r.pace = retiringIn(r.registry), r.registry.Pace
 			}
 			return err
 		})
