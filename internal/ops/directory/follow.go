@@ -64,8 +64,9 @@ type follower struct {
 	// approved are the records of the process's own ledger, and heard the later ones that others had.
 	approved, heard map[string]*member.Record
 	// ids are those of current's records.
-	ids         []uint64
-	links       map[endpoint]*Link
+	ids   []uint64
+	links map[endpoint]*Link
+	// approvedIDs also has the unsigned records that Network stands for, of which approved needs no second copy.
 	approvedIDs map[string]uint64
 	// digests has what each node of its own ledger gave when it had no record beyond those approved.
 	digests map[endpoint][]byte
@@ -89,14 +90,18 @@ type follower struct {
 	complaints map[string]string
 }
 
-// Follow tells of every change to the network until ctx ends. What it cannot read changes nothing, and is tried again.
-func Follow(ctx context.Context, config Config) {
-	f := &follower{
+func newFollower(config Config) *follower {
+	return &follower{
 		Config: config, trusted: config.Network, current: config.Network,
 		approved: map[string]*member.Record{}, heard: map[string]*member.Record{},
 		approvedIDs: map[string]uint64{}, digests: map[endpoint][]byte{},
 		links: map[endpoint]*Link{}, complaints: map[string]string{}, vigils: map[endpoint]context.Context{},
 	}
+}
+
+// Follow tells of every change to the network until ctx ends. What it cannot read changes nothing, and is tried again.
+func Follow(ctx context.Context, config Config) {
+	f := newFollower(config)
 	defer f.waiting.Wait()
 	defer f.closeLinks(nil)
 	for poll := 1; poll == 1 || wake.Sleep(ctx, wake.NextBeat()); poll++ {
@@ -141,20 +146,37 @@ func (f *follower) reload(poll int) (err error) {
 	if network.Name != f.Network.Name {
 		return fmt.Errorf("it is for the network %q, not %q", network.Name, f.Network.Name)
 	}
+	f.retainDropped(network)
 	f.Network, f.Stamp, f.kept = network, stamp, false
 	f.trusted = network.With(sorted(f.approved)...)
 	f.rebuild()
 	return nil
 }
 
+// retainDropped puts in approved the records that Network stands for, and that the next one does not.
+func (f *follower) retainDropped(next *netfile.Network) {
+	keys := map[string]identity.PublicKey{}
+	for _, listed := range next.Members {
+		keys[listed.Name] = listed.Key
+	}
+	for _, m := range f.Network.Members {
+		if _, approved := f.approvedIDs[m.Name]; approved && f.approved[m.Name] == nil && keys[m.Name] != m.Key {
+			f.approved[m.Name] = f.Network.Record(m.Name)
+		}
+	}
+}
+
 // approve takes records that the process may trust, unless it has later ones.
 func (f *follower) approve(records ...*member.Record) {
-	changed := map[string]*member.Record{}
+	changed, written := map[string]*member.Record{}, sync.OnceValue(func() []uint64 { return Held(f.Network) })
 	for _, record := range records {
 		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
 			f.approved[record.Name], changed[record.Name], f.kept = record, record, false
 			f.approvedIDs[record.Name] = record.ID()
 			clear(f.digests)
+			if held == nil && record.Number == 0 && slices.Contains(written(), f.approvedIDs[record.Name]) {
+				delete(f.approved, record.Name)
+			}
 		}
 	}
 	if records = sorted(changed); f.trusted.With(records...) != f.trusted {
