@@ -61,7 +61,24 @@ The price is that a gateway whose nodes are mostly 210 ms away bears with a slow
 **The relay read its routes four at a time.** A relay that changes nodes lacks the last block or two of each route, and a hub has about 200. At 210 ms that is 10 s, which is what the second run's slowest calls took.
 
 I allowed 64 such reads at once. That was wrong, and made the third run worse: a node charges 8 MiB for each read to an account of 128 MiB, and refused the relay's stream along with its reads.
-Twelve fit, and should take 3.5 s. No run has shown that, and it may still miss the target. The cure is one request for the tails of all routes, with one charge, and it is not built.
+Twelve fit, and should have taken 3.5 s. They gave way to [one request for the tails of all routes](far-failover.md).
+
+## The fifth run
+
+It had seed 90105, the same kind of hosts, and the relay's three changes from [the entry on failover](far-failover.md). Of the hosts' time 7% was stolen, and 53 and 40% on the worst two. About 80 of its processes were profiled in calm, and all logged at the debug level.
+
+| | `calm` | `cut-off` | `patching` | `silent-host` | `lost-host` |
+|---|---|---|---|---|---|
+| p99.9, s | 3.89 | 4.04 | **5.015** | 3.93 | 3.89 |
+| CPU a call, ms | **2.92** | 2.12 | 3.02 | 2.58 | 2.59 |
+
+It broke no promise. It refused 103 calls, or 0.002%, all to one worker at the cut-off. The slowest patched validator voted after 9.8 s.
+
+`experiments/members/late` reads the kept record, and says at which hop the slow calls waited. While patching, 741 calls took over 5 s, where 720 may. Only 132 came from `hub-7`, and the slowest of those took 6.4 s.
+Another 561 were to or from `hub-5`, **both of whose gateways the seed had restarted at the same moment.** They were down for 2.3 s, and a call to the hub's workers then waited 3.9 s for its verdict and not 0.9.
+
+In every window nearly all of the slowest calls are workers'. Such a call waits for four blocks, which is up to 3.5 s before any distance. The slowest in calm touch a ledger whose validators stand on two continents, and which takes 0.4 s to attest a block.
+So the target leaves room for one lost block, and for no more.
 
 ## Patch day on one machine
 

@@ -128,3 +128,8 @@ These are single runs of the `-comet` scenarios on 32 cores of an AMD EPYC that 
 - **The two partitions ran at the same time,** so they cannot be compared with the 38 s that `31ec329` took alone. With contracts all was prompt until the heal, and then p99 from slot to attestation was 3.7 s.
   289,044 calls expired, against 334,280 with workers, where 3,019 stalled too. Each needs a run alone.
 - Two earlier tries of the partition with workers, on a shared machine, got about 8 cores and fell behind before any fault. They were stopped.
+
+## Slow ledgers
+
+A node's patience for a receipt was capped at 8 s, and went by the interval of the genesis. So a ledger with blocks of over 3 s, or one slowed by `admin pace`, summoned relays for sound calls.
+The cap is now twice the first wait if that is more. A fast ledger still summons relays for a very slow peer, within its ration. Waiting for as long as any peer has ever taken would let a faulty relay teach it to wait.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -172,7 +173,7 @@ func (f *follower) approve(records ...*member.Record) {
 	for _, record := range records {
 		if held := f.approved[record.Name]; held == nil || !errors.Is(record.Follows(held), member.ErrOld) {
 			f.approved[record.Name], changed[record.Name], f.kept = record, record, false
-			f.approvedIDs[record.Name] = record.ID()
+			f.approvedIDs[strings.Clone(record.Name)] = record.ID() // The name shares the whole record's memory.
 			clear(f.digests)
 			if held == nil && record.Number == 0 && slices.Contains(written(), f.approvedIDs[record.Name]) {
 				delete(f.approved, record.Name)
