@@ -230,8 +230,9 @@ func (c *chain) next() (unrunnable error) {
 	ledger := c.executor.broker
 	if c.last == nil {
 		// A genesis that the broker refuses must not get as far as being decided.
-		needed, err := c.cfg.Genesis.InForce(), ledger.Genesis(kv.Memory{}, c.cfg.Genesis)
-		c.rules, c.services = needed.Rules, len(c.cfg.Genesis.Services)
+		genesis := c.cfg.wholeGenesis()
+		needed, err := genesis.InForce(), ledger.Genesis(kv.Memory{}, *genesis)
+		c.rules, c.services = needed.Rules, len(genesis.Services)
 		if err == nil && needed.Rules < broker.OldestRules {
 			err = fmt.Errorf("the genesis of %s is under rules %d: %w", c.cfg.Ledger, needed.Rules, broker.ErrMustLift)
 		}

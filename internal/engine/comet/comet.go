@@ -74,10 +74,12 @@ type Node struct {
 type Config struct {
 	Network, Ledger string
 	// Genesis is read only to make block 1, apart from its root, which must never change.
-	Genesis     registry.Genesis
-	GenesisTime time.Time
-	Contracts   map[string]contract.Contract
-	Verifiers   *route.Verifiers
+	// If WholeGenesis is set, Genesis needs only the root. The rest grows with the network, and is then not kept.
+	Genesis      registry.Genesis
+	WholeGenesis func() registry.Genesis
+	GenesisTime  time.Time
+	Contracts    map[string]contract.Contract
+	Verifiers    *route.Verifiers
 	// Interval, BlockSteps and BlockBytes hold until the admin sets a registry.Pace.
 	// Slots come Phase after each multiple of Interval on the Unix clock. If Phase is nil it follows from the ledger's
 	// place among its peers, or under rules 4 is OldPhase.
@@ -194,4 +196,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("node %s of ledger %s: %w", cfg.self().Name, cfg.Ledger, err)
 	}
 	return nil
+}
+
+func (c *Config) wholeGenesis() *registry.Genesis {
+	if c.WholeGenesis == nil {
+		return &c.Genesis
+	}
+	return new(c.WholeGenesis())
 }

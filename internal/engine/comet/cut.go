@@ -74,7 +74,7 @@ func (b *ballot) waitingWork() time.Duration {
 func (b *ballot) cut() *content {
 	now := b.clock.now()
 	if b.height == 1 {
-		genesis := b.cfg.Genesis.Encode()
+		genesis := b.cfg.wholeGenesis().Encode()
 		return &content{b.newDrafting(now).extended([]hash{sha256.Sum256(genesis)}, false), [][]byte{genesis}}
 	}
 	d := b.drafting

@@ -115,7 +115,7 @@ func (b *ballot) objection(c *content, batches []*txn.Tx) error {
 		return fmt.Errorf("its manifest needs rules %d", fieldRules)
 	}
 	if c.height == 1 {
-		if !slices.Equal(c.txs, []hash{sha256.Sum256(b.cfg.Genesis.Encode())}) {
+		if !slices.Equal(c.txs, []hash{sha256.Sum256(b.cfg.wholeGenesis().Encode())}) {
 			return errors.New("its proposer has another genesis: give every node the same network file")
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func runComet(ctx context.Context, p *process, past history.Config) error {
@@ -50,9 +51,11 @@ func cometNodes(place netfile.Process) (nodes []comet.Node) {
 
 // storedConfig is as much as it takes to read a node's files and run its blocks.
 func storedConfig(p *process) comet.Config {
-	l := p.Ledger
+	l, network := p.Ledger, p.Network
+	root := cmp.Or(network.Written().Ledger(l.Name), l).GenesisRoot()
 	return comet.Config{
-		Network: p.Network.Name, Ledger: l.Name, Genesis: p.Network.Genesis(l),
+		Network: network.Name, Ledger: l.Name,
+		Genesis: registry.Genesis{Root: root}, WholeGenesis: func() registry.Genesis { return network.Genesis(l) },
 		GenesisTime: time.UnixMilli(l.GenesisUnixMS), Contracts: p.Contracts, Verifiers: p.Verifiers,
 		Interval: l.Interval(), BlockSteps: l.BlockSteps, BlockBytes: l.BlockBytes(),
 		Watermark: p.Layout.Watermark(p.Name), DataDir: p.Layout.NodeData(p.Name), Disk: cmp.Or(p.Disk, vfs.Default),
