@@ -19,6 +19,9 @@ const (
 	leastVotingBytes, maxVotingBytes = 256 << 10, 64 << 20
 	leastVoteBytes                   = 32 << 10
 	uploadTime                       = time.Second
+	// While a request is on its way, the next gathers ballots for up to gatherFor. A request costs both ends as much as
+	// dozens of votes do.
+	gatherFor = 5 * time.Millisecond
 	// signAfter is how long a run goes unanswered before that is worth a sign of life.
 	signAfter = 50 * time.Millisecond
 )
@@ -74,10 +77,11 @@ func (b *ballotBox) send(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	delivered := make(chan delivery)
+	var next gathering
 	for {
-		ballots := b.ballots
+		ballots, due, overdue := b.ballots, next.due, false
 		if b.flying >= b.window {
-			ballots = nil
+			ballots, due = nil, nil
 		}
 		select {
 		case <-ctx.Done():
@@ -88,28 +92,42 @@ func (b *ballotBox) send(ctx context.Context) error {
 			}
 			b.learn(d)
 		case first := <-ballots:
-			req, size := b.gather(first)
-			b.flying += max(size, leastVoteBytes)
+			next.gather(first, ballots)
+		case <-due:
+			overdue = true
+		}
+		if next.ballots != nil && (b.flying == 0 || overdue || next.size >= ballotBytes) {
+			req, size := &ferryv1.VoteRequest{Ballots: next.ballots}, next.size
+			next, b.flying = gathering{}, b.flying+max(size, leastVoteBytes)
 			sending.Go(func() {
 				select {
 				case delivered <- b.deliver(ctx, req, size):
 				case <-ctx.Done():
 				}
 			})
+		} else if next.ballots != nil && next.due == nil {
+			next.due = time.After(gatherFor)
 		}
 	}
 }
 
-// gather makes a request of a ballot and those that wait behind it.
-func (b *ballotBox) gather(next sizedBallot) (req *ferryv1.VoteRequest, size int) {
-	for req = new(ferryv1.VoteRequest); ; {
-		if req.Ballots, size = append(req.Ballots, next.Ballot), size+next.size; size >= ballotBytes {
-			return req, size
+// A gathering is the ballots of the next request.
+type gathering struct {
+	ballots []*ferryv1.Ballot
+	size    int
+	due     <-chan time.Time
+}
+
+// gather adds a ballot, and those that wait behind it.
+func (g *gathering) gather(next sizedBallot, waiting <-chan sizedBallot) {
+	for {
+		if g.ballots, g.size = append(g.ballots, next.Ballot), g.size+next.size; g.size >= ballotBytes {
+			return
 		}
 		select {
-		case next = <-b.ballots:
+		case next = <-waiting:
 		default:
-			return req, size
+			return
 		}
 	}
 }

@@ -67,6 +67,39 @@ func TestAGatewayThatAnswersOnlyWithTheBlockKeepsNoHandlerIdle(t *testing.T) {
 	}
 }
 
+// A notingGateway lists the requests that come, and answers each after a delay.
+type notingGateway struct {
+	service
+	delay time.Duration
+	came  chan []*ferryv1.Ballot
+}
+
+func (g notingGateway) Vote(ctx context.Context, req *ferryv1.VoteRequest) (*ferryv1.VoteResponse, error) {
+	g.came <- req.Ballots
+	wake.Sleep(ctx, g.delay)
+	return &ferryv1.VoteResponse{}, ctx.Err()
+}
+
+func TestALoneVoteGoesAtOnceAndThoseBehindItGather(t *testing.T) {
+	for _, delay := range []time.Duration{gatherFor / 2, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			g := notingGateway{delay: delay, came: make(chan []*ferryv1.Ballot, 100)}
+			box, began := newBallotBox(g), time.Now()
+			go func() { _ = box.send(t.Context()) }() // It ends with the test.
+			for range 5 {
+				box.cast(t.Context(), nil, 0, []*ferryv1.Vote{{}})
+				synctest.Wait()
+			}
+			if first := <-g.came; len(first) != 1 || time.Since(began) != 0 {
+				t.Errorf("the first request had %d ballots, after %v", len(first), time.Since(began))
+			}
+			if second := <-g.came; len(second) != 4 || time.Since(began) != min(delay, gatherFor) {
+				t.Errorf("the second request had %d ballots, after %v", len(second), time.Since(began))
+			}
+		})
+	}
+}
+
 func TestVotesThatAreNotAnsweredTakeBoundedMemory(t *testing.T) {
 	const size = 128 << 10
 	// The second gateway answers only the first requests, which opens the window as far as it goes.
