@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // patience is how long a request usually waits for one node before it also asks the next.
@@ -70,7 +71,11 @@ func callWithin[Request proto.Message, Response any](ctx context.Context, c *Cli
 			waiting++
 			timer.Reset(patience)
 			go func() {
-				done := c.nodes[index].link.Mux.Await(proto.Size(request))
+				link, size := c.nodes[index].link.Mux, proto.Size(request)
+				if delay := c.stay.Load().uploadDelay(index, size, link.Trip()); delay > 0 {
+					wake.Sleep(ctx, delay)
+				}
+				done := link.Await(size)
 				response, err := method(c.nodes[index].service, ctx, request)
 				done(err == nil)
 				answers <- answer{index, response, err}

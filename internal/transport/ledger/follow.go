@@ -149,7 +149,8 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 		return f.agreed(ctx, everySection)
 	}
 	from := f.leased(ctx).stay
-	arrived := c.pulse.await(f.from, c.costOfMoving(), func() { c.shun(from, from.index+1, "it withholds a block") })
+	arrived := c.pulse.await(f.from, from.graceForBlock(c.costOfMoving()),
+		func() { c.shun(from, from.index+1, "it withholds a block") })
 	response, err := f.fromNodeInUse(ctx, everySection)
 	arrived()
 	if err != nil && !Refusal(err) {

@@ -16,8 +16,6 @@ import (
 const (
 	// lagTolerance is how long the node in use may lack a block that others have published.
 	lagTolerance = 75 * time.Millisecond
-	// A connection that has carried no blocks needs about coldTrips round trips until it keeps up.
-	coldTrips = 6
 )
 
 // Highest returns the greatest height that any node reports in time, or zero if none does.
@@ -59,22 +57,6 @@ func (t *tolerance) exceeded(waited time.Duration) {
 	}
 	t.left = time.Now()
 }
-
-// costOfMoving is added to each tolerance for a node that is late. A far client would otherwise go from one cold
-// connection to the next. It goes by most nodes, so no liar can lengthen it. See journal/many-members.md.
-func (c *Client) costOfMoving() time.Duration {
-	trips := make([]time.Duration, len(c.nodes))
-	for i, n := range c.nodes {
-		trips[i] = n.link.Mux.Trip()
-	}
-	if usual := slices.Sorted(slices.Values(trips))[(len(trips)-1)/2]; usual > nearby {
-		return coldTrips * usual
-	}
-	return 0
-}
-
-// hasSettled reports whether the node in use has had time to warm up, and then to make good what that has cost.
-func (c *Client) hasSettled() bool { return time.Since(c.stay.Load().began) >= 2*c.costOfMoving() }
 
 // published says that a node has a block.
 type published struct {
