@@ -17,18 +17,29 @@ Only the first and the last were built. A read waits a sixteenth of a round trip
 The node leaves out a route that would have to rest behind other relays. Whatever does not come is read alone as before, and that also serves for a node of the fourth release, at one round trip more.
 The request carries no announcements of keys, since 200 of them would take several round trips on a cold connection.
 
-`experiments/members/outpost.py` has one such hub with 100 routes. These are one run of each with one seed, on a busy machine. The load rose from about 45 to 150 during the second row's run, so part of the difference is the machine's.
+`experiments/members/outpost.py` has one such hub with 100 routes. A first pair of runs gave 8.3 s for the slowest call with twelve reads, and 4.4 s with one request. I believed that, and it was wrong: in the second run the relay had never changed nodes.
+With the fault moved later, a run with one request had 8.7 s, for the reason below. So this change's own gain was never timed. On 75 hosts the hub's slowest call took 6.4 s with it, and 10 s with four reads at once.
 
-| While patching | Slowest call | Calls over 3.2 s, of 42,486 |
-|---|---|---|
-| One request | 4.4 s | 1,507 |
-| Twelve reads at once | 8.3 s | 10,241 |
+## The gateway still went round its nodes
 
-The two runs also restarted different nodes, and in the first the relays had not yet come to the near one. So this pair says little. The evidence is the run on 75 hosts, where the hub's slowest call took 6.4 s, and 132 of its calls took over 5 s.
+After its move the gateway left three nodes in a row, each after 1.5 s, as withholding a block. Its request for blocks waited behind a megabyte of batches, so the two directions of each cold connection warmed up one after the other. Six round trips had been allowed for both.
+
+Now a large request to a new far node waits a sixteenth of a round trip, which lets the streams reopen first. The node also has twelve round trips for its first blocks. A liar 210 ms away can therefore withhold them for 1.3 s longer than before. The two parts were not run apart.
+
+These are `outpost.py` with six members and seven relays. Both builds ran at once on a busy machine. *Left* counts the nodes that the gateway left as withholding, in the whole run.
+
+| Seed | Load average | Left, before | After | Slowest call while patching, before | After | Calls over 5 s, before | After |
+|---|---|---|---|---|---|---|---|
+| 81 | 480 | 3 | 0 | 12.9 s | 11.9 s | 28,564 | 20,146 |
+| 82 | 200 | 4 | 0 | 3.9 s | 4.1 s | 0 | 0 |
+| 84 | 80 | 4 | 0 | 10.5 s | 6.0 s | 13,789 | 2,832 |
+| 85 | 50 | 3 | 0 | 8.7 s | 4.5 s | 12,600 | 0 |
+
+Only with seed 85 did both runs restart the same node, the near one. With seed 82 the earlier build had 9,726 calls over 5 s before the fault, and with 84 the later had 1,783. Seed 83 was cut short.
 
 ## Other round trips
 
-The logs of those runs showed the rest. Their gains are counted in round trips, and none was timed alone.
+The logs showed the rest. Their gains are counted in round trips, and none was timed alone.
 
 | Cost | Cure | Gain at 210 ms |
 |---|---|---|

@@ -65,7 +65,7 @@ Twelve fit, and should have taken 3.5 s. They gave way to [one request for the t
 
 ## The fifth run
 
-It had seed 90105, the same kind of hosts, and the relay's three changes from [the entry on failover](far-failover.md). Of the hosts' time 7% was stolen, and 53 and 40% on the worst two. About 80 of its processes were profiled in calm, and all logged at the debug level.
+It had seed 90105, the same kind of hosts, and three changes from [the entry on failover](far-failover.md): the tails, the handshake and the greeting. Of the hosts' time 7% was stolen, and 53 and 40% on the worst two. About 80 of its processes were profiled in calm, and all logged at the debug level.
 
 | | `calm` | `cut-off` | `patching` | `silent-host` | `lost-host` |
 |---|---|---|---|---|---|
@@ -112,6 +112,18 @@ The bench's own look at each restarted node's metrics took another 3%.
 
 Over half of a relay's CPU among 1,000 is dialling members that are down, which a real network would not have. The memory is [each node's copies of the records](quiet-memory.md#among-many-members), and is as it was.
 The 7 to 14 s that `member join` once took did not come back.
+
+Two of those copies have since gone. These are single runs on a busy machine, in which the 60 took 155 or 156 MB each time.
+
+| Among 1,000 | Private memory | Its ratio | The ratio of CPU | `doctor`, s |
+|---|---|---|---|---|
+| Before | 262 MB | **1.69** | 0.95 | 2.7 to **3.6** |
+| A node makes its genesis only for block 1, and `doctor` reads each registry once | 246 MB | **1.59** | 1.18 | **3.1 to 4.2**, at a load of 500 |
+| No process keeps the records that its network file stands for | 236 MB | **1.51** | 1.19 | 1.5 to **3.3** |
+
+The last change first gained nothing, because a record's name shares its bytes, and the names were kept. The ratio of CPU swings by more than its margin, so these runs do not show that it meets the target.
+A node still has 15 MB more: 5 are the store's copy of a young ledger's first block, 4 the registry, and the rest the network file and its indexes.
+`doctor` reads eleven own ledgers here, and waits until each call that was under way has moved.
 
 ## Thirty relays die, and thirty hang
 
