@@ -241,7 +241,7 @@ func TestASkipOfAnotherCallIsNotReportedAsDone(t *testing.T) {
 	o.Eventually("doctor", "Execute port/echo customs/desk 2`")
 	report, _, _ := o.Try("doctor")
 	command := printedOrder.FindStringSubmatch(report)[1]
-	o.Expect(strings.Replace(command, "desk 2", "desk 20 --wait 1s", 1), 1, "not skipped yet")
+	o.RunsOut(strings.Replace(command, "desk 2", "desk 20 --wait 1s", 1), "not skipped yet")
 	for range 2 {
 		o.Expect(command, 0, "skipped", "in block")
 	}

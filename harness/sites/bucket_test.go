@@ -180,8 +180,13 @@ func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
 	}
 	w.Decode(w.OK("call", "port/echo", "bank/echo", "--key", "last", "--json"), &call)
 	w.Until("node0 has the last outcome", func() bool { return call.Settled > 0 && w.height() >= call.Settled })
+	// An acknowledgement may yet make another block, which bank must not see unless the archive has it.
+	w.Stop("relay-0", "relay-1")
 	w.Until("the archive has the last block", func() bool {
-		last := w.height()
+		var last uint64
+		for _, node := range w.Network.Ledger("port").Nodes {
+			last = max(last, uint64(w.Metric(node.Name, "ferry_ledger_height")))
+		}
 		copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
 		return strings.Contains(copies[len(copies)-1], "0"+strconv.FormatUint(last, 10)+".")
 	})

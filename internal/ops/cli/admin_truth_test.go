@@ -17,7 +17,7 @@ func TestDoctorNamesAMemberThatHasBegunToRetire(t *testing.T) {
 	port, bank := twoMembers(t)
 	bank.Stop("bank.node0")
 	port.Expect("call port/echo bank/echo --detach", 0)
-	port.Expect("member retire port --wait 3s", 1)
+	port.RunsOut("member retire port --wait 3s", "--without")
 	port.Eventually("call port/echo bank/echo --detach", "port is retiring")
 	bank.Start()
 	for _, o := range []*testnet.Operator{port, bank} {

@@ -133,7 +133,7 @@ func TestSuspendListAndRetire(t *testing.T) {
 	port.Expect("call port/echo bank/echo --key lost --lane 3 --detach", 0)
 	port.Expect("admin peer calls port bank", 0, "port/echo bank/echo 3 1", `"lost"`, "Listed 1 call, of 1 unsettled")
 	port.Expect("admin peer calls port nobody", 1, "no peer")
-	port.Expect("member retire port --wait 2s", 1, "bank", "--without")
+	port.RunsOut("member retire port --wait 2s", "bank", "--without")
 	port.Expect("call port/echo bank/echo", 1, "port is retiring")
 
 	bank.Start()

@@ -136,8 +136,23 @@ func (o *Operator) Expect(line string, wantCode int, want ...string) {
 // Eventually runs a command line until it prints what is wanted.
 func (o *Operator) Eventually(line string, want ...string) {
 	o.Helper()
+	o.repeat(line, want, func(int) bool { return true })
+}
+
+// RunsOut is Eventually for a command whose short --wait must run out each time. On a busy machine it may do so before
+// the step that is meant to hold it up.
+func (o *Operator) RunsOut(line string, want ...string) {
+	o.Helper()
+	o.repeat(line, want, func(code int) bool { return code == 1 })
+}
+
+func (o *Operator) repeat(line string, want []string, mayExit func(code int) bool) {
+	o.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-		stdout, stderr, _ := o.Try(strings.Fields(line)...)
+		stdout, stderr, code := o.Try(strings.Fields(line)...)
+		if !mayExit(code) || strings.Contains(stdout+stderr, "\x1b") {
+			o.Fatalf("ferry %s: a wrong exit code, %d, or escape codes:\n%s%s", line, code, stdout, stderr)
+		}
 		if containsAll(stdout+stderr, want) {
 			return
 		}

@@ -17,9 +17,15 @@ func (n *Net) Telemetry(process, path string) []byte {
 	return page
 }
 
-// Metric returns the value of one of a process's metrics, whose name is a regular expression.
+// Metric returns the value of one of a process's metrics, whose name is a regular expression. It waits for the
+// metric, since a process that is ready may not report them all yet.
 func (n *Net) Metric(process, name string) float64 {
-	line := regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindSubmatch(n.Telemetry(process, "/metrics"))
+	n.Helper()
+	var line [][]byte
+	n.Until(process+" reports "+name, func() bool {
+		line = regexp.MustCompile(`(?m)^` + name + ` (.+)$`).FindSubmatch(n.Telemetry(process, "/metrics"))
+		return line != nil
+	})
 	value, err := strconv.ParseFloat(string(line[1]), 64)
 	n.Must(err)
 	return value
