@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/adapter/adaptertest"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
 )
 
@@ -120,6 +121,7 @@ func configure(t testing.TB, spec chain.Spec, validators, count int) (configs []
 	plan := netfile.Plan{Name: "spare", Ledgers: []netfile.LedgerPlan{spare}}
 	network, err := netfile.Generate(netfile.In(t.TempDir()), plan)
 	must(t, err)
+	testnet.KeepPorts(t, network)
 	nodes, keys := make([]chain.Node, count), make([]ed25519.PublicKey, count)
 	for i := range nodes {
 		key, ports := identity.NewKey(), network.Ledgers[0].Gateways[3*i:]

@@ -43,6 +43,7 @@ func (p *party) newMachine(process string) *testnet.Operator {
 // deploy moves each process's key to a machine of its own, with the network file, and starts it there.
 func (p *party) deploy() {
 	network := p.Network()
+	testnet.KeepPorts(p.TB, network.Part(p.name))
 	for _, process := range network.Part(p.name).Processes() {
 		machine := p.newMachine(process.Name)
 		p.Must(network.Written().Write(machine.Layout.File))
@@ -125,6 +126,7 @@ func spareAddresses(t *testing.T) (address, consensus string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	testnet.KeepPorts(t, network)
 	return network.Ledgers[0].Nodes[0].Address, network.Ledgers[0].Nodes[0].ConsensusAddress
 }
 

@@ -148,6 +148,7 @@ func foundOn(t *testing.T, released string, edit func(file string) string) *upgr
 	n.Must(err)
 	n.Must(os.WriteFile(n.Layout.File, []byte(edit(string(file))), 0o600))
 
+	testnet.KeepPorts(t, n.Network())
 	specs := launch.Specs(n.Layout, n.Network().Processes())
 	for i := range specs {
 		specs[i].Binary = released

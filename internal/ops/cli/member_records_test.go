@@ -52,6 +52,7 @@ func rollOf(o *testnet.Operator) string {
 func spareAddress(o *testnet.Operator) string {
 	spare := testnet.New(o.TB)
 	spare.OK("init", "--ledgers", "spare")
+	testnet.KeepPorts(o.TB, spare.Network())
 	return spare.Network().Ledgers[0].Nodes[0].Address
 }
 

@@ -214,6 +214,9 @@ func KeepPorts(t testing.TB, network *netfile.Network) {
 	for _, l := range network.Ledgers {
 		for _, node := range l.Nodes {
 			ports.Keep(t, node.ConsensusAddress)
+			for _, setting := range node.Chain {
+				ports.Keep(t, setting) // An attached chain's own addresses are among these.
+			}
 		}
 	}
 }
