@@ -163,6 +163,8 @@ func (b *Block) waive(w *registry.Waiver) error {
 	case w.Index <= p.done || w.Index > p.received:
 		return fmt.Errorf("outcome %d is not waiting: the pair has applied up to %d and has verdicts up to %d", w.Index,
 			p.done, p.received)
+	case b.isPassedOver(p, w.Index):
+		return fmt.Errorf("outcome %d is not waiting: its call is pending, or has settled", w.Index)
 	default:
 		m := b.remark(p, w.Index)
 		m.waived = true

@@ -157,6 +157,13 @@ func (b *Block) cancelPending(p *pair, index uint64) bool {
 	return c.reason == contract.Pending
 }
 
+// isPassedOver reports whether a call's handler is its pair's late twin's to run, or was.
+func (s *state) isPassedOver(p *pair, index uint64) bool {
+	_, pending := s.pendingCall(p, index)
+	_, settled := s.settledLate(p, index)
+	return pending || settled
+}
+
 // waivePending reports whether the call's ending waits for its handler, and if so waives that.
 func (b *Block) waivePending(p *pair, index uint64) bool {
 	c, found := b.pendingCall(p, index)

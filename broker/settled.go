@@ -51,12 +51,20 @@ func (b *Block) logLate(p *pair, index uint64) {
 	b.set(key, codec.AppendUints(page, b.env.Height))
 }
 
-// settledHeight returns the block that settled a call which has no record any more.
-func (s *state) settledHeight(p *pair, index uint64) uint64 {
+// settledLate returns the block that settled a deferred call or a leg. Its pair may have yet to come to it.
+func (s *state) settledLate(p *pair, index uint64) (height uint64, settled bool) {
 	for late := codec.NewReader(s.reader.Get(s.keys.numbered(tagLateSettled, p.id, index/lateCalls))); late.Len() > 0; {
 		if lastByte, height := late.Byte(), late.Uint(); lastByte == byte(index) {
-			return height
+			return height, true
 		}
+	}
+	return 0, false
+}
+
+// settledHeight returns the block that settled a call which has no record any more.
+func (s *state) settledHeight(p *pair, index uint64) uint64 {
+	if height, settled := s.settledLate(p, index); settled {
+		return height
 	}
 	scan := func(page int) (height, last uint64) {
 		if uint64(page) == p.settled.pages {

@@ -74,13 +74,22 @@ func (v *View) LookupIndex(named *ferryv1.Pair, index uint64) (*ferryv1.CallStat
 	return v.callStatus(p, index), nil
 }
 
+// hasOvertaken reports whether a call that is not pending has settled before its pair came to it. A deal may even end
+// before a leg's receipt has come.
+func (v *View) hasOvertaken(p *pair, index uint64, record callRecord) bool {
+	if !record.long || record.leg {
+		return record.leg
+	}
+	_, settled := v.settledLate(p, index)
+	return settled
+}
+
 func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 	if c, found := v.pendingCall(p, index); found {
 		return v.pendingStatus(p, index, &c)
 	}
 	stored := v.storedCall(p, index)
-	// A deal may end before a leg's receipt has come.
-	if stored == nil && index <= p.done || decodeCall(stored).leg {
+	if stored == nil && index <= p.done || v.hasOvertaken(p, index, decodeCall(stored)) {
 		return &ferryv1.CallStatus{
 			Stage: ferryv1.Stage_STAGE_SETTLED, Pair: v.pairName(p), Index: index,
 			SettledHeight: v.settledHeight(p, index),
