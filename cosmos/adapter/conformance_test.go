@@ -17,8 +17,8 @@ import (
 	"tidewater.example/ferry/internal/adapter/adaptertest"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func must(t testing.TB, err error) {
