@@ -20,7 +20,7 @@ type flow struct {
 	period        reading
 	// stay is how long a call may take under the least limit.
 	stay time.Duration
-	// usual is its pace while it had no queue.
+	// usual is its pace while it had no queue, or kept up with a short one.
 	usual throughput
 	// lost is when the stretch last lost calls that then had to be sent again.
 	lost time.Time
@@ -52,6 +52,8 @@ type jam struct {
 	began time.Time
 	// before is the period that ended then.
 	before time.Duration
+	// keptUp is when the queue was last short, and moved when calls last passed.
+	keptUp, moved time.Time
 	throughput
 	// first calls were open when it began, and so many have passed since.
 	first, through int
@@ -60,8 +62,8 @@ type jam struct {
 	lap      lap
 	// spilled counts the period's calls that would have joined the queue, had their shares had room.
 	spilled int
-	// suspected says that the last period looked like an overload.
-	suspected bool
+	// suspects is the calls that were open at moved, if it then looked like an overload.
+	suspects int
 	// limit is zero until the flow is overloaded. So many open calls are earlier, and their queue says nothing of it.
 	limit, earlier int
 	// refused is when it last refused a call, and refusedPrompt one that did not lag.
@@ -103,13 +105,17 @@ func (f *flow) read(now time.Time, r reading, limits Limits) {
 	case j == nil && r.waiting <= f.usual.passing(shortWait):
 		f.usual.add(r.passed, min(span, f.stay), kept)
 	case j == nil:
-		f.jam = &jam{began: now, before: span, first: f.open, shortest: f.open, lap: lap{open: f.open}}
-		f.jam.suspected = f.isSurge(now, limits)
+		f.jam = &jam{
+			began: now, keptUp: now, moved: now, before: span, first: f.open, shortest: f.open, lap: lap{open: f.open},
+		}
+		if f.isSurge(now, limits) {
+			f.jam.suspects = f.open
+		}
 	default:
 		j.add(r.passed, span, kept)
 		j.fade(kept)
 		j.through += r.passed
-		f.judge(now, r, span, limits)
+		f.judge(now, r, limits)
 	}
 	// The next block of a stretch that is short of CPU is far off, and a flood would by then have outwaited its apps.
 	if j := f.jam; j != nil && j.limit == 0 && r.utmost.passed > 0 && f.isSurge(now, limits) &&
@@ -124,7 +130,7 @@ func (f *flow) isSurge(now time.Time, limits Limits) bool {
 	return f.open > f.usual.passing(f.jam.before+now.Sub(f.jam.began)+limits.longWait())
 }
 
-func (f *flow) judge(now time.Time, r reading, span time.Duration, limits Limits) {
+func (f *flow) judge(now time.Time, r reading, limits Limits) {
 	j := f.jam
 	gone, least := r.waiting <= j.passing(shortWait), max(leastLimit, j.passing(f.stay))
 	j.earlier = min(max(0, j.earlier-r.passed), f.open)
@@ -143,7 +149,7 @@ func (f *flow) judge(now time.Time, r reading, span time.Duration, limits Limits
 	case j.limit > 0:
 		short := j.passing(limits.tolerated()) - r.waiting
 		j.limit = max(least, min(j.limit, f.open+r.passed)+j.step(short, least))
-	case f.isOverloaded(now, r, span, limits):
+	case f.isOverloaded(now, r, limits):
 		// The calls that are on their way came at the flood's rate. As many must stay so at the stretch's own.
 		onTheirWay := (f.open + r.passed - r.waiting) * j.through / max(1, j.through, j.through+f.open-j.first)
 		j.impose(max(onTheirWay+j.passing(limits.tolerated()), least), f.open)
@@ -159,18 +165,35 @@ func (j *jam) step(correction, least int) int {
 	return correction * 2 * least / max(j.limit, 2*least) / correctionParts
 }
 
-func (f *flow) isOverloaded(now time.Time, r reading, span time.Duration, limits Limits) bool {
+func (f *flow) isOverloaded(now time.Time, r reading, limits Limits) bool {
 	j, long := f.jam, limits.longWait()
+	if r.passed == 0 {
+		// The route's other calls bring readings even of an outage. What that leaves is no growth, but a thin flow
+		// has such periods at any time.
+		if j.moved.Sub(j.keptUp) < long && f.usual.passing(long) > leastLimit {
+			j.shortest, j.lap = f.open, lap{open: f.open}
+		}
+		return false
+	}
+	if r.waiting <= j.passing(limits.tolerated()) {
+		if j.keptUp = now; j.passing(long) > f.usual.passing(long) {
+			f.usual = j.throughput
+		}
+	}
 	j.shortest = min(j.shortest, f.open)
 	stays := j.lap.stands(f.open, r.passed) || f.open+j.spilled > j.shortest+j.shortest/growthToLimit
 	j.spilled = 0
 	// A stretch that has only just slowed down may be faltering, and then the pace that it had before is the one that
 	// will pass the queue. One that loses calls is faltering, whatever its pace was.
-	mayFalter := now.Sub(j.began) < long && (r.waiting <= f.usual.passing(long) || now.Sub(f.lost) < long)
-	before := j.suspected
-	j.suspected = stays && !mayFalter && r.waiting > max(leastLimit, j.passing(long))
+	mayFalter := now.Sub(j.keptUp) < long &&
+		(r.waiting <= max(fewCalls, f.usual.passing(long)) || now.Sub(f.lost) < long)
 	// After standing still any flow looks overloaded, so it gets one period to catch up.
-	return j.suspected && (before || span <= limits.lateAfter())
+	hadTime := now.Sub(j.moved) < limits.lateAfter() || j.suspects > 0 && j.suspects-f.open <= r.passed/standingParts
+	j.suspects, j.moved = 0, now
+	if stays && !mayFalter && r.waiting > max(leastLimit, j.passing(long)) {
+		j.suspects = f.open
+	}
+	return j.suspects > 0 && hadTime
 }
 
 // isSilent says that the flow is cut off or stalled, which is no overload.

@@ -73,6 +73,8 @@ const (
 	tellingSteps = 256
 	// leastLimit is small, since a thin route has only a few calls on their way.
 	leastLimit = 8
+	// So few calls tell nothing of a pace. Their queue is long only once it has lasted for a long wait.
+	fewCalls = 64
 	// A service that has lately offered no more than this is quiet, however small an equal part of the limit is.
 	rareCalls = 2
 	// A flow that has had no reading for so many stays has no limit.

@@ -57,7 +57,11 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 		if p.callees == nil {
 			p.callees = map[string]*remoteFlow{}
 		}
-		entryOf(p.callees, q.Callee).hear(q, now, limits)
+		callee := entryOf(p.callees, q.Callee)
+		if callee.heard.IsZero() {
+			callee.usual = p.usual // A callee is named only once it has a queue. Until then its calls were the route's.
+		}
+		callee.hear(q, now, limits)
 		return
 	}
 	p.remoteFlow.hear(q, now, limits)
