@@ -37,6 +37,7 @@ func TestRoomFollowsTheRateOfGarbage(t *testing.T) {
 		{"a large heap", 5, 300, 2000, 400, 400},
 		{"a small heap", 5, 300, 20, 40, 40},
 		{"light work", 120, 2, 100, 39, 41},
+		{"light work on a small heap, half of it payloads", 1, 2, 20, 25, 25},
 		{"quiet with a large heap", 90, 0, 2000, 4, 4},
 	} {
 		var room float64
@@ -46,6 +47,21 @@ func TestRoomFollowsTheRateOfGarbage(t *testing.T) {
 		}
 		if room < step.from || room > step.to {
 			t.Errorf("%s: %.1f MiB", step.name, room)
+		}
+	}
+}
+
+func TestALeanProcessHasRoomOnlyWhileGarbageComesFast(t *testing.T) {
+	const mib = 1 << 20
+	g, h := governor{lean: true, at: time.Now()}, heap{live: 6 * mib, scanned: 2 * mib}
+	for _, step := range []struct{ rate, room float64 }{{1, 3}, {30, 30}, {1000, 128}, {1, 3}} {
+		var room float64
+		for range 100 {
+			h.allocated += step.rate * mib
+			room = g.observe(g.at.Add(time.Second), h) / mib
+		}
+		if room < step.room-1 || room > step.room+1 {
+			t.Errorf("at %v MiB/s it has %.1f MiB", step.rate, room)
 		}
 	}
 }
