@@ -1,4 +1,5 @@
 """A bucket of the run's own for the archive, and the harm that can come to its objects."""
+import os
 import re
 import secrets
 import subprocess
@@ -12,6 +13,7 @@ from machines import LOAD, address, environment
 ADDRESS = f"{address(LOAD)}:9000"
 URL = f"http://{ADDRESS}/bucket"
 environment.update(AWS_ACCESS_KEY_ID="audit", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16), AWS_REGION="us-east-1")
+os.environ.update(environment)  # Commands such as `restore` read the archive too.
 
 servers: list[subprocess.Popen[bytes]] = []
 # versions has what a bucket's versions would: the objects that were lost or damaged, to be put back.
