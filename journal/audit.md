@@ -527,3 +527,67 @@ Each schedule ran once, on a machine that other work kept at a load of 12 to 390
 - **The silence of `--large-blocks`** began 4 s before a power loss. The first block after the start was cut within 4 s, and heard 13 s later. The next was cut 10 s after it.
   That fits one block of up to 200,000 steps of resent calls on a starved node, since two audits then shared about three cores. It was not run on free cores.
 - The script no longer built, since four statements that it patches had moved. It also took the liars' retired keys for strangers', since a rotation now deletes them. Both are fixed, and `--upgrade` starts from `31ec329`.
+
+## What those failures were
+
+### Large blocks
+
+A simulated ledger was silent for 23 s around a power loss, and for 15.5 s in the release before. A node fits its blocks to its speed, but one that has just started knows none.
+So its first block took all that the clients had resent, which was 69,603 calls and 13.5 s in one run. A simulated ledger now starts again with a budget of 10,000 steps, and keeps a budget for eight blocks.
+One block would not do, since the first is often empty.
+
+Both builds ran side by side on the same six cores, which other work also used. The table has the longest silence of `sim-0`, in seconds.
+
+| The machine's load | After the first power loss, before | With the budget | In the whole run, before | With the budget |
+|---|---|---|---|---|
+| 63 to 276 | 11.0 | **23.1** | 14.9 | **23.1** |
+| 58 to 144 | 13.5 | 5.5 | 13.5 | 12.9 |
+| 46 to 126 | 7.7 | 5.1 | **15.4** | 5.5 |
+
+- **The budget is no cure for a starved machine.** The block that ended the silence of 23.1 s saved only 1,538 calls, and single runs of a trivial handler took over a second.
+- **The later silences remain.** Those of 12.9 to 15.4 s include a pause of 3 s. In two of the three, the slow block was one of callbacks, which the budget bounds only by whole deliveries.
+- A CometBFT node has no such budget at its start. No run showed that it needs one.
+
+### The script
+
+- **`--bucket`** listed the bucket, and a node then deleted an outdated recovery file. The script now allows that for recovery files alone. Those files also took the listing past one page, and
+  with a process for each object its faults came up to 38 s late. It now sends its requests together.
+- **`--liars`** gave nodes 2 s to come to the moment of its power cut. Beside a liar, blocks can be further apart. It now also waits for the first node, for as long as a ledger may be silent.
+- **No CometBFT node read its archive any more.** Nodes now keep every block beside a shared directory, which all schedules but one used. Nothing failed, so it went unseen. They now use a bucket with versions.
+- `--upgrade-second` is gone, since this release does not work beside the second.
+
+### A node that loses its records
+
+`TestReplacingMachinesThroughFaults` once took a node's records while the last other node in its file was being replaced. It failed now and then, and [was eased](bugs/tests-that-failed-now-and-then.md).
+
+| Option | Result |
+|---|---|
+| Have the test run `member fetch`, as the manual said. | That is a warning in place of a fix, and covers less than the first test. |
+| Take the ledger's record from a peer. | A thief of the record key could then choose whom the node believes. |
+| Take only addresses from a peer, and believe a quorum that proves its seats there. | **Chosen.** It needs the light client, which the last release lacked. |
+
+A node of the last release may stand for a seat without proof, so a thief's nodes could have posed as such. Nodes that only a peer has named get no such allowance. A simulated ledger has no seats, and still needs `member fetch`.
+The test has its first fault back, and also loses the records once all those nodes are gone. It fails without the change, and passed 30 runs of 30 with it.
+
+## Tests that changed since the fourth release
+
+A model that wrote none of them read every change to a test of `31ec329`, function by function, and the changes to the checkers and judges. About 160 tests had gone or were renamed, most of them with the mechanism that they tested.
+Those were matched to their successors by name, and about a dozen were read. The restorations below were made by that reader.
+
+| Change | Judgement |
+|---|---|
+| The simulation summoned every relay every second or two, for anything that a ledger was owed. | **Eased, and restored.** It now waits as a node does: 8 s for receipts, and a minute for an ack. Seed 703 then showed that a refused delivery could add to a block's timing notes, which is fixed. Seeds 1 to 12,000 pass. It is still a model of the summonses. |
+| A ledger's only witness answered after 50 s, and not an hour. | **Eased, and restored.** |
+| A relay's questions to healthy nodes had lost their bound. | **Eased, and restored.** |
+| A lost part of an archived span no longer had to give an error. | **Eased, and restored.** |
+| The test that a worker's unanswered votes take bounded memory was deleted. | **Restored.** |
+| A standby's takeover from expiring calls had another workload. | **Restored,** beside the new one. |
+| The judge charges a call at most 8 s for the time in which every relay is paused. | Kept. P5 assumes a relay, so the old check failed a right product on a slow machine. The pause now takes about 6 s, and up to 8 s the two checks are the same. Past that, nothing bounds the two rotations in it. |
+| The bench counts a call as on the floor if a block on demand is a quarter of an interval late. | Kept. The floor itself became earlier, by half an interval on average for each block. No latency, excess or verdict depends on it. |
+| A node that alone reaches the archive starts before a third node does. | Kept, but **the promise is narrower,** since a warm start asks nobody. [The manual](../docs/starts.md#what-no-start-can-tell) now says so. |
+| The test of a silent proposer also mutes a second node at first. | Sound. The test is new since the release, and asserts the same. |
+| The checker allows for calls that a gateway passes, and the judge times a worker's stall from its hand-over. | They follow W4 and W6. The judge **no longer bounds the stall of a call that was never handed over,** except by its deadline. |
+| The audit's operator names its own absent members at a cold start. | Sound. It never names an audited ledger, and the limit on a silence is the same. |
+| Two tests of the documents accept a histogram's series, a label that is not the first, and a time after a step of a trace. | Sound. Each still fails on a name that no process gives. |
+| Block time may advance by one interval over a restart while the ledger is ahead. | Follows R24, and it still may not fall. |
+| The Python worker's test of votes on a halted ledger was deleted. | It cannot set up, since a copy now joins its crew in a block. `Vote` no longer waits for its block. |

@@ -8,7 +8,7 @@ from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
 # The release that each schedule of an upgrade begins with.
-RELEASES = {"--upgrade": "31ec329", "--upgrade-second": "7ef977a"}
+RELEASES = {"--upgrade": "31ec329"}
 
 SHIFTER = """package main
 
