@@ -38,7 +38,9 @@ type desk struct {
 	maxRun      uint64
 	inParts     bool
 
+	// runs are in the order of sending, and so are those of each caller.
 	runs         []*handed
+	byCaller     map[caller][]*handed
 	ahead, bytes int
 	ration       ration
 	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.
@@ -111,6 +113,10 @@ func (d *desk) carried(bytes int, began, now time.Time) {
 func (d *desk) hand(h *handed, now time.Time) {
 	h.sent, h.offers, h.pair.current = now, len(h.open), h
 	d.runs, d.bytes = append(d.runs, h), d.bytes+h.bytes
+	if d.byCaller == nil {
+		d.byCaller = map[caller][]*handed{}
+	}
+	d.byCaller[h.pair.from] = append(d.byCaller[h.pair.from], h)
 	d.ration.hand(h)
 	if len(d.runs) == 1 {
 		d.owedSince, d.heardAt = now, now
@@ -131,15 +137,19 @@ func (d *desk) remove(h *handed, now time.Time) {
 	d.ration.release(h, h.offers)
 	at := slices.Index(d.runs, h)
 	d.runs, d.bytes = slices.Delete(d.runs, at, at+1), d.bytes-h.bytes
+	rest := slices.DeleteFunc(d.byCaller[h.pair.from], func(other *handed) bool { return other == h })
+	if d.byCaller[h.pair.from] = rest; len(rest) == 0 {
+		delete(d.byCaller, h.pair.from)
+	}
 	d.beginLast(now)
 }
 
 // find returns the run that a ballot is on, or nil, and the index up to which that is answered.
 func (d *desk) find(ballot *ferryv1.Ballot) (found *handed, index uint64) {
-	from, last := callerOf(ballot.Pair), lastIndex(ballot)
-	for _, h := range d.runs {
+	last := lastIndex(ballot)
+	for _, h := range d.byCaller[callerOf(ballot.Pair)] {
 		switch end := h.open[len(h.open)-1]; {
-		case h.round != ballot.Round || h.pair.from != from:
+		case h.round != ballot.Round:
 		case ballot.Dropped:
 			found, index = h, end // An earlier run of the round may hang.
 		case h.open[0] <= last && last <= end:
