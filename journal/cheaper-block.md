@@ -142,3 +142,5 @@ About 12 are timers that find little to do: five for held deliveries, three for 
 
 All of those together are under a sixth. The rest of a light block is three phases of cold code, and of a route's block three signatures that each validator must check.
 Halving takes fewer blocks or fewer validators for each call, and so a longer wait or a weaker promise.
+
+[A later entry](light-blocks.md) removes most of those timers, and has newer figures.
