@@ -9,6 +9,7 @@ Does p99.9 stay under 5 s in every window, with at most 0.01% of calls lost to r
 
 Each later run asked whether the changes made for the one before held at full size. For the fourth: does `patching` hold when a far relay makes twelve reads at once?
 For the fifth: does it hold when a relay reads all its routes' tails in one request, and at which hop do the slowest calls of each window then wait? One machine can show one far hub, but not 300 restarts across oceans at this load, and the scenario itself fixes the 75 hosts.
+For the sixth: do all five windows hold on the build that is to be released, whose gateways stay with a far node, whose apps find a restarted gateway sooner, and whose blocks and admission have changed?
 
 ## A rehearsal found the bench at fault
 
