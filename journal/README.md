@@ -43,6 +43,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
 - [rations](rations.md): why a worker that is behind gets only a second's work at a time.
+- [faltering-workers](faltering-workers.md): why a worker's short pause was taken for an overload, and the three failures at full size.
 - [approvals](approvals.md): the ledger collects approvals, and a call's token goes where its parent would.
 - [settlements](settlements.md): closing the routes with a ledger that is gone, and what that does to deals.
 
@@ -95,6 +96,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
+- [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
 
@@ -159,6 +161,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [first-release-figures](first-release-figures.md): the first release's figures.
 - [rules-5-figures](rules-5-figures.md): patch day against the last release, with quicker restarts and a costlier calm.
 - [many-members](many-members.md): the runs of 300 members, the hub that caused each miss, and a member's cost among 1,000.
+- [far-failover](far-failover.md): one request for a hub's tails, and the other round trips of a failover across an ocean.
 - [earlier-figures](earlier-figures.md): earlier releases' figures that have not been measured again.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
 - [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.
