@@ -2,8 +2,10 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/internal/storage/store"
@@ -30,10 +32,19 @@ func (n *Node) Differing(ctx context.Context, height uint64) (services []string,
 	}
 	defer s.close()
 	enough := min((len(s.all)+1)/3+1, len(s.all))
+	// Only a node that differs counts as an answer, or quick ones that agree would end the wait for it.
+	var agreeing atomic.Int64
 	answers, err := askAll(ctx, s.all, enough, func(ctx context.Context, peer *link) (map[string]uint32, error) {
 		response, err := peer.Effects(ctx, &catchupv1.EffectsRequest{Height: height})
+		if err == nil && maps.Equal(response.GetChecksums(), own) {
+			agreeing.Add(1)
+			return nil, errors.New("its handlers did the same")
+		}
 		return response.GetChecksums(), err
 	})
+	if len(s.all)-int(agreeing.Load()) < enough {
+		return nil, nil
+	}
 	for _, service := range slices.Sorted(maps.Keys(own)) {
 		differing := 0
 		for _, theirs := range answers {
