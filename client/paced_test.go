@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -187,23 +188,41 @@ func TestAVoteBesideACommitSeesItsStockAsReserved(t *testing.T) {
 func TestACallThatExpiresInABacklogIsNotOfferedW4(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
-	order(n, port, 0, 1)
-	late, err := port.Send(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Timeout: time.Millisecond})
+	// A new stream's pass follows its worker's first vote. A block that comes between the two starts another round.
+	for lane := range uint8(8) {
+		if roundsPastALateCall(t, n, port, lane) == 1 {
+			return
+		}
+	}
+	t.Error("the late call ended its round each time")
+}
+
+// roundsPastALateCall has a new worker serve three calls, of which the second has expired and must not be offered.
+func roundsPastALateCall(t *testing.T, n *testnet.Net, port *client.Client, lane uint8) int {
+	order(n, port, lane, 1)
+	late, err := port.Send(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Lane: lane, Timeout: time.Millisecond})
 	n.Must(err)
-	last := order(n, port, 0, 1)
+	last := order(n, port, lane, 1)
 	// A gateway tells the time by the last block that it has seen.
 	later := n.Metric("bank.node0", "ferry_ledger_height") + 1
 	n.Until("both gateways are past the deadline", func() bool {
 		const seen = "ferry_gateway_height"
 		return min(n.Metric("bank.gateway0", seen), n.Metric("bank.gateway1", seen)) >= later
 	})
-	var offers atomic.Int64
-	serve(t, n, client.Worker{MaxRun: 3, Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-		offers.Add(int64(len(run.Offers)))
+	offered := map[uint64][]uint64{}
+	vote := func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		for _, offer := range run.Offers {
+			if offer.Index == late.Index || slices.Contains(offered[run.Round], offer.Index) {
+				t.Errorf("call %d is offered after %v", offer.Index, offered)
+			}
+			offered[run.Round] = append(offered[run.Round], offer.Index)
+		}
 		return accept(run)
-	}})
-	if !executed(n, port, last) || reasonOf(n, port, late) != ferryv1.Reason_REASON_EXPIRED || offers.Load() != 2 {
-		t.Errorf("two calls that could run took %d offers, and the late one is %v",
-			offers.Load(), reasonOf(n, port, late))
 	}
+	stop := serve(t, n, client.Worker{MaxRun: 3, Vote: vote})
+	if !executed(n, port, last) || reasonOf(n, port, late) != ferryv1.Reason_REASON_EXPIRED {
+		t.Errorf("the last call is %v, and the late one %v", reasonOf(n, port, last), reasonOf(n, port, late))
+	}
+	stop()
+	return len(offered)
 }
