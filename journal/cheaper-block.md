@@ -79,7 +79,7 @@ The bench's workers had been inheriting the slack on all their threads, and no l
 ## Huge pages came too late
 
 They are turned on after [ten seconds of work](quiet-memory.md), and were asked for only above the heap that had grown by then. On `one-pair-replicated` 3% of a validator's memory had them, against the release's 90%.
-Asking for the old heap too gave 19 to 27%, a third fewer faults, and 82 µs against 84 in one run on a starved machine. Collapsing the old pages at once gave 20 to 30%, and no gain that could be seen. Why it stays so low is not known.
+Asking for the old heap too gave 19 to 27%, a third fewer faults, and 82 µs against 84 in one run on a starved machine. Collapsing the old pages at once gave 20 to 30%, and no gain that could be seen. They have [since been deleted](cost-of-a-call.md#the-heap).
 
 ## One pair is still dearer
 
@@ -95,7 +95,7 @@ After the changes to quotes and the monitor, and with the features that had been
 | Allocating | 1.5 |
 
 A block there also takes 27 ms from slot to attestation, against 16. Listing the topics of the block before was about 6 ms of that by the profile, and came after the slot.
-It now comes with the block's first part. That gain was not timed on a quiet machine.
+It now comes with the block's first part. That gain was not timed on a quiet machine. [Later changes](cost-of-a-call.md) won back most of the CPU.
 
 ## What gained nothing
 
