@@ -81,6 +81,24 @@ Another 561 were to or from `hub-5`, **both of whose gateways the seed had resta
 In every window nearly all of the slowest calls are workers'. Such a call waits for four blocks, which is up to 3.5 s before any distance. The slowest in calm touch a ledger whose validators stand on two continents, and which takes 0.4 s to attest a block.
 So the target leaves room for one lost block, and for no more.
 
+## The sixth run
+
+It had seed 90106, and all the changes of that entry. Nothing was profiled. Of the hosts' time 7% was stolen again.
+
+| | `calm` | `cut-off` | `patching` | `silent-host` | `lost-host` |
+|---|---|---|---|---|---|
+| p99.9, s | 3.87 | **7.72** | 4.26 | 3.95 | 3.82 |
+| CPU a call, ms | **2.69** | 2.07 | 2.89 | 2.47 | 2.46 |
+
+It broke no promise, and no call was refused, expired or stalled. The slowest patched validator voted after 7.6 s. While patching, 99 calls took over 5 s, and 39 of them came from `hub-7`.
+
+**The cut-off missed, at another hub.** Of its 7,953 late calls, 95% were to or from `hub-0`, and most were due between seconds 49 and 55. The hot pair then brings that hub another 13 MB/s, and a quarter of the relays hang.
+Three of the hub's seven hosts were idle for only 2 to 8% of seconds 51 to 55, and had 19 to 55% of them stolen. One of the three has the hub's gateway, its first node and its load. The late calls from the hub took 2.6 s from their last block's cut to their app, against 0.1 s.
+The node on the worst host took 7 s over one block, and then had to copy from its siblings.
+
+The fifth run had the same load with other hosts starved, and passed. So the hosts are the likely cause, but the build differed too, and no profile was taken to rule that out.
+Either way a host of four cores that has a hub's node and gateway, beside fifteen other nodes, has too little to spare at the cut-off. The next gain is likely to be in CPU, and not in round trips.
+
 ## Patch day on one machine
 
 One run each, on a 32-core AMD EPYC that ran nothing else. Neither refused a call or had a violation.
