@@ -23,7 +23,11 @@ is in flight, so no call is lost. A lost key, and the key of nodes that leave, a
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		var earlier uint64
 		if err := s.on(args[0], "replace the encryption key", func(client *admin.Admin) (uint64, error) {
-			current, err := client.Latest(ctx)
+			// Latest takes a block, and only a change that needs approvals is ever resumed.
+			current, err := client.Current(ctx)
+			if err == nil && current.Need() > 1 {
+				current, err = client.Latest(ctx)
+			}
 			if err != nil {
 				return 0, err
 			}
