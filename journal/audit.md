@@ -569,6 +569,49 @@ Both builds ran side by side on the same six cores, which other work also used. 
 A node of the last release may stand for a seat without proof, so a thief's nodes could have posed as such. Nodes that only a peer has named get no such allowance. A simulated ledger has no seats, and still needs `member fetch`.
 The test has its first fault back, and also loses the records once all those nodes are gone. It fails without the change, and passed 30 runs of 30 with it.
 
+### Trials on the way
+
+These ran on several builds, before gateways stopped refusing calls to a worker that only falters. Load is the median of the machine's one-minute average, on 32 cores.
+
+| Schedule | Results, in order |
+|---|---|
+| `--large-blocks`, `--upgrade` | Passed. |
+| `--liars` | Passed twice. |
+| `--disks` | Failed on 15 of those refusals. Passed with the bucket. |
+| `--collect` | Failed on 15 of those refusals. |
+| `--bucket` | The script stopped at a long listing. Failed on 18 of those refusals. |
+| `--snapshots` | The script stopped, since it gave `restore` no credentials. Passed, at a load of 450. |
+| `--storm`, at a load of 529 | Failed on silences of up to 68 s. A copy of 38 MB of state took 26 s. |
+| `--bad-disks`, at a load of 543 | Failed on a silence of 18.3 s, and on a node that did not exit while its disk was full. Neither was traced. |
+| `--skip-syncs`, `--skip-block-syncs` | Failed, as they must. |
+
+## The last runs under rules 5
+
+Every schedule ran once on one build, which lacked only the last half hour's changes to the release. Three ran at a time, beside other work. **Eight of thirteen passed.** Each failure then had one more run, which does not undo it.
+
+| Schedule | Load | Calls saved | Longest silence | First run | Second run |
+|---|---|---|---|---|---|
+| The default | 83 | 658,026 | 9.4 s | Passed. | |
+| `--collect` | 228 | 631,509 | 13.4 s | Passed. | |
+| `--disks` | 82 | 348,998 | Under 5 s | Passed. | |
+| `--bad-disks` | 92 | 248,396 | 11.3 s | Passed. | |
+| `--bucket` | 104 | 281,500 | Under 5 s | Passed. | |
+| `--overload` | 78 | 346,435 | Under 5 s | Passed. | |
+| `--uneven` | 80 | 201,744 | 8.2 s | Passed. | |
+| `--upgrade` | 397 | 256,952 | 13.9 s | Passed. | |
+| `--aimed` | 342 | 719,979 | 28.6 s | **Failed** on two silences. | Passed at a load of 63, with 945,659 calls and a silence of 6.0 s. |
+| `--snapshots` | 424 | 185,052 | 44.1 s | **Failed** on three silences. | Passed at 80, with 272,619 calls and 11.2 s. |
+| `--liars` | 263 | 183,869 | 68.5 s | **Failed** on four silences. | Passed at 80, with 269,377 calls and 8.4 s. |
+| `--storm` | 212 | | To the end | **Failed:** `comet-0` halted. | Passed at 83, with 294,598 calls and under 5 s. |
+| `--large-blocks` | 56 | 892,127 | 7.1 s | **Failed:** `admin reencrypt` never finished. | Passed with the fix, at 31, with 1,014,700 calls and 9.4 s. |
+
+- **`--large-blocks` found a regression.** `admin reencrypt` had come to wait for one more block, so that it could resume after a late approval. On blocks of 2 s it took 4.4 to 6.0 s, against 2.4 to 3.9 s at `31ec329`, and the audit
+  gives it 4 s. It now waits so only where approvals are needed, and takes 2.5 to 3.9 s. No test in CI covers this.
+- **`--storm` outran the copies.** It takes a validator's disk about every 10 s. Three validators ended up with block 81, and only the fourth had block 191. They waited for a second node to vouch for that, and their logs asked for `ferry restore`.
+  The judge could not read the ledger, so it reported every call there as lost. Nobody ran the restore before the script deleted the disks, so this run shows neither a loss nor that there was none.
+- **The other silences** fit faults that ran into each other. In `--snapshots`, the step that restores the ledgers lasted until the next fault was due. In `--liars`, an empty validator took 23 s to catch up while its vote was needed,
+  and a power cut followed. In `--aimed`, the power failed every 8 s, and a start and a block took about as long. Only the longest silences were read, and the second runs point to starvation without proving it.
+
 ## Tests that changed since the fourth release
 
 A model that wrote none of them read every change to a test of `31ec329`, function by function, and the changes to the checkers and judges. About 160 tests had gone or were renamed, most of them with the mechanism that they tested.
