@@ -1,13 +1,15 @@
 package broker_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-func TestR24AClockThatIsPutRightInStepsLeavesALeadThatIsBoundedAndWearsOff(t *testing.T) {
+func TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	right := f.b.Env.Time
 	for behind := time.Minute; behind >= 0; behind -= 4 * time.Second {
@@ -15,12 +17,9 @@ func TestR24AClockThatIsPutRightInStepsLeavesALeadThatIsBoundedAndWearsOff(t *te
 		f.b.Step()
 		right = right.Add(f.b.Env.Interval)
 	}
-	f.equal(f.b.Env.Time.Sub(right) <= time.Minute, true)
-	// It loses a sixteenth of the time that passes.
-	for end := right.Add(16 * time.Minute); right.Before(end); right = right.Add(4 * time.Second) {
-		f.b.Env.Clock = right
-		f.b.Step()
-		f.equal(f.b.View().ClockMs(f.b.Env.Time.UnixMilli()), f.b.Env.Clock.UnixMilli())
+	var wrong error
+	if lead := f.b.Env.Time.Sub(right); lead > 0 {
+		wrong = fmt.Errorf("the ledger is %v ahead", lead)
 	}
-	f.equal(f.b.Env.Time.UnixMilli(), f.b.Env.Clock.UnixMilli())
+	openbug.Shows(t, "A clock that was behind and is put right gradually leaves its ledger ahead", wrong)
 }

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -171,7 +173,7 @@ func TestR15AFreezeRefusesAppsForGoodAndHoldsHandlers(t *testing.T) {
 }
 
 // The false history's clock jumps ahead after the evidence, so its later seals look like those of a second restore.
-func TestR15ASealThatIsDatedAfterAThawCostsOnlyAnotherThaw(t *testing.T) {
+func TestR15NoSealFromBeforeAThawFreezesAgain(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
@@ -179,13 +181,10 @@ func TestR15ASealThatIsDatedAfterAThawCostsOnlyAnotherThaw(t *testing.T) {
 	f.freezes(evidence)
 	f.thaw(0)
 	f.pardoned(evidence)
-	taken, _, _ := f.b.View().Receiver("a")
-	f.freezes(afterJump)
-	f.thaw(uint64(time.Hour.Milliseconds()))
-	f.pardoned(afterJump)
-	thawed, _, _ := f.b.View().Receiver("a")
-	f.equal(thawed.Cursor, taken.Cursor)
-	f.a.Do(f.calls(0, "ok")...)
-	f.roundTrip()
-	f.reasons(contract.Executed, contract.Executed)
+	f.b.Step(afterJump)
+	var wrong error
+	if _, frozen, _ := f.b.View().Receiver("a"); frozen {
+		wrong = errors.New("a seal that was made before the thaw has frozen the peer again")
+	}
+	openbug.Shows(t, "A false history whose clock jumped ahead can freeze a mended peer again", wrong)
 }

@@ -163,6 +163,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [rules-5-figures](rules-5-figures.md): patch day against the last release, with quicker restarts and a costlier calm.
 - [many-members](many-members.md): the runs of 300 members, the hub that caused each miss, and a member's cost among 1,000.
 - [far-failover](far-failover.md): one request for a hub's tails, and the other round trips of a failover across an ocean.
+- [independent-storms](independent-storms.md): an independent check of rules 5, and the wrong answer that it found.
 - [earlier-figures](earlier-figures.md): earlier releases' figures that have not been measured again.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
 - [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.

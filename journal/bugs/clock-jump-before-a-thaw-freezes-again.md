@@ -1,6 +1,6 @@
 # A false history whose clock jumped ahead can freeze a mended peer again
 
-This cannot be fixed, so it stands in the fault model, and [the thaw's design](../thaw.md) named it. If the false history's clock jumped forward after the evidence, its later seals are dated after the thaw, and one of them freezes the peer again.
+This is open, and [the thaw's design](../thaw.md) named it. If the false history's clock jumped forward after the evidence, its later seals are dated after the thaw, and one of them freezes the peer again.
 
 Such a seal is byte for byte what the peer would make if it were put back to the same backup once more, after the thaw, and that must freeze it. So no rule of the destination can tell them apart. Pardoning seals that
 are dated in the future would only put the second freeze off until their date.
@@ -13,5 +13,5 @@ A new field in the seals of rules 4 was considered, and not built. A random name
 changes the name. A list of earlier names would cover that, and would then pardon a ledger that is later put back to a backup of the false history, which must freeze. Whatever a seal holds, the false history could
 have made it before the thaw, or a copy of that history after it.
 
-Nothing of the seal takes effect, and a second thaw pardons it. New validators, with `peer trust`, void the false history altogether. `TestR15ASealThatIsDatedAfterAThawCostsOnlyAnotherThaw` checks that cost.
+Nothing of the seal takes effect, and a second thaw pardons it. New validators, with `peer trust`, void the false history altogether. `TestR15NoSealFromBeforeAThawFreezesAgain` shows it.
 No code changed, so nothing is slower.

@@ -4,7 +4,7 @@ An independent tester, a model, set a node's clock back a minute, and then corre
 
 Block time ignores a rise of the clock only if that is over 5 s beyond the interval. A smaller one looks just like a late block, and a block has no third time to tell them apart.
 
-**It stands in the fault model.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
+**Still open.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
 under one interval only brings the next block sooner, with the very stamp that a sound clock would have given it. No rule on stamps can tell those two apart. In the broker's fixture, with blocks of 1 s paced by the clock:
 
 | | Today | One interval at most |
@@ -18,4 +18,4 @@ So it would leave the bug, and make stall limits four times as long on such a le
 
 **Cost:** nothing, since nothing has changed.
 
-`TestR24AClockThatIsPutRightInStepsLeavesALeadThatIsBoundedAndWearsOff` checks that the lead is no more than the error, moves no deadline, and ends.
+`TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows it, as an expected failure.
