@@ -54,3 +54,17 @@ Of the stalled calls, 1,908 were on the ten pairs that were cut off. A call that
 Its queue was first stated after about 7 s, with 30,000 calls open. `onset_test.go` shows this as an expected failure.
 
 On two cores that other programs also used, it executed almost nothing, with or without this change. In one such run a source heard nothing of the hub's queue for 76 s, which no rule can tell from an outage.
+
+## Every trial of the three failures
+
+[Performance](../docs/performance.md#three-failures-at-50000-calls-a-second) has the last trial of each, with seeds 611 to 616. In the partition with workers, the slowest call that the report counts as clear of the fault took 609 s, which is untraced.
+These are the trials of earlier builds:
+
+| Scenario | Trials | Result | The fourth release |
+|---|---|---|---|
+| `relay-loss-comet` | 2 | It catches up in 5.6 s, and in 8.0 s on a disturbed machine. | 6.5 and 9.1 s, both disturbed |
+| `hot-stall-comet` | 1 | The pair catches up in 4.9 s. Mean excess is **51 ms**, most likely because [a light node has one thread](cost-of-a-call.md#why-the-excess-rose). | 4.9 s, and 32 ms |
+| `partition-comet`, and the same with workers, both at once on one machine | 1 | They catch up in **55 and 84 s**, and **refuse 11,507 and 24,898** of 5.9 million calls. With workers, **3,019 stall**. | 38 s with contracts, alone |
+| `partition-comet` with workers, alone | 2 | It catches up in 44 s. It **refused 2,911** calls, all in 24 s in which the machine's host took its cores, and 2,702 stalled. On a machine that was starved throughout, it **refused 1.9 million** and took 143 s. | |
+| `hot-stall-comet`, with a worker for every call | 3 | In one trial the pair caught up in 5.9 s, and a call cost 456 µs. Two on disturbed machines **refused 212,887 and 2.9 million** of 4.3 million calls. | |
+| `relay-loss-comet`, with a worker for every call | 2 | It catches up in 9.1 and 11.8 s, and mean excess is **0.36 and 1.2 s**. | |
