@@ -68,3 +68,8 @@ These are the trials of earlier builds:
 | `partition-comet` with workers, alone | 2 | It catches up in 44 s. It **refused 2,911** calls, all in 24 s in which the machine's host took its cores, and 2,702 stalled. On a machine that was starved throughout, it **refused 1.9 million** and took 143 s. | |
 | `hot-stall-comet`, with a worker for every call | 3 | In one trial the pair caught up in 5.9 s, and a call cost 456 µs. Two on disturbed machines **refused 212,887 and 2.9 million** of 4.3 million calls. | |
 | `relay-loss-comet`, with a worker for every call | 2 | It catches up in 9.1 and 11.8 s, and mean excess is **0.36 and 1.2 s**. | |
+
+## What the change costs a flood
+
+`cpu-flood` ran alone with seeds 701 and 702, in turns with a build from before this change and several others. That build executed 273,700 and 210,790 calls, and this one 228,572 and 238,136.
+Only the first trial's host was undisturbed, so no difference shows. Neither build was back to normal 10 s after the flood: of about 3,500 calls in the next 7 s, the earlier refused 134 and 938, and this one 630 and 1,133.
