@@ -13,7 +13,8 @@ import (
 
 var (
 	// ErrUnknown marks a call that may or may not be saved. Send it again under the same key,
-	// or Withdraw the key. Do not send it under a new one.
+	// or Withdraw the key. Do not send it under a new one. It also marks an invocation or a completion that
+	// may have taken effect, or may yet.
 	ErrUnknown = errors.New("its fate is unknown")
 	// ErrClosed is the error of a client that was closed.
 	ErrClosed = errors.New("client is closed")

@@ -9,19 +9,18 @@ import (
 
 // Invoke runs the Invoke handler of a contract on the client's own ledger, and returns once that has succeeded in a
 // finalized block. It succeeds at most once for a key, so after any error it is safe to repeat under the same one.
-// A refusal does not bar the key: an attempt that a gateway left unanswered may still succeed.
+//
+// Nothing bars the key. So once an attempt has gone unanswered, any error matches ErrUnknown, even a refusal: that
+// attempt may still succeed. A later Invoke's refusal speaks only for its own attempts.
 func (c *Client) Invoke(ctx context.Context, name, key string, payload []byte) (*ferryv1.InvokeResponse, error) {
-	res, err := ask(ctx, c, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload}, service.Invoke)
+	var res *ferryv1.InvokeResponse
+	var attempts doubt
+	err := c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
+		res, err = a.Invoke(ctx, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload})
+		return attempts.note(err)
+	})
 	c.hear(res.GetHeight())
-	return res, err
-}
-
-// Complete ends a call that a worker has deferred. Call it once Commit has seen the pending verdict. The call's
-// second verdict then comes to Commit, and tells whether this, a cancel or the deadline came first.
-func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
-	res, err := ask(ctx, c, req, service.Complete)
-	c.hear(res.GetHeight())
-	return res, err
+	return res, attempts.qualify(err)
 }
 
 // Logs is Outcomes for what a contract's handlers have logged.

@@ -203,9 +203,13 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	}
 	w.handling.Lock()
 	defer w.handling.Unlock()
-	if w.failure != nil || j.ctx.Err() != nil {
+	if w.awaitVoidVote(j); w.failure != nil || j.ctx.Err() != nil {
 		return nil, w.failure
 	}
+	returned := make(chan struct{})
+	w.voting[j.pair] = returned
+	defer close(returned)
+	defer delete(w.voting, j.pair)
 	if j.Restart {
 		w.reserved.release(j.pair)
 	}
@@ -235,6 +239,23 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 		}
 	}
 	return nil, w.failure
+}
+
+// awaitVoidVote returns once no Vote has the job's pair, or the job is void. What a void Vote has reserved can be given
+// back only when it returns, and the next would count on that (W3). The caller holds the lock on handling and a hand,
+// and other pairs have both meanwhile.
+func (w *work) awaitVoidVote(j *job) {
+	for w.voting[j.pair] != nil && j.ctx.Err() == nil {
+		returned := w.voting[j.pair]
+		w.handling.Unlock()
+		<-w.hands
+		select {
+		case <-returned:
+		case <-j.ctx.Done():
+		}
+		w.hands <- struct{}{}
+		w.handling.Lock()
+	}
 }
 
 // settle reports whether votes on so many of the job's offers may still count. If so, the job keeps only the rest.

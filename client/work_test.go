@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
@@ -51,5 +54,48 @@ func TestACopyGivesSignsWhileALargeResponseIsOnItsWayW5(t *testing.T) {
 	w.forget(w.accept(t.Context(), &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{Offers: []*ferryv1.Offer{{}}}}})[0])
 	if after, _ := w.busyWith(); during != coming || after != nil {
 		t.Errorf("the sign is %v, and once the run is answered %v", during, after)
+	}
+}
+
+func TestAPairWaitsUntilItsVoidVoteIsReleasedW3(t *testing.T) {
+	for _, newStream := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			events, slow := make(chan string, 10), make(chan struct{})
+			w := new(Client).newWork(ctx, Worker{
+				Concurrency: 2,
+				Vote: func(_ context.Context, run *ferryv1.Run) ([]Vote, error) {
+					if events <- fmt.Sprint("vote ", run.Round); run.Round == 1 {
+						<-slow
+					}
+					return []Vote{{Release: func() { events <- fmt.Sprint("release ", run.Round) }}}, nil
+				},
+			})
+			w.applied = &ferryv1.Cursor{Height: 1}
+			waiting := make(chan *job)
+			go w.begin(ctx, waiting, newBallotBox(nil))
+			for i, lane := range []uint32{0, 0, 1} {
+				stream, end := context.WithCancel(ctx)
+				defer end()
+				waiting <- w.accept(stream, &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{
+					Pair: &ferryv1.Pair{Lane: lane}, Round: uint64(i + 1), Restart: true,
+					Offers: []*ferryv1.Offer{{Index: 1}},
+				}}})[0]
+				if synctest.Wait(); i == 0 && newStream {
+					end()
+					clear(w.jobs)
+				}
+			}
+			close(slow)
+			synctest.Wait()
+			var got []string
+			for len(events) > 0 {
+				got = append(got, <-events)
+			}
+			if want := []string{"vote 1", "vote 3", "release 1", "vote 2"}; !slices.Equal(got, want) {
+				t.Errorf("with a new stream: %t, the order is %q, want %q", newStream, got, want)
+			}
+		})
 	}
 }

@@ -41,7 +41,7 @@ type Worker struct {
 	// run has as many as its pair answers in about a second, up to 64.
 	MaxRun int
 	// Concurrency is how many runs Vote may have at once, up to 4,096, each of another pair. If it is set, Vote's
-	// context ends when its run has become void. The pair then goes on, and what Vote returns is only released.
+	// context ends when its run has become void. What Vote then returns is only released, and the pair waits for that.
 	//
 	// Over 1, Vote also runs beside Commit and Release, so shared state needs a lock. That is why the default is one
 	// run. Raise it if Vote waits for a database. See journal/paced-workers.md.
@@ -115,6 +115,7 @@ func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 		verdicts: make(chan *ferryv1.VerdictsResponse, maxUncommitted), unreported: wake.NewSignal(),
 		read: worker.Cursor, applied: worker.Cursor, moved: make(chan struct{}), reserved: reservations{},
 		jobs: map[pairName][]*job{}, decided: map[pairName]decision{}, over: map[pairName]uint64{},
+		voting: map[pairName]chan struct{}{},
 	}
 }
 
@@ -133,6 +134,8 @@ type work struct {
 	// handling is held while a Release runs, and with a Concurrency of 1 while Vote or Commit does.
 	handling sync.Mutex
 	reserved reservations
+	// voting has a channel for each pair that is in Vote. It is closed once those votes are kept or released.
+	voting map[pairName]chan struct{}
 	// failure is the first error of a handler, after which neither runs. The decisions of a failed Commit are
 	// neither reserved nor applied, so a later vote would promise their stock again.
 	failure error

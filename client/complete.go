@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// Complete ends a call that a worker has deferred. Call it once Commit has seen the pending verdict. The call's
+// second verdict then comes to Commit, and tells whether this, a cancel or the deadline came first.
+//
+// The answer is not void if an attempt that went unanswered did what was asked. After such an attempt, any error
+// matches ErrUnknown.
+func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
+	var before *ferryv1.InfoResponse
+	var res *ferryv1.CompleteResponse
+	var attempts doubt
+	err := c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
+		if !attempts.unanswered {
+			if before, err = a.Info(ctx, &ferryv1.InfoRequest{}); err != nil {
+				return err
+			}
+		}
+		res, err = a.Complete(ctx, req)
+		return attempts.note(err)
+	})
+	if c.hear(res.GetHeight()); err == nil && res.Void && attempts.unanswered {
+		res, err = c.traceCompletion(ctx, req, before.Height, res)
+	}
+	return res, attempts.qualify(err)
+}
+
+// traceCompletion returns the answer of an attempt that took effect after a block, or void if none did.
+func (c *Client) traceCompletion(
+	ctx context.Context, req *ferryv1.CompleteRequest, after uint64, void *ferryv1.CompleteResponse,
+) (*ferryv1.CompleteResponse, error) {
+	for call, err := range c.ListPending(ctx, req.Pair.GetTo()) {
+		switch {
+		case err != nil:
+			return nil, err
+		case !names(req, call.Pair, call.Index):
+		case legState(call) == ferryv1.LegState_LEG_STATE_UNSPECIFIED:
+			return nil, errors.New("the call was deferred only after the last attempt")
+		case legState(call) == ferryv1.LegState_LEG_STATE_ROLLED_BACK || req.Refuse:
+			return void, nil
+		default:
+			return &ferryv1.CompleteResponse{Height: void.Height}, nil
+		}
+	}
+	end, err := c.endOf(ctx, req, after, c.heard.Load())
+	if err != nil {
+		return nil, err
+	} else if end == nil || !fulfils(end, req) {
+		return void, nil
+	}
+	return &ferryv1.CompleteResponse{Height: end.Height}, nil
+}
+
+// names takes a call to the completion's own service.
+func names(req *ferryv1.CompleteRequest, pair *ferryv1.Pair, index uint64) bool {
+	return index == req.Index && pair.GetFrom() == req.Pair.GetFrom() && pair.GetLane() == req.Pair.GetLane()
+}
+
+// legState is unspecified for a call that is no leg.
+func legState(call *ferryv1.PendingCall) ferryv1.LegState {
+	for _, leg := range call.Deal.GetLegs() {
+		if proto.Equal(leg.Pair, call.Pair) {
+			return leg.State
+		}
+	}
+	return ferryv1.LegState_LEG_STATE_UNSPECIFIED
+}
+
+// endOf returns the second verdict of a completion's call, or nil if it is not between two blocks.
+func (c *Client) endOf(
+	ctx context.Context, req *ferryv1.CompleteRequest, after, through uint64,
+) (end *ferryv1.Decision, err error) {
+	rest := &ferryv1.VerdictsRequest{Service: req.Pair.GetTo(), Cursor: &ferryv1.Cursor{Height: after + 1}}
+	if req.Json != nil {
+		rest.Encoding = ferryv1.Encoding_ENCODING_JSON
+	}
+	errDone := errors.New("done")
+	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
+		return follow(ctx, a, rest, service.Verdicts, func(res *ferryv1.VerdictsResponse) error {
+			for _, d := range res.Decisions {
+				if d.WasPending && names(req, d.Pair, d.Index) {
+					end = d
+				}
+			}
+			if rest.Cursor = res.Cursor; end != nil || res.Cursor.GetHeight() > through {
+				return errDone
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errDone) {
+		return end, nil
+	}
+	return nil, err
+}
+
+// fulfils reports whether a call ended as a completion asked. A leg that commits has no result.
+func fulfils(end *ferryv1.Decision, req *ferryv1.CompleteRequest) bool {
+	sameResult := proto.Equal(end.ResultJson, req.Json) &&
+		slices.Equal(end.Result, slices.Concat(req.Result, []byte(req.Text)))
+	if req.Refuse {
+		return end.Reason == ferryv1.Reason_REASON_REFUSED && sameResult
+	}
+	return end.Verdict == ferryv1.Verdict_VERDICT_EXECUTED && (sameResult || end.DealId != "")
+}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+)
+
+// A doubt follows the attempts at an operation that cannot be withdrawn.
+type doubt struct {
+	// unanswered says that one of them may have taken effect, or may yet.
+	unanswered bool
+}
+
+// note takes the error of an attempt, and returns it.
+func (d *doubt) note(err error) error {
+	if failure := failureOf(err); failure != nil {
+		d.unanswered = d.unanswered || failure.Cause == ferryv1.Cause_CAUSE_UNANSWERED
+	} else if err != nil && !neverConnected(err) {
+		d.unanswered = true
+	}
+	return err
+}
+
+func neverConnected(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return ok && failed.Op == "dial"
+}
+
+// qualify keeps an error from passing for a no while an attempt is unanswered.
+func (d *doubt) qualify(err error) error {
+	if err == nil || !d.unanswered {
+		return err
+	}
+	return fmt.Errorf("an attempt had no answer, so %w: %w", ErrUnknown, err)
+}
