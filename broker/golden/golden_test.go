@@ -71,15 +71,11 @@ func play(t *testing.T, rules uint32, s story) string {
 	second := app
 	second.Version, second.Previous, second.Callback = 2, &app, nil
 	services := map[string]contract.Contract{"app": second, "mute": {}}
-	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, Rules: broker.OldestRules},
-		brokertest.Spec{Name: "b", Services: services, Rules: broker.OldestRules})
+	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, Rules: rules},
+		brokertest.Spec{Name: "b", Services: services, Rules: rules})
 	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New()}
-	// Each story begins with a block in which a ledger under rules 2 plans its upgrade.
-	upgrade := registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: rules}}}
 	for _, l := range ledgers {
-		block := run(l, l.Sign("admin", txn.Op{Kind: txn.Admin, Body: upgrade.Encode()}))
-		l.Age(nil)
-		w.hashResult(l, block)
+		w.step(l)
 	}
 	s.play(w)
 	return fmt.Sprintf("%x", w.digest.Sum(nil)[:16])
