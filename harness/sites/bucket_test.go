@@ -7,8 +7,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,8 +87,14 @@ func (w *world) fill(archive string) {
 	w.Eventually("call port/echo bank/echo --key last", "executed")
 }
 
-func (w *world) each(dir, pattern string, do func(path string) error) error {
-	paths, err := filepath.Glob(filepath.Join(dir, pattern))
+// objects lists those of an archive that match. A file whose name ends in .new is an upload that has not finished.
+func objects(archive, pattern string) []string {
+	paths, _ := filepath.Glob(filepath.Join(archive, pattern))
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".new") })
+}
+
+func (w *world) each(dir, pattern string, do func(path string) error) (err error) {
+	paths := objects(dir, pattern)
 	if len(paths) == 0 {
 		w.Fatalf("nothing in the archive is named %s", pattern)
 	}
@@ -94,6 +102,19 @@ func (w *world) each(dir, pattern string, do func(path string) error) error {
 		err = errors.Join(err, do(path))
 	}
 	return err
+}
+
+// whilePaused keeps port's nodes from renaming or deleting files meanwhile.
+func (w *world) whilePaused(do func()) {
+	w.Helper()
+	nodes := w.Network.Ledger("port").Nodes
+	for _, node := range nodes {
+		w.Pause(w.Process(node.Name))
+	}
+	do()
+	for _, node := range nodes {
+		w.Must(w.Process(node.Name).Signal(syscall.SIGCONT))
+	}
 }
 
 func flipAByte(path string) error {
@@ -125,11 +146,11 @@ func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	w, archive := inDirectory(t, true)
 	w.fill(archive)
 	stale, sound := filepath.Join(t.TempDir(), "stale"), filepath.Join(t.TempDir(), "sound")
-	w.copy(archive, stale)
+	w.whilePaused(func() { w.copy(archive, stale) })
 	w.Eventually("call port/echo bank/echo --key later", "executed")
 	w.destroy(false)
 	// Any record that came with a checkpoint would make up for a damaged span.
-	records, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*0003.*"))
+	records := objects(archive, "port.recovery/*/b*/h*0003.*")
 	for _, path := range records {
 		w.Must(os.Remove(path))
 	}
@@ -156,7 +177,7 @@ func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
 
 	// One validator's copies are all wrong, and the others' make up for them.
 	use(sound)
-	copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
+	copies := objects(archive, "port.recovery/*/b*/h*")
 	w.Must(w.each(archive, "port.recovery/*/b*/h*"+filepath.Ext(copies[0]), flipAByte))
 	w.Expect("restore port", 0, "Restored port")
 	w.Start()
@@ -187,7 +208,7 @@ func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
 		for _, node := range w.Network.Ledger("port").Nodes {
 			last = max(last, uint64(w.Metric(node.Name, "ferry_ledger_height")))
 		}
-		copies, _ := filepath.Glob(filepath.Join(archive, "port.recovery/*/b*/h*"))
+		copies := objects(archive, "port.recovery/*/b*/h*")
 		return strings.Contains(copies[len(copies)-1], "0"+strconv.FormatUint(last, 10)+".")
 	})
 	w.destroy(false)
