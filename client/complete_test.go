@@ -68,8 +68,8 @@ func TestACompletionIsVoidOnlyIfNoneOfItsAttemptsTookEffectL3(t *testing.T) {
 		saved, err := port.Send(n.Ctx, test.call)
 		n.Must(err)
 		n.Until("the call is deferred", func() bool {
-			for call := range bank.ListPending(n.Ctx, "clerk") {
-				if call.GetIndex() == saved.Index {
+			for call, err := range bank.ListPending(n.Ctx, "clerk") {
+				if n.Must(err); call.Index == saved.Index {
 					test.own.Pair, test.own.Index = call.Pair, call.Index
 				}
 			}
