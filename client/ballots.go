@@ -185,13 +185,17 @@ func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal)
 	}
 }
 
-// busyWith returns a ballot with no votes for the oldest job, or for runs that are coming, or nil.
+// busyWith returns a ballot with no votes for the oldest job, or for runs that are coming, or nil. A job that is void
+// would keep a standby from the other pairs. A copy that shares has no standby, and must not seem silent.
 func (w *work) busyWith() (sign *ferryv1.Ballot, since time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, jobs := range w.jobs {
-		if j := jobs[0]; sign == nil || j.came.Before(since) {
-			sign, since = &ferryv1.Ballot{Pair: j.Pair, Round: j.Round}, j.came
+		for _, j := range jobs {
+			void := !j.voted && j.ctx.Err() != nil
+			if (!void || w.Shared) && (sign == nil || j.came.Before(since)) {
+				sign, since = &ferryv1.Ballot{Pair: j.Pair, Round: j.Round}, j.came
+			}
 		}
 	}
 	return cmp.Or(sign, w.coming), since

@@ -99,3 +99,14 @@ func TestAPairWaitsUntilItsVoidVoteIsReleasedW3(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASharedCopyGivesSignsForAVoidRunW2(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		w := new(Client).newWork(t.Context(), Worker{Shared: shared})
+		w.accept(t.Context(), &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{Offers: []*ferryv1.Offer{{Index: 1}}}}})
+		w.noteVerdicts(&ferryv1.VerdictsResponse{Decisions: []*ferryv1.Decision{{Index: 1}}})
+		if sign, _ := w.busyWith(); (sign != nil) != shared {
+			t.Errorf("if it is shared: %t, the sign is %v", shared, sign)
+		}
+	}
+}

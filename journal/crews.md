@@ -49,5 +49,5 @@ An independent tester, a model, found each of these.
 
 - **A copy that gives signs is well.** One whose database hung kept its pairs for good. It now sits out once it has owed a vote for three times as long as votes lately took. That is an estimate, and a wrong one costs a move.
 - **It may come back when it votes.** It came back just in time to void its heir's work, and a call of 18 s stalled. It now waits until its calls are decided.
-- **The copy is what hangs.** One hung call took out every copy in turn. An inherited call now counts against nobody.
+- **The copy is what hangs.** One hung call took out every copy in turn. An inherited call now counts against nobody, and [nor do the runs behind it](dead-copies.md).
 - **Silence begins when a run is sent.** On slow links three copies opened 38 streams and stalled calls, while one alone served all. A large response is now announced, and they opened three.

@@ -10,6 +10,8 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -17,11 +19,13 @@ import (
 // silent. Other gateways do so only when blocks show nothing of it, as when that gateway has failed.
 type crew struct {
 	name uint32
-	// lots has each lot's shift. It is empty until the first read.
-	lots []uint64
+	// lots has each lot's shift, as of the block readAt. It is empty until the first read.
+	lots   []uint64
+	readAt uint64
 	// awaited has the copies that blocks must soon show at work.
 	awaited map[uint32]awaited
 	bench   bench
+	absences
 }
 
 func (c *crew) hasOthers() bool {
@@ -66,15 +70,33 @@ func (s *stream) join(ctx context.Context) error {
 		before = append(before, submit.Entry{Op: s.crewOp(txn.Leave, s.replaces)})
 	}
 	reply := s.await(ctx, append(before, submit.Entry{Op: s.crewOp(txn.Join, s.crew.name)})...)[len(before)]
-	if reply.Failure != nil {
+	if reply.Code == event.Rejected {
+		return cause.Error(s.makeRoom(ctx, reply))
+	} else if reply.Failure != nil {
 		return cause.Error(reply.Failure)
 	}
-	s.height = max(s.height, reply.Height)
+	s.height, s.crew.settled = max(s.height, reply.Height), reply.Height+settlingBlocks
 	return s.wire.Send(&ferryv1.OffersResponse{Round: s.shift.Round(0)})
 }
 
 func (c *crew) isIn(lots []uint64) bool {
 	return slices.ContainsFunc(lots, func(shift uint64) bool { return txn.NameOf(shift) == c.name })
+}
+
+// copiesOf names the copies that have lots.
+func copiesOf(lots []uint64) []uint32 {
+	names := make([]uint32, len(lots))
+	for i, shift := range lots {
+		names[i] = txn.NameOf(shift)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// readLots returns the lots as of a block, or a later one.
+func (s *stream) readLots(ctx context.Context, height uint64) ([]uint64, *ferryv1.Failure) {
+	res, failure := s.gateway.Inbox(ctx, height, &ledgerv1.InboxRequest{Service: s.service})
+	return res.GetCrew(), failure
 }
 
 // checkPlace ends the stream of a copy that has no lot, unless it sits out beside others. Its worker then joins anew.
@@ -90,6 +112,9 @@ func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
 	c, before := s.crew, s.crew.lots
 	if err := s.checkPlace(res.Crew); err != nil {
 		return false, err
+	}
+	if c.readAt = res.Height; len(c.summonses) > 0 {
+		wake.Raise(s.calling)
 	}
 	if slices.Equal(before, res.Crew) {
 		return true, nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -29,17 +28,17 @@ func (s *stream) watch(ctx context.Context) error {
 			return ctx.Err()
 		}
 		for busy := true; busy; {
-			var err error
-			if busy, err = s.look(time.Now()); err != nil {
+			if err := s.endIfSilent(ctx, time.Now()); err != nil {
 				return err
 			}
+			busy = s.look(time.Now())
 			s.tellIfSwamped(w, time.Now())
 			busy = busy && wake.Sleep(ctx, watchEvery)
 		}
 	}
 }
 
-func (s *stream) look(now time.Time) (busy bool, _ error) {
+func (s *stream) look(now time.Time) (busy bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.desk
@@ -52,12 +51,9 @@ func (s *stream) look(now time.Time) (busy bool, _ error) {
 		}
 	}
 	if len(d.runs) == 0 {
-		return false, nil
+		return false
 	}
 	d.ration.review(d.runs, now)
-	if s.crew.hasOthers() && s.isSilent(now) {
-		return false, cause.Error(cause.Unavailable("this copy gave no vote or sign of life, so others have its pairs"))
-	}
 	if s.crew.hasOthers() {
 		s.benchIfHung(now)
 	}
@@ -69,7 +65,7 @@ func (s *stream) look(now time.Time) (busy bool, _ error) {
 		signs, s.signedAt = append(signs, s.sign(d.runs[0].pair)), now
 	}
 	s.post(signs...)
-	return true, nil
+	return true
 }
 
 // speaks reports whether the stream makes operations of its own. That of a standby does not.
@@ -96,14 +92,10 @@ func (s *stream) handOvers(least time.Duration, now time.Time) (signs []txn.Op) 
 
 // leaving returns the operations by which a stream gives up its calls. One that is in hand may be what stopped the
 // worker, so its limit begins now, unless it has begun.
-func (s *stream) leaving(unlessLast bool) []txn.Op {
+func (s *stream) leaving() []txn.Op {
 	ops := s.handOvers(0, time.Now())
 	for i := range ops {
 		ops[i].Timeout = 0
-	}
-	if s.crew != nil {
-		ops = append(ops, s.crewOp(txn.Leave, s.crew.name))
-		ops[len(ops)-1].Accept = unlessLast
 	}
 	return ops
 }
@@ -112,5 +104,9 @@ func (s *stream) leaving(unlessLast bool) []txn.Op {
 func (s *stream) leave() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.post(s.leaving(false)...)
+	ops := s.leaving()
+	if s.crew != nil {
+		ops = append(ops, s.crewOp(txn.Leave, s.crew.name))
+	}
+	s.post(ops...)
 }

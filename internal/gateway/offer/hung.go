@@ -1,9 +1,10 @@
 package offer
 
 import (
-	"slices"
+	"context"
 	"time"
 
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -12,8 +13,8 @@ import (
 // journal/crews.md.
 
 const (
-	// leastSilence is how long a copy that has runs may always go without a vote or a sign of life.
-	leastSilence = 3*txn.SignEvery + 50*time.Millisecond
+	// longestSilence is how long a copy that has runs may go without a vote or a sign of life.
+	longestSilence = 3*txn.SignEvery + 50*time.Millisecond
 	// A copy may owe a vote for gapFactor times the longest gap of the last gapMemory, and at least for leastHang.
 	leastHang = time.Second
 	gapFactor = 3
@@ -28,32 +29,41 @@ type gap struct {
 	at     time.Time
 }
 
-type gapKey struct {
-	service string
-	// orSign says that a sign of life ends the gap too. On a slow link those wait behind large votes.
-	orSign bool
-}
-
 // longestGap returns a service's, with one more taken into account.
-func (o *offering) longestGap(key gapKey, length time.Duration, now time.Time) time.Duration {
+func (o *offering) longestGap(service string, length time.Duration, now time.Time) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.gaps == nil {
-		o.gaps = map[gapKey]gap{}
+		o.gaps = map[string]gap{}
 	}
-	if longest := o.gaps[key]; length > longest.length || length > 0 && now.Sub(longest.at) > gapMemory {
-		o.gaps[key] = gap{length, now}
+	if longest := o.gaps[service]; length > longest.length || length > 0 && now.Sub(longest.at) > gapMemory {
+		o.gaps[service] = gap{length, now}
 	}
-	return o.gaps[key].length
+	return o.gaps[service].length
 }
 
-func (s *stream) isSilent(now time.Time) bool {
-	usual := s.offering.longestGap(gapKey{s.service, true}, 0, now)
-	silent := now.Sub(s.desk.heardAt) > max(leastSilence, usual+txn.SignEvery)
-	if silent {
-		s.logLoss("it is silent")
+// endIfSilent returns an error once it has given a silent copy's pairs to others.
+func (s *stream) endIfSilent(ctx context.Context, now time.Time) error {
+	ops := s.ifSilent(now)
+	if len(ops) == 0 {
+		return nil
 	}
-	return silent
+	if res, failure := s.cast(ctx, ops, func() {}); failure == nil {
+		if lots, _ := s.readLots(ctx, res.Height); s.crew.isIn(lots) {
+			return nil // The others were dead.
+		}
+	}
+	return cause.Error(cause.Unavailable("this copy gave no vote or sign of life, so others have its pairs"))
+}
+
+func (s *stream) ifSilent(now time.Time) []txn.Op {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.crew.hasOthers() || len(s.desk.runs) == 0 || now.Sub(s.desk.heardAt) <= longestSilence {
+		return nil
+	}
+	s.logLoss("it is silent")
+	return s.givingWay(s.desk.runs[0].pair.firstSince)
 }
 
 // A bench is the wait of a copy that was taken out as hung. Its zero value is no wait.
@@ -76,14 +86,14 @@ func (b *bench) decided(o *offered, index uint64, voted bool) {
 	}
 }
 
-// benchIfHung leaves the stream open, since its worker would at once open another. Calls that have already held up
-// another copy say nothing of this one.
+// benchIfHung leaves the stream open, since its worker would at once open another. A call that has already held up
+// another copy says nothing of this one, and nor do the runs behind it. So a slow call moves only once.
 func (s *stream) benchIfHung(now time.Time) {
-	usual := s.offering.longestGap(gapKey{service: s.service}, 0, now)
-	allowed := min(max(gapFactor*usual, leastHang), s.stallLimit)
-	overdue := func(h *handed) bool { return h.open[0] != h.pair.inherited && now.Sub(h.sent) > allowed }
-	if !s.crew.bench.since.IsZero() || now.Sub(s.desk.owedSince) <= allowed ||
-		!slices.ContainsFunc(s.desk.runs, overdue) {
+	allowed := min(max(gapFactor*s.offering.longestGap(s.service, 0, now), leastHang), s.stallLimit)
+	oldest := s.desk.runs[0]
+	overdue := now.Sub(s.desk.owedSince) > allowed && now.Sub(oldest.sent) > allowed
+	excused := oldest.open[0] == oldest.pair.inherited && oldest.open[0] > oldest.pair.decided
+	if !s.crew.bench.since.IsZero() || !overdue || excused || !s.canTellTheDead(now) {
 		return
 	}
 	s.crew.bench = bench{since: now, held: map[*offered]uint64{}}
@@ -93,7 +103,7 @@ func (s *stream) benchIfHung(now time.Time) {
 		}
 	}
 	s.logLoss("it has owed a vote for too long")
-	s.post(s.leaving(true)...)
+	s.post(s.givingWay(max(oldest.pair.firstSince, s.crew.settled))...)
 }
 
 func (s *stream) logLoss(why string) {
@@ -103,6 +113,6 @@ func (s *stream) logLoss(why string) {
 // noteVote takes a vote on a run, which is nil if the desk no longer has it.
 func (s *stream) noteVote(h *handed, now time.Time) {
 	if s.crew.bench.cleared = true; h != nil {
-		s.offering.longestGap(gapKey{service: s.service}, min(now.Sub(s.desk.owedSince), now.Sub(h.sent)), now)
+		s.offering.longestGap(s.service, min(now.Sub(s.desk.owedSince), now.Sub(h.sent)), now)
 	}
 }

@@ -75,6 +75,9 @@ func (o *offered) unanswered() uint64 { return o.sent - o.answered }
 
 func (o *offered) undecided() uint64 { return o.sent - o.decided }
 
+// isOnOffer reports whether the worker has been offered a call that is undecided. It is false for nil.
+func (o *offered) isOnOffer() bool { return o != nil && o.undecided() > 0 }
+
 // unread is the most calls that a read could find.
 func (o *offered) unread() uint64 {
 	if o.stale {

@@ -17,7 +17,7 @@ type offering struct {
 	mu      sync.Mutex
 	streams map[string][]*stream
 	signs   map[string]sign
-	gaps    map[gapKey]gap
+	gaps    map[string]gap
 }
 
 func (o *offering) add(s *stream) (remove func()) {
@@ -53,7 +53,8 @@ func lastIndex(ballot *ferryv1.Ballot) (last uint64) {
 	return last
 }
 
-// receive sees a ballot as it arrives. It reports whether that answers this stream, and is sure to have no effect.
+// receive sees a ballot as it arrives. It reports whether that answers this stream, and is void. A sign of life is void
+// if its pair has no call on offer, since a standby may bid only on the pair that a sign names.
 func (s *stream) receive(ballot *ferryv1.Ballot) (own, void bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -71,11 +72,10 @@ func (s *stream) receive(ballot *ferryv1.Ballot) (own, void bool) {
 		return h != nil, h != nil && last > 0
 	}
 	if s.desk != nil {
-		now := time.Now()
-		if s.crew != nil && len(s.desk.runs) > 0 {
-			s.offering.longestGap(gapKey{s.service, true}, now.Sub(s.desk.heardAt), now)
-		}
-		s.desk.heardAt = now
+		s.desk.heardAt = time.Now()
+	}
+	if len(ballot.Votes) == 0 {
+		return true, !o.isOnOffer()
 	}
 	return true, o != nil && last > 0 && (!s.serves(o) || ballot.Round < s.roundOf(o) || last <= o.decided)
 }
@@ -109,13 +109,20 @@ func (s *stream) answered(ballot *ferryv1.Ballot) {
 }
 
 // post submits operations of the stream's own, and does not wait for them.
-func (s *stream) post(ops ...txn.Op) {
+func (s *stream) post(ops ...txn.Op) { s.postThen(ops, func(uint64) {}) }
+
+// postThen also tells ran of the block that has run the last of them.
+func (s *stream) postThen(ops []txn.Op, ran func(height uint64)) {
 	if len(ops) == 0 {
 		return
 	}
 	go func() {
 		for {
-			_, failure := s.cast(context.WithoutCancel(s.request), ops, func() {})
+			res, failure := s.cast(context.WithoutCancel(s.request), ops, func() {})
+			if failure == nil {
+				ran(res.Height)
+				return
+			}
 			if failure.GetCause() != ferryv1.Cause_CAUSE_GATEWAY_FULL || !wake.Sleep(s.request, s.limits.Interval) {
 				s.lost(failure)
 				return

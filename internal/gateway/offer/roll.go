@@ -28,11 +28,19 @@ type awaited struct {
 	due   time.Time
 }
 
-// callRoll notes which copies a block leaves with waiting pairs.
+// callRoll notes which copies a block leaves with waiting pairs. While one of them is at another gateway, this copy
+// must be heard too, or it would be taken out with that one.
 func (s *stream) callRoll(height uint64, now time.Time) {
 	c, waiting := s.crew, map[uint32]*offered{}
 	for _, o := range s.pairs {
 		waiting[c.holder(o)] = o
+	}
+	if waiting[c.name] == nil && c.isIn(c.lots) {
+		for _, name := range s.elsewhere(c.lots) {
+			if waiting[name] != nil {
+				waiting[c.name] = waiting[name]
+			}
+		}
 	}
 	maps.DeleteFunc(c.awaited, func(name uint32, _ awaited) bool { return waiting[name] == nil })
 	for name, o := range waiting {
@@ -56,12 +64,11 @@ func (s *stream) summons(name uint32) bool {
 // allowed is how long after a block the stream waits for a copy.
 func (s *stream) allowed(name uint32) time.Duration {
 	interval := s.limits.Interval
-	elsewhere := func(shift uint64) bool { return !s.offering.watches(s.service, txn.NameOf(shift)) }
 	switch {
 	case name != s.crew.name:
 		// What the copy sent last may take an interval to its block. A Leave needs a quarter of one to make its own.
 		return max(movedWithin/interval-1, 1)*interval - interval/4
-	case slices.ContainsFunc(s.crew.lots, elsewhere):
+	case len(s.elsewhere(s.crew.lots)) > 0:
 		return answerWithin
 	}
 	// Only a standby could be waiting for this sign.
@@ -77,12 +84,14 @@ func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
 			}
 			continue
 		}
-		op := a.pair.from.op(txn.Sign, s.service, s.roundOf(a.pair))
-		if name != s.crew.name {
-			op = s.crewOp(txn.Leave, name)
-			op.Index = a.after
+		switch {
+		case name != s.crew.name:
+			ops = append(ops, s.summonsOf(name, a.after))
+		case s.serves(a.pair):
+			ops = append(ops, a.pair.from.op(txn.Sign, s.service, s.roundOf(a.pair)))
+		default:
+			ops = append(ops, a.pair.from.op(txn.Sign, s.service, s.shift.Round(0)))
 		}
-		ops = append(ops, op)
 		delete(s.crew.awaited, name)
 	}
 	return ops, next
@@ -92,8 +101,9 @@ func (s *stream) keepRoll(ctx context.Context) error {
 	for {
 		s.mu.Lock()
 		ops, next := s.overdue(time.Now())
+		s.post(s.followUp()...)
 		s.mu.Unlock()
-		s.post(ops...)
+		s.postThen(ops, func(height uint64) { s.noteSummonses(ops, height) })
 		var due <-chan time.Time
 		if !next.IsZero() {
 			due = time.After(time.Until(next))

@@ -102,7 +102,7 @@ func (s *stream) mayBid(height uint64) func(*offered) bool {
 func (s *stream) heard(o *offered, ballot *ferryv1.Ballot) {
 	height := s.feed.Height()
 	if len(ballot.Votes) == 0 {
-		if s.shift.held && ballot.Round == s.shift.Round(o.round) {
+		if s.shift.held && ballot.Round == s.shift.Round(o.round) && o.isOnOffer() {
 			s.offering.noteSign(s.service, o.from, ballot.Round, height)
 		}
 	} else if ballot.Votes[len(ballot.Votes)-1].Index > o.decided {

@@ -257,6 +257,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 			return err
 		}
 		s.callRoll(block.Height, time.Now())
+		s.noteHeight(block.Height, time.Now())
 	}
 	if block.Height%idleBlocks == 0 {
 		before := block.Height - idleBlocks
@@ -275,7 +276,7 @@ func (s *stream) noteOffers(block *ledgerv1.Block) error {
 			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
 			s.review(o)
 		case s.crew != nil:
-			delete(s.crew.awaited, txn.NameOf(offer.Round))
+			s.crew.hear(txn.NameOf(offer.Round), block.Height)
 		}
 		return nil
 	})
@@ -306,7 +307,7 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		}
 		if s.crew != nil {
 			if s.crew.bench.decided(o, verdict.Index, voted); voted {
-				delete(s.crew.awaited, s.crew.holder(o))
+				s.crew.hear(s.crew.holder(o), block.Height)
 			}
 		}
 		if s.desk != nil {

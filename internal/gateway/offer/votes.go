@@ -106,13 +106,14 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 			p.own, hasDesk, hasCrew, void = append(p.own, ownBallot{ballot, s}), s.desk != nil, s.crew != nil, late
 		}
 	}
-	if p.waits = p.waits || !hasDesk; void {
+	if p.waits = p.waits || !hasDesk; void && len(votes) > 0 {
 		// One is enough to show the ledger that the worker's votes come late (W4).
 		shortest := slices.MinFunc(votes, func(a, b txn.Cast) int { return len(a.Result) - len(b.Result) })
 		p.void, votes = p.void+uint32(len(votes)-1), []txn.Cast{shortest}
 	}
 	switch {
-	case len(votes) == 0 && (hasCrew || ballot.Dropped):
+	case len(votes) == 0 && (void || ballot.Dropped):
+	case len(votes) == 0 && hasCrew:
 		// A crew's stream tells the other copies what they need to know.
 	case len(votes) == 0 && srv.hasWorkRules():
 		op.Kind = txn.Sign
