@@ -80,23 +80,26 @@ var refusals = map[event.Code]struct {
 		ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER,
 		"the key's date is over a minute ahead of the ledger's clock",
 	},
-	event.Revoked:     {ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_NEVER, "the token is revoked or expired"},
-	event.Unsupported: {ferryv1.Cause_CAUSE_INVALID, ferryv1.Retry_RETRY_NEVER, "the other ledger lacks a feature"},
+	event.Revoked: {ferryv1.Cause_CAUSE_BAD_TOKEN, ferryv1.Retry_RETRY_NEVER, "the token is revoked or expired"},
+	event.Unsupported: {
+		ferryv1.Cause_CAUSE_BACKPRESSURE, ferryv1.Retry_RETRY_SAME_KEY, "the other ledger has not named the feature",
+	},
 	event.Rejected: {
 		ferryv1.Cause_CAUSE_NOT_PERMITTED, ferryv1.Retry_RETRY_NEVER, "the ledger does not allow it",
 	},
 }
+
+// strangerRetry is the pause for a call to a peer that has named no features. Rules 5 soon stop advising one, though
+// the peer may only be out of reach.
+const strangerRetry = time.Second
 
 // OfRefusal explains a refusal in a block.
 func OfRefusal(result *event.Result) *ferryv1.Failure {
 	meaning := refusals[result.Code]
 	// A contract's error text may be any bytes, and one bad string would spoil a whole response.
 	message := strings.Clone(strings.ToValidUTF8(cmp.Or(result.Detail, meaning.text), "\uFFFD"))
-	if result.RetryAfter > 0 {
-		if result.Code == event.Unsupported {
-			meaning.cause = ferryv1.Cause_CAUSE_BACKPRESSURE
-		}
-		return Retryable(meaning.cause, result.RetryAfter, message)
+	if result.RetryAfter > 0 || result.Code == event.Unsupported {
+		return Retryable(meaning.cause, cmp.Or(result.RetryAfter, strangerRetry), message)
 	}
 	return &ferryv1.Failure{Cause: meaning.cause, Retry: meaning.retry, Message: message}
 }
