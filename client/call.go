@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -102,6 +103,9 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 // its key has no call, the sender's later calls on that pair fail too. They are refused as out of order, which
 // bars no key, so a new Sender can send them again.
 //
+// A deal has its turn on the pair of each leg. On all but the first, it waits until the calls before it are saved, and
+// those after it wait until it is. Deals that follow each other with the same first pair do not wait for each other.
+//
 // A key that has a call already, or that is being sent elsewhere, may be sent at any place, and changes no other
 // call's turn. Before rules 4 only two of a pair's calls are saved in each wait for finality.
 type Sender struct {
@@ -144,6 +148,9 @@ type Pending struct {
 	// The rest is guarded by the pipeline's mutex.
 	chain *chain
 	place int
+	// markers keep a Sender's deal its place on the pairs of its later legs. deal is set in a marker alone.
+	markers []*Pending
+	deal    *Pending
 	// attempts counts those sent. Only the latest one's refusal is acted on.
 	attempts int
 	// open counts the attempts that may still save the call, with one for an earlier process's if the key is the app's.
@@ -220,6 +227,21 @@ func (p *Pending) pair() pairName {
 		return pairName{p.call.From, legs[0].To, legs[0].Lane}
 	}
 	return pairName{p.call.From, p.call.To, p.call.Lane}
+}
+
+// lodging names the call's share of the client's room. A deal may be stuck at any of its ledgers, so together they
+// count as a ledger of their own.
+func (p *Pending) lodging() pairName {
+	if len(p.call.Legs) == 0 {
+		return p.pair()
+	}
+	var ledgers, pairs []string
+	for _, leg := range p.call.Legs {
+		ledgers, pairs = append(ledgers, txn.AddressOf(leg.To).Ledger), append(pairs, fmt.Sprint(leg.To, " ", leg.Lane))
+	}
+	slices.Sort(ledgers)
+	slices.Sort(pairs)
+	return pairName{from: p.call.From, to: fmt.Sprint(ledgers, "/", pairs)}
 }
 
 // size is about what the call takes in a request. It leaves After out, which a Sender sets later.

@@ -30,8 +30,10 @@ type chain struct {
 	failed string
 	// keyWasUsed says that the last call to leave the front found its key used, so that it met no strict after.
 	keyWasUsed bool
-	sender     *Sender
-	pair       pairName
+	// lost says that it is broken by a call whose key has no call, as far as the client knows.
+	lost   bool
+	sender *Sender
+	pair   pairName
 }
 
 func (c *chain) broken() bool { return c.failed != "" }
@@ -41,7 +43,7 @@ func (c *chain) inTurn(i int) bool { return i == 0 && !c.broken() }
 
 // hasSendable reports whether the next call may go out now.
 func (c *chain) hasSendable() bool {
-	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed)
+	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed) && !c.calls[c.next].isHeld()
 }
 
 // link is what names the call at place i, and is met only once that call and all before it are saved.
@@ -57,6 +59,8 @@ func (c *chain) link(i int) string {
 // forgotten that by now.
 func (c *chain) after(i int) string {
 	switch p := c.calls[i]; {
+	case p.followsALoss():
+		return p.markers[0].name
 	case !p.follows:
 		return p.call.After
 	case i == 0:
@@ -68,7 +72,7 @@ func (c *chain) after(i int) string {
 // mayYetFollow reports whether a call that was refused as out of order is worth sending again. Waiting helps only if
 // it is this client that is still saving the call before, or if the call would now name another.
 func (c *chain) mayYetFollow(p *Pending) bool {
-	return p.follows && (p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed)
+	return p.follows && !p.followsALoss() && (p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed)
 }
 
 // goBack makes p the next call to be sent, unless an earlier one is.
@@ -92,9 +96,9 @@ func (c *chain) dropFinished() {
 		case c.broken() && c.keyWasUsed:
 			// The ledger did not look at its After, so its answer says nothing of the call that failed.
 		case p.err != nil:
-			c.failed = c.link(0)
+			c.failed, c.lost = c.link(0), !c.keyWasUsed
 		default:
-			c.failed = ""
+			c.failed, c.lost = "", false
 		}
 		if c.allowed > 0 {
 			c.allowed = min(c.allowed+allowedGrowth-1, roomBytes/callOverheadBytes)

@@ -69,7 +69,7 @@ func (l *pipeline) add(
 	if sender != nil && len(call.Key) > txn.StrictKeyBytes {
 		p.service = l.client.serviceOf(ctx, call.From)
 	}
-	p.share, err = l.room.take(ctx, p.pair(), p.size())
+	p.share, err = l.room.take(ctx, p.lodging(), p.size())
 	if err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
@@ -87,7 +87,7 @@ func (l *pipeline) add(
 	return p, nil
 }
 
-// join puts the call at the end of its chain. The caller holds the mutex.
+// join puts the call at the end of its chain, and a Sender's deal at that of each leg's. The caller holds the mutex.
 func (l *pipeline) join(p *Pending, sender *Sender) {
 	if sender != nil {
 		p.chain = sender.chains[p.pair()]
@@ -103,6 +103,9 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 	p.place = p.chain.gone + len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
 	l.chains[p.chain] = struct{}{}
+	if sender != nil {
+		l.markLegs(p, sender)
+	}
 }
 
 // reject answers a call that cannot be sent. Left unknown, it would be sent again for ever. It takes
@@ -295,7 +298,11 @@ func (l *pipeline) finish(p *Pending, saved Saved, err error) {
 	}
 	c := p.chain
 	c.dropFinished()
+	l.finishMarkers(p)
 	l.enqueue(c)
+	if len(c.calls) > 0 && c.calls[0].deal != nil {
+		l.enqueue(c.calls[0].deal.chain)
+	}
 	if len(c.calls) == 0 {
 		delete(l.chains, c)
 		if c.sender != nil && !c.broken() {
