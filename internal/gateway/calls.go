@@ -23,6 +23,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	}
 	entries := appendSends(nil, grantOf(ctx), call)
 	service, encoding := entries[0].Op.Service, content.EncodingOf(call.Text, call.Json)
+	peer := awaitedFrom(call.To, call.Legs, (*ferryv1.Leg).GetTo)
 	if len(call.Legs) > 0 {
 		first := call.Legs[0]
 		call.To, call.Lane, encoding = first.To, first.Lane, content.EncodingOf(first.Text, first.Json)
@@ -68,7 +69,7 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 			return res, nil
 		}
 	}
-	end, ok := g.beginWait(ctx, txn.AddressOf(call.To).Ledger)
+	end, ok := g.beginWait(ctx, peer)
 	if !ok {
 		return nil, unseen(waitsRetry)
 	}

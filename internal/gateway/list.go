@@ -70,8 +70,11 @@ func (g *gateway) ListCalls(ctx context.Context, req *ferryv1.ListCallsRequest) 
 	}
 	p.res = &ferryv1.ListCallsResponse{Height: height, TimeUnixMs: timeMs}
 	wanted := &ledgerv1.FindRequest{
-		Incoming: req.Incoming, Services: []string{p.service}, Peer: p.peer,
+		Incoming: req.Incoming, Services: []string{p.service},
 		RolledBack: req.Verdict == ferryv1.Verdict_VERDICT_ROLLED_BACK, SinceUnixMs: req.SinceUnixMs,
+	}
+	if req.Incoming {
+		wanted.Peer = p.peer // On a source, the index knows only the peer of a deal's first leg.
 	}
 	add := func(block *ledgerv1.Block) error {
 		if p.deadline.IsZero() {
@@ -192,26 +195,37 @@ func (p *page) endedIn(block *ledgerv1.Block) iter.Seq2[event.Outcome, error] {
 	}
 }
 
+// placeOf is that of a deal's leg at the wanted peer, if it has one, and else the call's own.
+func (p *page) placeOf(ended *event.Outcome) event.Place {
+	if ended.Deal != nil {
+		if leg := ended.Deal.Find(p.peer); leg >= 0 {
+			return ended.Deal.Place(leg)
+		}
+	}
+	return ended.Place
+}
+
 // pick returns nil for a call that the request does not ask for.
 func (p *page) pick(ended *event.Outcome) *ferryv1.EndedCall {
-	own, other := ended.Pair.From, ended.Pair.To
+	place := p.placeOf(ended)
+	own, other := place.Pair.From, place.Pair.To
 	if p.req.Incoming {
 		own, other = other, own
 	}
 	verdict, reason := verdictOf(ended.Reason)
-	if own != p.service || cmp.Or(p.peer, ended.Peer) != ended.Peer || cmp.Or(p.peerService, other) != other ||
+	if own != p.service || cmp.Or(p.peer, place.Peer) != place.Peer || cmp.Or(p.peerService, other) != other ||
 		cmp.Or(p.req.Verdict, verdict) != verdict ||
 		verdict == ferryv1.Verdict_VERDICT_PENDING && p.req.Verdict != verdict {
 		return nil
 	}
-	pair := &ferryv1.Pair{From: p.name + "/" + own, To: ended.Peer + "/" + other, Lane: uint32(ended.Pair.Lane)}
+	pair := &ferryv1.Pair{From: p.name + "/" + own, To: place.Peer + "/" + other, Lane: uint32(place.Pair.Lane)}
 	if p.req.Incoming {
 		pair.From, pair.To = pair.To, pair.From
 	}
 	// The key shares the block's memory, which a page must not keep.
 	return &ferryv1.EndedCall{
-		Pair: pair, Index: ended.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
+		Pair: pair, Index: place.Index, Verdict: verdict, Reason: reason, Key: strings.Clone(ended.Key),
 		Waived: ended.Waived, Agreed: ended.Agreed,
-		Parent: event.ParentOf(p.name, ended.Parent), Token: ended.Token,
+		Parent: event.ParentOf(p.name, ended.Parent), Token: ended.Token, Deal: ended.Deal.Status(),
 	}
 }

@@ -76,11 +76,11 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
 		}
 		if unsettled(res.Call) {
-			peer := txn.AddressOf(res.Call.Pair.GetTo()).Ledger
-			end, ok := g.beginWait(ctx, peer)
+			end, ok := g.beginWait(ctx, awaitedFrom(res.Call.Pair.GetTo(), res.Call.Deal.GetLegs(),
+				func(leg *ferryv1.LegStatus) string { return leg.Pair.GetTo() }))
 			if !ok {
 				return nil, cause.Error(cause.Retryable(ferryv1.Cause_CAUSE_GATEWAY_FULL, waitsRetry,
-					"too many of the token's requests wait for outcomes from "+peer+"; follow Outcomes instead"))
+					"too many of the token's requests wait for the same ledgers; follow Outcomes instead"))
 			}
 			defer end()
 			res.Call = nil // The wait may be long, and must not keep a result.

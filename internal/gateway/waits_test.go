@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-
+	"strings"
 	"testing"
 	"time"
 
@@ -12,20 +12,35 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
-// openNode has an open call under each key, to the ledger that the key names.
+// openNode has an open call under each key, to the ledger that the key names, or a deal if it names several.
 type openNode struct{ nodeAt }
 
 func (n openNode) Lookup(_ context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
 	res := &ledgerv1.LookupResponse{Height: n.height}
 	for _, ref := range req.Calls {
-		res.Calls = append(res.Calls, &ferryv1.CallStatus{
-			Key: ref.Key, Stage: ferryv1.Stage_STAGE_SAVED, Pair: &ferryv1.Pair{To: ref.Key + "/echo"},
-		})
+		var legs []*ferryv1.LegStatus
+		for ledger := range strings.SplitSeq(ref.Key, "+") {
+			legs = append(legs, &ferryv1.LegStatus{Pair: &ferryv1.Pair{To: ledger + "/echo"}})
+		}
+		call := &ferryv1.CallStatus{Key: ref.Key, Stage: ferryv1.Stage_STAGE_SAVED, Pair: legs[0].Pair}
+		if len(legs) > 1 {
+			call.Deal = &ferryv1.Deal{Legs: legs}
+		}
+		res.Calls = append(res.Calls, call)
 	}
 	return res, nil
 }
 
 func TestWaitsForOnePeerLeaveRoomForOtherRequestsAndPeersP5(t *testing.T) {
+	checkWaits(t, []aWait{{"dead", false}, {"dead", false}, {"dead", true}, {"healthy", false}})
+}
+
+type aWait struct {
+	peer    string
+	refused bool
+}
+
+func checkWaits(t *testing.T, waits []aWait) {
 	t.Parallel()
 	g := gatewayOf(t, openNode{})
 	g.life, g.requests.Limit, g.waits.Limit = t.Context(), 2, 4
@@ -52,13 +67,14 @@ func TestWaitsForOnePeerLeaveRoomForOtherRequestsAndPeersP5(t *testing.T) {
 		}
 		return nil
 	}
-	for i, test := range []struct {
-		peer    string
-		refused bool
-	}{{"dead", false}, {"dead", false}, {"dead", true}, {"healthy", false}} {
+	for i, test := range waits {
 		if err := wait(test.peer); (err != nil) != test.refused ||
 			err != nil && connect.CodeOf(err) != connect.CodeResourceExhausted {
 			t.Errorf("wait %d, for %s: %v", i+1, test.peer, err)
 		}
 	}
+}
+
+func TestWaitsForStuckDealsLeaveRoomForTheirFirstLegsCallsP5(t *testing.T) {
+	checkWaits(t, []aWait{{"healthy+dead", false}, {"healthy+dead", false}, {"dead+healthy", true}, {"healthy", false}})
 }

@@ -2135,8 +2135,11 @@ type EndedCall struct {
 	Waived bool    `protobuf:"varint,8,opt,name=waived,proto3" json:"waived,omitempty"`
 	Parent *Parent `protobuf:"bytes,9,opt,name=parent,proto3" json:"parent,omitempty"`
 	// As in CallStatus.
-	Token         string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
-	Agreed        bool   `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	Token  string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
+	Agreed bool   `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// Set on a deal's source, which lists it once. The pair and index above are those of its leg at the request's peer,
+	// or else of its first leg.
+	Deal          *Deal `protobuf:"bytes,41,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2246,6 +2249,13 @@ func (x *EndedCall) GetAgreed() bool {
 		return x.Agreed
 	}
 	return false
+}
+
+func (x *EndedCall) GetDeal() *Deal {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
 }
 
 type ListPendingRequest struct {
@@ -4569,7 +4579,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x04next\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\"\xd8\x02\n" +
+	"timeUnixMs\"\xfc\x02\n" +
 	"\tEndedCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4582,7 +4592,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06waived\x18\b \x01(\bR\x06waived\x12(\n" +
 	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\"B\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\x12\"\n" +
+	"\x04deal\x18) \x01(\v2\x0e.ferry.v1.DealR\x04deal\"B\n" +
 	"\x12ListPendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"n\n" +
@@ -4933,88 +4944,89 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	64, // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
 	65, // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
 	66, // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	69, // 42: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	63, // 43: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	62, // 44: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	62, // 45: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	62, // 46: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	24, // 47: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 48: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	40, // 49: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	24, // 50: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	62, // 51: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	63, // 52: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	70, // 53: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 54: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	47, // 55: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	50, // 56: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	63, // 57: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	48, // 58: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	62, // 59: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	67, // 60: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	62, // 61: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	63, // 62: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	49, // 63: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	50, // 64: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	63, // 65: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	62, // 66: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	24, // 67: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	24, // 68: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 69: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	61, // 70: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	24, // 71: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	63, // 72: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	64, // 73: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	65, // 74: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	62, // 75: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	62, // 76: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	9,  // 77: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	11, // 78: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	15, // 79: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	18, // 80: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	20, // 81: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	22, // 82: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	25, // 83: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	27, // 84: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	30, // 85: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	32, // 86: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	34, // 87: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	36, // 88: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	38, // 89: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	41, // 90: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	43, // 91: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	45, // 92: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	51, // 93: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	53, // 94: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	59, // 95: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	55, // 96: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	57, // 97: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10, // 98: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12, // 99: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16, // 100: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19, // 101: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21, // 102: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23, // 103: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26, // 104: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28, // 105: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	31, // 106: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	33, // 107: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	35, // 108: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	37, // 109: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	39, // 110: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	42, // 111: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	44, // 112: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	46, // 113: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	52, // 114: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	54, // 115: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	60, // 116: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	56, // 117: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	58, // 118: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	98, // [98:119] is the sub-list for method output_type
-	77, // [77:98] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	67, // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	69, // 43: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	63, // 44: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	62, // 45: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	62, // 46: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	62, // 47: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	24, // 48: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 49: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	40, // 50: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	24, // 51: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	62, // 52: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	63, // 53: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	70, // 54: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,  // 55: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	47, // 56: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	50, // 57: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	63, // 58: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	48, // 59: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	62, // 60: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	67, // 61: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	62, // 62: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	63, // 63: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	49, // 64: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	50, // 65: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	63, // 66: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	62, // 67: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	24, // 68: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	24, // 69: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,  // 70: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	61, // 71: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	24, // 72: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	63, // 73: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	64, // 74: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	65, // 75: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	62, // 76: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	62, // 77: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	9,  // 78: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	11, // 79: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	15, // 80: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	18, // 81: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	20, // 82: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	22, // 83: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	25, // 84: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	27, // 85: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	30, // 86: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	32, // 87: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	34, // 88: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	36, // 89: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	38, // 90: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	41, // 91: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	43, // 92: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	45, // 93: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	51, // 94: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	53, // 95: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	59, // 96: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	55, // 97: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	57, // 98: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10, // 99: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12, // 100: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16, // 101: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19, // 102: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21, // 103: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23, // 104: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26, // 105: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28, // 106: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	31, // 107: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	33, // 108: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	35, // 109: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	37, // 110: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	39, // 111: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	42, // 112: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	44, // 113: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	46, // 114: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	52, // 115: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	54, // 116: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	60, // 117: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	56, // 118: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	58, // 119: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	99, // [99:120] is the sub-list for method output_type
+	78, // [78:99] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }

@@ -3,11 +3,13 @@ package submit
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -47,11 +49,25 @@ type ticket struct {
 	position uint64
 	service  *Usage
 	held     *heldCall
-	// peer is nil unless it is a call, and callee unless that has a flow of its own.
-	peer   *peerFlow
-	callee *remoteFlow
+	// A deal has the way of its first leg, and those of the later ones.
+	way
+	later []way
 	// size is its most bytes in a batch, and weight what it counts for in the window.
 	size, weight int
+}
+
+// A way is the flows that a call or a leg passes beyond its own ledger.
+type way struct {
+	// peer is nil unless the operation is a call, and callee unless that has a flow of its own.
+	peer   *peerFlow
+	callee *remoteFlow
+}
+
+// ways yields one for each of a call's pairs.
+func (t *ticket) ways(yield func(way) bool) {
+	if t.peer != nil && yield(t.way) {
+		slices.Values(t.later)(yield)
+	}
 }
 
 // admission alone decides whether the gateway takes an operation.
@@ -99,11 +115,19 @@ func (a *admission) ticketFor(op *txn.Op, box *Mailbox, position uint64) ticket 
 		box: box, position: position, service: entryOf(a.services, op.Service),
 		size: size, weight: max(size, a.limits.stepBytes()),
 	}
-	if op.Kind == txn.Send {
-		t.peer = entryOf(a.peers, op.Peer.Ledger)
-		t.callee = t.peer.callees[op.Peer.Service]
+	for to := range op.Callees {
+		if t.peer == nil {
+			t.way = a.wayTo(to)
+		} else {
+			t.later = append(t.later, a.wayTo(to))
+		}
 	}
 	return t
+}
+
+func (a *admission) wayTo(to contract.Address) way {
+	peer := entryOf(a.peers, to.Ledger)
+	return way{peer, peer.callees[to.Service]}
 }
 
 // admit returns a refusal, or else the ticket is owed a release.
@@ -116,23 +140,44 @@ func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) 
 	case !a.hasRoom(t):
 		a.ledger.spill()
 		return a.full
-	case t.peer != nil && a.ledger.refuses(t.service, t.peer.lags(a.ledger.limit(now)/2, a.limits), now):
+	case t.peer != nil && a.ledger.refuses(t.service, a.lags(t, now), now):
 		return a.refusal(&a.ledger)
-	case t.peer != nil && t.peer.refuses(t.service, false, now):
-		return a.refusal(&t.peer.flow, op.Peer.Ledger)
-	case t.callee != nil && t.callee.refuses(t.service, false, now):
-		return a.refusal(&t.callee.flow, op.Peer.Ledger, op.Peer.Service)
+	}
+	if refusal := a.backpressure(op, t.service, now); refusal != nil {
+		return refusal
 	}
 	for _, u := range [...]*Usage{t.service, t.box.token, &a.held} {
 		u.add(t, 1)
 	}
 	a.ledger.open++
 	t.held = a.resends.hold(op, t)
-	if t.peer != nil {
-		t.peer.enter(1)
-		t.callee.enter(1)
+	for w := range t.ways {
+		w.peer.enter(1)
+		w.callee.enter(1)
 	}
 	return nil
+}
+
+// lags reports whether any of a call's peers does.
+func (a *admission) lags(t *ticket, now time.Time) bool {
+	for w := range t.ways {
+		if w.peer.lags(a.ledger.limit(now)/2, a.limits) {
+			return true
+		}
+	}
+	return false
+}
+
+// backpressure offers a call to the flows of all its pairs, and returns the refusal of one that has too many.
+func (a *admission) backpressure(op *txn.Op, service *Usage, now time.Time) (refusal *ferryv1.Failure) {
+	for to := range op.Callees {
+		if w := a.wayTo(to); w.peer.refuses(service, false, now) {
+			refusal = a.refusal(&w.peer.flow, to.Ledger)
+		} else if w.callee != nil && w.callee.refuses(service, false, now) {
+			refusal = a.refusal(&w.callee.flow, to.Ledger, to.Service)
+		}
+	}
+	return refusal
 }
 
 // forgetIdle bounds the entries that are kept to spare an allocation for most calls, whatever names apps send.
@@ -175,9 +220,9 @@ func (a *admission) release(t *ticket, r *Reply) {
 	}
 	a.ledger.open--
 	a.resends.answer(t.held, *r)
-	if t.peer != nil {
-		t.peer.answer(r.Code == event.Saved)
-		t.callee.answer(r.Code == event.Saved)
+	for w := range t.ways {
+		w.peer.answer(r.Code == event.Saved)
+		w.callee.answer(r.Code == event.Saved)
 	}
 }
 

@@ -61,10 +61,12 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 	return open, err
 }
 
-// OpenCalls lists this ledger's calls to a peer for which no verdict has come.
+// OpenCalls lists this ledger's calls to a peer for which no verdict has come. A deal has the pair and index of its
+// leg at that peer.
 func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.CallStatus, err error) {
-	err = a.eachUnanswered(ctx, peer, func(_ *ledgerv1.CallRef, _ bool, call *ferryv1.CallStatus) {
+	err = a.eachUnanswered(ctx, peer, func(ref *ledgerv1.CallRef, _ bool, call *ferryv1.CallStatus) {
 		if call.GetStage() == ferryv1.Stage_STAGE_SAVED {
+			call.Pair, call.Index = ref.Pair, ref.Index
 			calls = append(calls, call)
 		}
 	})

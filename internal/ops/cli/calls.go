@@ -143,6 +143,13 @@ func writeEnded(w io.Writer, call inspect.EndedCall) {
 	} else {
 		fmt.Fprintf(w, "  height %d", call.Height)
 	}
+	if call.Deal != nil {
+		for _, leg := range call.Deal.Legs {
+			if leg.Pair != call.Pair {
+				fmt.Fprintf(w, "  with leg %s index %d", leg.Pair, leg.Index)
+			}
+		}
+	}
 	if call.Parent != nil {
 		fmt.Fprintf(w, "  parent %s", call.Parent)
 	}

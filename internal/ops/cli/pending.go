@@ -63,7 +63,7 @@ func (a *app) pendingCommand() *cobra.Command {
 				inspect.Data(call.Failure),
 			})
 		}
-		return Print(cmd, calls, func(w io.Writer) {
+		return Print(cmd, map[string]any{"calls": calls}, func(w io.Writer) {
 			fmt.Fprintln(w, "PAIR\tINDEX\tDEFERRED IN\tDEADLINE\tDEAL")
 			for _, call := range calls {
 				fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%s\n", call.Pair, call.Index, call.Height,

@@ -15,18 +15,19 @@ type EndedCall struct {
 	// Verdict is "executed" or "rolled back".
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason,omitempty"`
-	// Key, Waived, Agreed, Parent and Token are known on the source only.
+	// Key, Waived, Agreed, Parent, Token and Deal are known on the source only.
 	Key    string  `json:"key,omitempty"`
 	Waived bool    `json:"waived,omitempty"`
 	Agreed bool    `json:"agreed,omitempty"`
 	Parent *Parent `json:"parent,omitempty"`
 	Token  string  `json:"token,omitempty"`
+	Deal   *Deal   `json:"deal,omitempty"`
 }
 
 // EndedCallOf converts a gateway's answer.
 func EndedCallOf(c *ferryv1.EndedCall) EndedCall {
 	return EndedCall{
 		timeOf(c.TimeUnixMs), c.Height, pairOf(c.Pair), c.Index, words(c.Verdict), words(c.Reason),
-		c.Key, c.Waived, c.Agreed, ParentOf(c.Parent), c.Token,
+		c.Key, c.Waived, c.Agreed, ParentOf(c.Parent), c.Token, DealOf(c.Deal),
 	}
 }
