@@ -18,13 +18,11 @@ import (
 )
 
 const (
-	// heldPairs is the most waiting pairs that a stream lists at a time.
-	heldPairs = 10_000
 	// maxRunOffers and maxRunPairs bound one read of a service's inboxes.
 	maxRunOffers = 4096
 	maxRunPairs  = 1024
-	// A run for a desk is never cut, so its payloads must fit the 4 MiB that gRPC clients accept by default. JSON may
-	// take jsonGrowth times as much room in a response as on the ledger.
+	// A run for a desk is never cut, so its payloads and deals must fit the 4 MiB that gRPC clients accept by default.
+	// JSON may take jsonGrowth times as much room in a response as on the ledger.
 	wholeRunBytes = 3 << 20
 	jsonGrowth    = 6
 )
@@ -67,50 +65,6 @@ func (s *stream) offer(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// list finds the pairs that were waiting before the stream began.
-func (s *stream) list(ctx context.Context) error {
-	s.mu.Lock()
-	due := s.relist
-	s.relist = false
-	s.mu.Unlock()
-	if !due {
-		return nil
-	}
-	limit, began := min(uint64(s.listStride), heldPairs), time.Now()
-	res, failure := s.gateway.Held(ctx, s.height, &ledgerv1.HeldRequest{Service: s.service, Limit: uint32(limit)})
-	if failure != nil {
-		return cause.Error(failure)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.height = res.Height
-	for _, status := range res.Pairs {
-		if status.Source {
-			continue
-		}
-		o := s.pairs[callerOf(status.Pair)]
-		if o == nil {
-			// It is read even if another copy serves it, since the stream may be past the block that ended its calls.
-			o = s.pair(callerOf(status.Pair), status.Inbound, status.Received, res.Height)
-			o.queued, o.decidedAt = true, max(o.decidedAt, res.Height)
-			s.rota.push(o)
-		}
-		if status.HandedOver {
-			s.rota.advance(o)
-		}
-	}
-	if s.crew != nil {
-		s.callRoll(res.Height, time.Now())
-	}
-	// The rest come into view with a longer list, or as the worker clears these.
-	s.unlisted = uint64(len(res.Pairs)) == limit
-	if s.listStride.learn(uint64(len(res.Pairs)), time.Since(began)) && s.unlisted && limit < heldPairs {
-		s.relist = true
-		wake.Raise(s.wake)
-	}
-	return nil
 }
 
 // nextRead returns the request for the pairs whose turn it is, or nil if there is nothing to ask.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
@@ -120,7 +122,8 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 			passes = append(passes, txn.Cast{Index: call.Index, Answer: txn.Passes})
 			continue
 		}
-		if bytes += len(call.Payload); uint64(len(offers)) == o.room || len(offers) > 0 && bytes > s.runBytes() {
+		bytes += len(call.Payload) + proto.Size(call.Deal)
+		if uint64(len(offers)) == o.room || len(offers) > 0 && bytes > s.runBytes() {
 			through = call.Index - 1
 			break
 		}

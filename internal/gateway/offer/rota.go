@@ -1,41 +1,21 @@
 package offer
 
-import (
-	"slices"
+import "slices"
 
-	"tidewater.example/ferry/contract"
-)
-
-// A rota is the pairs that wait to be read. Callers take turns, and within a caller its lanes do, so a caller of one
-// lane does not wait for each lane of another. Its zero value is empty.
+// A rota is the pairs that wait to be read. Ledgers take turns, within a ledger its callers do, and within a caller its
+// lanes. So nobody gains turns by having more callers or lanes. Its zero value is empty.
 type rota struct {
 	// first go before all others.
-	first   []*offered
-	callers []contract.Address
-	lanes   map[contract.Address][]*offered
+	first []*offered
+	rest  party
 }
 
-func (r *rota) push(o *offered) {
-	from := o.from.address()
-	if r.lanes == nil {
-		r.lanes = map[contract.Address][]*offered{}
-	}
-	if r.lanes[from] = append(r.lanes[from], o); len(r.lanes[from]) == 1 {
-		r.callers = append(r.callers, from)
-	}
-}
+func (r *rota) push(o *offered) { r.rest.push(o, o.from.ledger, o.from.service) }
 
 // advance puts a pair that waits among the first.
 func (r *rota) advance(o *offered) {
-	from := o.from.address()
-	at := slices.Index(r.lanes[from], o)
-	if at < 0 {
-		return
-	}
-	r.first, r.lanes[from] = append(r.first, o), slices.Delete(r.lanes[from], at, at+1)
-	if len(r.lanes[from]) == 0 {
-		delete(r.lanes, from)
-		r.callers = slices.DeleteFunc(r.callers, func(other contract.Address) bool { return other == from })
+	if r.rest.remove(o, o.from.ledger, o.from.service) {
+		r.first = append(r.first, o)
 	}
 }
 
@@ -43,17 +23,65 @@ func (r *rota) advance(o *offered) {
 func (r *rota) pop() (o *offered) {
 	if len(r.first) > 0 {
 		o, r.first = r.first[0], r.first[1:]
+	} else if !r.rest.isEmpty() {
+		o = r.rest.pop()
+	}
+	return o
+}
+
+// A party has pairs that wait, or else members that take turns. No member is empty.
+type party struct {
+	pairs   []*offered
+	order   []string
+	members map[string]*party
+}
+
+func (p *party) isEmpty() bool { return len(p.pairs)+len(p.order) == 0 }
+
+// push adds a pair to the member that a path of names leads to.
+func (p *party) push(o *offered, path ...string) {
+	if len(path) == 0 {
+		p.pairs = append(p.pairs, o)
+		return
+	}
+	if p.members == nil {
+		p.members = map[string]*party{}
+	}
+	if p.members[path[0]] == nil {
+		p.members[path[0]], p.order = new(party), append(p.order, path[0])
+	}
+	p.members[path[0]].push(o, path[1:]...)
+}
+
+// remove reports whether the pair was there.
+func (p *party) remove(o *offered, path ...string) bool {
+	if len(path) == 0 {
+		had := len(p.pairs)
+		p.pairs = slices.DeleteFunc(p.pairs, func(other *offered) bool { return other == o })
+		return len(p.pairs) < had
+	}
+	member := p.members[path[0]]
+	if member == nil || !member.remove(o, path[1:]...) {
+		return false
+	}
+	if member.isEmpty() {
+		delete(p.members, path[0])
+		p.order = slices.DeleteFunc(p.order, func(name string) bool { return name == path[0] })
+	}
+	return true
+}
+
+// pop is for a party that is not empty.
+func (p *party) pop() (o *offered) {
+	if len(p.pairs) > 0 {
+		o, p.pairs = p.pairs[0], p.pairs[1:]
 		return o
 	}
-	if len(r.callers) == 0 {
-		return nil
-	}
-	from := r.callers[0]
-	lanes := r.lanes[from]
-	if r.callers = r.callers[1:]; len(lanes) == 1 {
-		delete(r.lanes, from)
+	name := p.order[0]
+	if o, p.order = p.members[name].pop(), p.order[1:]; p.members[name].isEmpty() {
+		delete(p.members, name)
 	} else {
-		r.lanes[from], r.callers = lanes[1:], append(r.callers, from)
+		p.order = append(p.order, name)
 	}
-	return lanes[0]
+	return o
 }

@@ -47,6 +47,8 @@ type stream struct {
 	height uint64
 	// listStride is for the listing of pairs, and readStride for their inboxes.
 	listStride, readStride stride
+	// surveyFrom is the first block at which the pairs of all routes may be listed again.
+	surveyFrom uint64
 	// response is the next one, and size about its bytes.
 	response []*ferryv1.Run
 	size     int
