@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/api/ferry/v1/ferryv1connect"
@@ -50,6 +52,16 @@ func (g *gateway) Logs(
 	return err
 }
 
+// render gives a log as text if its JSON value would not fit a response.
+func (s *logStream) render(data []byte, position uint32) *ferryv1.Log {
+	log := &ferryv1.Log{Position: position}
+	log.Data, log.Text, log.Json = content.Render(data, s.encoding)
+	if proto.Size(log.Json) > pageBytes {
+		log.Text, log.Json = string(data), nil
+	}
+	return log
+}
+
 // send reports a block that has nothing for the stream only if it ends a read.
 func (s *logStream) send(block *ledgerv1.Block) error {
 	var logs []*ferryv1.Log
@@ -67,13 +79,14 @@ func (s *logStream) send(block *ledgerv1.Block) error {
 		if position++; e.Service != s.service || block.Height == s.start.Height && position <= s.start.Position {
 			continue
 		}
-		log := &ferryv1.Log{Position: position - 1}
-		log.Data, log.Text, log.Json = content.Render(e.Data, s.encoding)
-		if logs, size = append(logs, log), size+len(e.Data)+content.ItemBytes; size >= eventsBytes {
-			if err := flush(&ferryv1.Cursor{Height: block.Height, Position: position}); err != nil {
+		log := s.render(e.Data, position-1)
+		bytes := proto.Size(log) + content.ItemBytes
+		if len(logs) > 0 && size+bytes > eventsBytes {
+			if err := flush(&ferryv1.Cursor{Height: block.Height, Position: log.Position}); err != nil {
 				return err
 			}
 		}
+		logs, size = append(logs, log), size+bytes
 	}
 	if len(logs) == 0 && block.Height < s.last {
 		return nil

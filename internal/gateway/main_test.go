@@ -20,7 +20,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testnet.Main(m, map[string]contract.Contract{"forwarder": forwarder, "paced": paced, "big": sprawling, "desk": {
+	contracts := map[string]contract.Contract{"forwarder": forwarder, "paced": paced, "big": sprawling, "desk": {
 		Send: func(ctx contract.Context, call contract.Call) error {
 			if string(call.Payload) == "decline" {
 				return errors.New("declined \xff")
@@ -38,7 +38,9 @@ func TestMain(m *testing.M) {
 			}
 			return state.Get(string(input)), nil
 		},
-	}})
+	}}
+	contracts["scribe"] = scribe
+	testnet.Main(m, contracts)
 }
 
 // start runs the ledgers port and bank. Their desk declines to send "decline", is slow to send "slow", and is never

@@ -21,7 +21,8 @@ type ProvenVerdict struct {
 	Block
 }
 
-// ExportVerdict proves the verdict that the ledger's block at a height made on a call.
+// ExportVerdict proves the last verdict that the ledger's block at a height made on a call. One block may both
+// defer a call and end it.
 func ExportVerdict(ctx context.Context, destination Ledger, call event.Place, height uint64) (*Proof, error) {
 	block, verdicts, err := proveClaim(ctx, destination, height, route.VerdictsTopic.Matches,
 		ledgerv1.Section_SECTION_VERDICTS)
@@ -30,21 +31,23 @@ func ExportVerdict(ctx context.Context, destination Ledger, call event.Place, he
 	} else if err != nil {
 		return nil, err
 	}
-	position := 0
+	position, last := 0, -1
 	for verdict, err := range event.Verdicts(block.GetVerdicts()) {
 		if err != nil {
 			return nil, err
 		}
-		if verdict.Place != call {
-			position++
-			continue
+		if verdict.Place == call {
+			last = position
 		}
-		proof := &Proof{Format: VerdictFormat, Ledger: destination.Name(), Verdicts: verdicts}
-		proof.setRecord(block.GetVerdicts(), position, seedOf(block).AppendVerdictSalt)
-		proof.Rotations, err = proveRotations(ctx, destination, height)
-		return proof, err
+		position++
 	}
-	return nil, ErrNoVerdict
+	if last < 0 {
+		return nil, ErrNoVerdict
+	}
+	proof := &Proof{Format: VerdictFormat, Ledger: destination.Name(), Verdicts: verdicts}
+	proof.setRecord(block.GetVerdicts(), last, seedOf(block).AppendVerdictSalt)
+	proof.Rotations, err = proveRotations(ctx, destination, height)
+	return proof, err
 }
 
 // VerifyVerdict returns the verdict only if the proof leads to it from the trusted root.
