@@ -50,6 +50,7 @@ func TestANetworkGoesOnFromAReleasedBuildsData(t *testing.T) {
 			n.Expect("admin peer calls bank carrier", 0, `"desk-2"`, `"sealed"`, `"last"`)
 			n.finishOpenCalls()
 			n.thaw()
+			n.finishLongCalls()
 			n.checkOutcomes()
 
 			// What the first start migrated must open too.
@@ -268,7 +269,7 @@ func (n *network) finishOpenCalls() {
 			n.Errorf("the worker ended: %v", err)
 		}
 	}()
-	defer func() { stop(); <-ended }()
+	n.Cleanup(func() { stop(); <-ended })
 	n.Expect("call port/gate carrier/cargo s2", 0, "executed", "index 2")
 
 	// The worker had voted for this one before the stop, so only its receipt was on the way.
@@ -302,13 +303,27 @@ func (n *network) finishOpenCalls() {
 	}
 }
 
+// finishLongCalls ends the deferred call and the deal of a release that had them.
+func (n *network) finishLongCalls() {
+	var was struct{ Versions struct{ Rules uint32 } }
+	n.Must(json.Unmarshal(n.read("port.registry.json"), &was))
+	if was.Versions.Rules < 5 {
+		return
+	}
+	if !n.pastDeadlines() {
+		n.Expect("complete carrier/desk port/echo 1 cleared --lane 5", 0)
+	}
+	n.expectOutcome("port/echo", "deferred", "cleared", true)
+	n.expectOutcome("port/echo", "deal", "", true)
+}
+
 // desk stamps every form, and reports those that were executed.
 func desk(committed chan<- string) client.Worker {
 	return client.Worker{
 		Service: "desk",
 		Vote: func(_ context.Context, run *ferryv1.Run) (votes []client.Vote, _ error) {
-			for range run.Offers {
-				votes = append(votes, client.Vote{Result: []byte("stamped")})
+			for _, offer := range run.Offers {
+				votes = append(votes, client.Vote{Result: []byte("stamped"), Prepare: offer.Deal != nil})
 			}
 			return votes, nil
 		},

@@ -66,17 +66,21 @@ lookup() { rpc "${1%/*}" Lookup '{"service": "'"$1"'", "key": "'"$2"'"}'; }
 
 payment() { echo '{"shipment":"'"$1"'","buyer":"ann","seller":"bob","amount":'"$2"'}'; }
 
-# vote LANE INDEX executes a call to the worker.
-vote() {
-	rpc carrier Vote '{"ballots": [{"pair": {"from": "bank/echo", "to": "carrier/desk", "lane": '"$1"'},
-		"votes": [{"index": '"$2"', "text": "stamped"}]}]}' >/dev/null
+# ballot CALLER LANE VOTE
+ballot() {
+	rpc carrier Vote '{"ballots": [{"pair": {"from": "'"$1"'", "to": "carrier/desk", "lane": '"$2"'}, "votes": ['"$3"']}]}' >/dev/null
 }
+
+# vote LANE INDEX executes a call to the worker.
+vote() { ballot bank/echo "$1" '{"index": '"$2"', "text": "stamped"}'; }
 
 # await_span returns once bank's archive has every block that bank has made so far. A span has 64 blocks.
 await_span() {
 	local height
 	height=$(rpc bank Info '{}' | jq --raw-output .height)
-	until (($(find archive -path 'archive/bank/*.manifest' | wc --lines) * 64 >= height)); do sleep 0.5; done
+	until (($(find archive -path 'archive/bank/*.manifest' -printf '%.12f\n' | sort --unique | wc --lines) * 64 >= height)); do
+		sleep 0.5
+	done
 }
 
 member() { "$ferry" member init "$@" --engine "$engine" --block-ms 400 >/dev/null; }
@@ -87,7 +91,11 @@ sed -i 's/^payload_bytes = .*/payload_bytes = 262000/' bank.member.toml
 "$ferry" member assemble ./*.member.toml >/dev/null
 mkdir logs proofs archive
 if ((rules >= 2)); then sed -i "s/^\[\[ledgers\]\]$/&\narchive = 'archive'/" network.toml; fi
-if ((rules >= 4)); then sed -i 's/^\[\[ledgers\]\]$/&\narchive_versioned = true/' network.toml; fi
+if ((rules == 4)); then sed -i 's/^\[\[ledgers\]\]$/&\narchive_versioned = true/' network.toml; fi
+if ((rules >= 5)) && [[ $engine == comet ]]; then
+	sed -i '/^empty_blocks/d; s/^\[\[ledgers\]\]$/&\nempty_blocks = true/' network.toml
+	sed -i "/^\[\[ledgers\]\]$/,/^name = /s/^name = 'carrier'$/&\noff_site = true/" network.toml
+fi
 # port founds its ledger on a file that has bank accept more than it does.
 sed 's/^payload_bytes = .*/payload_bytes = 262144/' network.toml >mistaken.toml
 start ledger port.node0 --network mistaken.toml
@@ -138,7 +146,8 @@ if ((rules >= 2)) && [[ $engine == comet ]]; then
 		sleep 8
 	done
 	# Each has the blocks from before its copy in one file, which it deletes once they have all been archived for a while.
-	while compgen -G 'data/bank.node?/ledger/history' >/dev/null; do sleep 1; done
+	# From rules 5 on, nodes leave nothing to a directory.
+	while ((rules < 5)) && compgen -G 'data/bank.node?/ledger/history' >/dev/null; do sleep 1; done
 fi
 
 echo "Open calls: one that a contract holds, and a worker's, with a vote that waits behind an unanswered call."
@@ -149,6 +158,16 @@ await '"received":"1"' rpc carrier Pairs '{"pairs": [{"from": "bank/echo", "to":
 vote 0 1
 vote 0 3
 await STAGE_SETTLED lookup bank/echo desk-1
+
+if ((rules >= 5)); then
+	echo "A long call that the worker has deferred, and a deal of which one leg has prepared."
+	"$ferry" call port/echo carrier/desk "form 6" --lane 5 --long --key deferred --timeout 168h --detach >/dev/null
+	await '"received":"1"' rpc carrier Pairs '{"pairs": [{"from": "port/echo", "to": "carrier/desk", "lane": 5}]}'
+	ballot port/echo 5 '{"index": 1, "defer": true}'
+	await port/echo "$ferry" pending carrier/desk
+	"$ferry" deal port/echo bank/echo half carrier/desk "form 7" --lane 6 --key deal --timeout 168h --detach >/dev/null
+	await port/echo "$ferry" pending bank/echo
+fi
 
 echo "A frozen peer: port sends more than bank accepts."
 head -c 262144 /dev/zero | "$ferry" call port/echo bank/echo --payload-file - --key oversized --timeout 168h --detach >/dev/null
@@ -196,4 +215,6 @@ if ((rules == 1)) && [[ $engine == comet ]]; then
 		exit 1
 	fi
 fi
+# The copies of the fillers' blocks are sealed, and would take 100 MB.
+rm --recursive --force archive/{bank,port}.recovery
 tar --create --xz --file "$archive" --owner 0 --group 0 network.toml certs keys data archive proofs ./*.json ./*.jsonl
