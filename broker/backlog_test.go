@@ -117,8 +117,8 @@ func TestR8CallsWaitUntilTheyAreSealed(t *testing.T) {
 func TestR8OnlyAPeerThatStatesNothingIsTimed(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
 		f := slowPeer(t)
-		if f.upgrade(f.a); upgraded {
-			f.upgrade(f.b)
+		if upgraded {
+			f.greet(f.b)
 		}
 		refused := 0
 		for range 20 {

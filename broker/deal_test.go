@@ -189,7 +189,7 @@ func TestD1EightLegsCommitInSixBlocksAndReadOnlyTheirOwnPayloads(t *testing.T) {
 func TestD1ADealIsSavedWholeOrNotAtAll(t *testing.T) {
 	f := strangers(t, smallWindows(), 3, broker.OldestRules)
 	f.codes(f.source.Do(f.deal("x", "x", "x")), event.Unsupported)
-	f.rounds(3, f.all...)
+	f.rounds(3, f.all[:3]...)
 	f.wait(20 * time.Second)
 	refusal := f.source.Do(f.deal("x", "x", "x"))[0]
 	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, refusal.Detail[:1]}, []any{event.Unsupported, false, "c"})

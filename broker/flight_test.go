@@ -157,8 +157,7 @@ func TestR27CallsThatWaitForAnAckNeedNoBlocksAndNoReceipts(t *testing.T) {
 }
 
 func TestR27APeerUnderOlderRulesIsNotWaitedFor(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), broker.OldestRules)
-	f.upgrade(f.a)
+	f := unacquainted(t, brokertest.Terms())
 	f.outage(broker.Worker)
 	f.roundTrip()
 	f.equal([]any{f.b.View().Routes()[0].Undecided, f.b.View().Routes()[0].Frozen}, []any{uint64(400), ""})

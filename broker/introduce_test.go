@@ -38,20 +38,17 @@ func TestR26PeersLearnWhatEachOtherReadsWithTheirFirstCall(t *testing.T) {
 
 func TestR26ThePeerThatUpgradesLastStartsTheExchange(t *testing.T) {
 	for _, sourceFirst := range []bool{true, false} {
-		f := newFixtureUnder(t, brokertest.Terms(), broker.OldestRules)
+		f := unacquainted(t, brokertest.Terms())
 		first, last := f.a, f.b
 		if !sourceFirst {
 			first, last = last, first
 		}
 		f.a.Do(f.calls(0, "ok")...)
 		f.roundTrip()
-		f.equal(len(f.upgrade(first).Segments), 1) // c has had no call, and is not greeted
-		f.a.Do(f.calls(0, "ok")...)
-		f.roundTrip()
-		f.reasons(contract.Executed, contract.Executed)
+		f.reasons(contract.Executed)
 		f.know(0)
 
-		f.upgrade(last)
+		f.equal(len(f.greet(last).Segments), 1) // c has had no call, and is not greeted
 		first.Receive(last)
 		last.Receive(first)
 		f.know(allFeatures)
@@ -60,11 +57,11 @@ func TestR26ThePeerThatUpgradesLastStartsTheExchange(t *testing.T) {
 }
 
 func TestR26GreetingsThatCrossAreAnsweredOnce(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), broker.OldestRules)
+	f := unacquainted(t, brokertest.Terms())
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
-	f.upgrade(f.a)
-	f.upgrade(f.b)
+	f.greet(f.a)
+	f.greet(f.b)
 	f.roundTrip()
 	f.know(allFeatures)
 	f.equal(len(f.b.Receive(f.a).Segments), 0)
@@ -91,25 +88,21 @@ func TestR26TermsFreezeTheirSenderOnlyIfTheyCannotBeRead(t *testing.T) {
 		return slices.Repeat([]route.Message{{Kind: route.Backlog, Body: route.Queue{Callee: callee}.Encode()}}, count)
 	}
 	for name, c := range map[string]struct {
-		rules    uint32
 		messages []route.Message
 		frozen   bool
 	}{
-		"with later fields":  {broker.NewestRules, []route.Message{terms(append(stated, 7)...)}, false},
-		"under rules 4":      {broker.OldestRules, []route.Message{terms(stated...)}, true},
-		"load under rules 4": {broker.OldestRules, []route.Message{load(1)}, true},
-		"load past full":     {broker.NewestRules, []route.Message{load(route.FullBlock + 1)}, true},
-		"load twice":         {broker.NewestRules, []route.Message{load(1), load(1)}, true},
-		"many queues":        {broker.NewestRules, append(queues("app", route.MaxQueues), terms(stated...)), false},
-		"too many queues":    {broker.NewestRules, queues("app", route.MaxQueues+1), true},
-		"a nameless queue":   {broker.NewestRules, queues("?", 1), true},
-		"queue in rules 4":   {broker.OldestRules, queues("", 1), true},
-		"cut short":          {broker.NewestRules, []route.Message{terms(1)}, true},
-		"too long":           {broker.NewestRules, []route.Message{terms(make([]byte, 257)...)}, true},
-		"twice in a segment": {broker.NewestRules, slices.Repeat([]route.Message{terms(stated...)}, 2), true},
+		"with later fields":  {[]route.Message{terms(append(stated, 7)...)}, false},
+		"load past full":     {[]route.Message{load(route.FullBlock + 1)}, true},
+		"load twice":         {[]route.Message{load(1), load(1)}, true},
+		"many queues":        {append(queues("app", route.MaxQueues), terms(stated...)), false},
+		"too many queues":    {queues("app", route.MaxQueues+1), true},
+		"a nameless queue":   {queues("?", 1), true},
+		"cut short":          {[]route.Message{terms(1)}, true},
+		"too long":           {[]route.Message{terms(make([]byte, 257)...)}, true},
+		"twice in a segment": {slices.Repeat([]route.Message{terms(stated...)}, 2), true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixtureUnder(t, brokertest.Terms(), c.rules)
+			f := newFixture(t, brokertest.Terms())
 			f.equal(f.b.Step(f.lie(route.Cursor{}, c.messages...)).Errors, []error{nil})
 			f.equal(f.b.View().Routes()[0].Frozen != "", c.frozen)
 			f.equal(f.b.View().PeerReads("a").Has(1<<40), !c.frozen)

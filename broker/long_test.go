@@ -87,24 +87,17 @@ func (f *fixture) advance(d time.Duration) {
 	f.a.Env.Time, f.b.Env.Time = f.a.Env.Time.Add(d), f.b.Env.Time.Add(d)
 }
 
-func TestL1APeerUnderOlderRulesGetsNoLongCall(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), broker.OldestRules)
+func TestL1APeerThatHasNamedNoFeaturesGetsNoLongCall(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.codes(f.a.Do(f.long(1)...), event.Unsupported)
 	f.advance(20 * time.Second)
 	refusal := f.a.Do(f.long(1)...)[0]
 	f.equal([]any{refusal.Code, refusal.RetryAfter, f.pair(f.a, 0).Outbound},
 		[]any{event.Unsupported, time.Duration(0), uint64(0)})
-	f.upgrade(f.b)
 	f.advance(time.Minute)
 	f.equal(f.a.Do(f.long(1)...)[0].RetryAfter > 0, true)
 	f.roundTrip()
 	f.codes(f.a.Do(f.long(1)...), event.Saved)
-}
-
-func TestL1OlderRulesReadNoMessageOfALongCall(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), broker.OldestRules)
-	f.b.Step(f.lie(route.Cursor{},
-		route.Message{Kind: route.Call, Long: true, Pair: route.Pair{From: "app", To: "app"}, Index: 1}))
-	f.equal(strings.Contains(f.b.View().Routes()[0].Frozen, "malformed"), true)
 }
 
 func TestL1PendingCallsFillOnlyTheirOwnWindow(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 func TestR8PairsWhoseAnswersOnlyTakeLongerAreSoonLetGo(t *testing.T) {
 	const rate = 200
 	for _, c := range []struct{ lanes, delay, within int }{{200, 9, 10}, {256, 9, 10}, {100, 5, 12}, {1, 4, 12}} {
-		f := newFixtureUnder(t, brokertest.Terms(), 4)
+		f := unacquainted(t, brokertest.Terms())
 		var receipts [][][]byte
 		risen, refused := 10+2*c.delay, 0
 		for second := range risen + 40 {

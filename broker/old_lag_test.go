@@ -18,7 +18,7 @@ const (
 )
 
 func slowPeer(t *testing.T) *fixture {
-	f := newFixtureUnder(t, brokertest.Terms(), 4)
+	f := unacquainted(t, brokertest.Terms())
 	f.b.Env.Steps = peerSteps
 	return f
 }
@@ -99,7 +99,7 @@ func TestR8APeerThatCatchesUpIsNotThrottled(t *testing.T) {
 }
 
 func TestR8APeerThatHasMovedFarAwayIsNotThrottled(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), 4)
+	f := unacquainted(t, brokertest.Terms())
 	f.allSaved(5, true, func() []txn.Op { return f.echoes(100) })
 	for block := range 20 {
 		// Receipts now take five times as long, and the load wanders up by one call in a hundred.
@@ -111,7 +111,7 @@ func TestR8APeerThatHasMovedFarAwayIsNotThrottled(t *testing.T) {
 // Where two ledgers' blocks fall decides whether a receipt makes one block or the next, and that can change for good.
 func TestR8ReceiptsThatSlipByABlockAreNotThrottled(t *testing.T) {
 	for _, interval := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second, 10 * time.Second} {
-		f := newFixtureUnder(t, brokertest.Terms(), 4)
+		f := unacquainted(t, brokertest.Terms())
 		f.a.Env.Interval, f.b.Env.Interval = interval, interval
 		f.allSaved(5, true, func() []txn.Op { return f.echoes(100) })
 		for block := range 20 {

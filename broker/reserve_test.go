@@ -92,8 +92,7 @@ func (f *fixture) deadWorker(name string) {
 
 // A peer under rules 4 does not state its terms, so it may accept far more than is sent.
 func TestR8APeerThatAcksNothingLeavesTheReserveAsItIs(t *testing.T) {
-	f := newFixtureUnder(t, narrowTerms(), broker.OldestRules)
-	f.upgrade(f.a)
+	f := unacquainted(t, narrowTerms())
 	f.deadWorker("dead")
 	raised := *f.b.View().Registry().Peer("a")
 	raised.Accept.PairBytes, raised.Accept.RouteBytes = 10*raised.Accept.PairBytes, 10*routeBytes

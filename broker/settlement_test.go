@@ -115,9 +115,6 @@ func TestR29OneSideAloneSettlesNothing(t *testing.T) {
 	f.rejects(f.a, stale, "has been heard from")
 	f.runs(f.a, "lock1 lock2 pay1 pay2")
 	f.equal(f.a.View().Gone("b"), false)
-
-	old := newFixtureUnder(t, brokertest.Terms(), registry.SettlementRules-1)
-	old.rejects(old.a, signedFor(old.a, whole), registry.ErrNotAChange.Error())
 }
 
 // The windows are full both ways: calls wait in outboxes and on the waitlist, and the peer's wait for an ack.

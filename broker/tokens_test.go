@@ -7,7 +7,6 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -73,12 +72,4 @@ func TestABatchThatNamesNoTokensRunsOnlyUntilOneIsWithdrawnR25(t *testing.T) {
 		f.codes(refused, event.Rejected)
 		f.equal(refused[0].RetryAfter, f.a.Env.Interval)
 	}
-}
-
-func TestABatchThatNamesTokensIsMalformedUnderEarlierRules(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), txn.TokenRules-1)
-	f.setToken("shop", "*")
-	f.unchanged(f.a, f.callsUnder("shop"), codec.ErrMalformed)
-	f.admin(f.a, registry.Change{RemoveToken: "shop"})
-	f.codes(f.a.Do(f.calls(0, "ok")...), event.Saved)
 }

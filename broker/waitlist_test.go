@@ -73,7 +73,7 @@ func TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock(t *testing.T) {
 		"two calls":               {brood{calls: []int{2}}, 1},
 		"from many lanes":         {brood{calls: []int{3}}, 8},
 		"the most calls":          {brood{calls: []int{broker.MaxSends}}, 1},
-		"the most, under rules 4": {brood{calls: []int{broker.MaxSends}, rules: broker.OldestRules}, 1},
+		"the most, under rules 5": {brood{calls: []int{broker.MaxSends}, rules: broker.OldestRules}, 1},
 		"several generations":     {brood{calls: []int{2, 2, 1}}, 1},
 		"one larger call":         {brood{calls: []int{1}, bytes: 900}, 1},
 	} {
@@ -202,35 +202,13 @@ func TestR8PastItsQuotaAnExecuteWaitsForASilentPeer(t *testing.T) {
 	f.allExecuted(2*sent, all...)
 }
 
-func TestR8CallsThatRules4ListedArePlacedAfterAnUpgrade(t *testing.T) {
+func TestR8CallsThatOlderRulesListedArePlacedAfterAnUpgrade(t *testing.T) {
 	f := brood{calls: []int{3}, rules: broker.OldestRules}.ledgers(t)
 	sent := f.fill(f.a, "b", 1)
 	f.b.Receive(f.a)
 	f.equal(f.b.View().Routes()[0].Unsealed > 0, true)
 	f.upgrade(f.b)
 	f.allExecuted(4*sent, f.a, f.b)
-}
-
-func TestR8UnderRules4AWaitlistIsBoundedAndKeepsOnlyItsPairWaiting(t *testing.T) {
-	f := brood{calls: []int{2}, stuck: new(true), rules: broker.OldestRules}.ledgers(t)
-	for range 25 {
-		f.fill(f.a, "b", 1)
-		f.roundTrip()
-	}
-	// It holds twice the route's window, in whole runs, and then backpressure reaches the app.
-	f.equal([]any{(f.b.View().Routes()[0].Unsealed + 1) / 2, f.fill(f.a, "b", 1)}, []any{uint64(640), 0})
-	ops := append(f.calls(0, "\x01"), f.echoes(1)...)
-	ops[0].Peer.Ledger, ops[1].Peer.Ledger = "a", "a"
-	f.codes(f.b.Do(ops...), event.Full, event.Saved)
-}
-
-func TestR8UnderRules4NoCallIsWaitlistedForACallerThatHasRoom(t *testing.T) {
-	f := brood{calls: []int{2}, stuck: new(true), rules: broker.OldestRules}.ledgers(t)
-	for range 10 {
-		f.a.Do(f.calls(0, many("\x00", 10)...)...)
-		f.roundTrip()
-	}
-	f.equal([]uint64{f.pair(f.b, 0).Inbound, f.b.View().Routes()[0].Unsealed}, []uint64{75, 0})
 }
 
 func TestR4ACancelFollowsAWaitlistedCall(t *testing.T) {

@@ -3,7 +3,6 @@ package broker_test
 import (
 	"testing"
 
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -33,9 +32,4 @@ func TestR6AWaiverExcusesOnlyTheHandlerOfItsOwnDirection(t *testing.T) {
 			f.tidy(f.all...)
 		}
 	}
-}
-
-func TestRulesWithoutDealsKnowNoWaiverOfALeg(t *testing.T) {
-	f := strangers(t, brokertest.Terms(), 1, broker.OldestRules)
-	f.equal(f.legs[0].Admin(waiverOfFirst(true)).Detail, registry.ErrNotAChange.Error())
 }

@@ -26,6 +26,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [retries](retries.md): how retries share a limited service's runs.
 - [two-times](two-times.md): a ledger that is ahead keeps two times.
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
+- [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
 - [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
 - [route-features](route-features.md): how a ledger learns which messages a peer reads.
 - [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.

@@ -85,33 +85,28 @@ func flipBit(n *testnet.Net, node string, height uint64) {
 // The two nodes do not restart, so they have not found their damage when the other two lose their disks.
 func TestABlockWithOneSoundCopySurvivesNewDisksAndIsMended(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []uint32{4, 5} {
-		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			t.Parallel()
-			n, height := startWith(t, func(l *netfile.Ledger) { l.Rules = rules })
-			fillUntilGone(n, "*-00000000000000000001")
-			for damaged := height - 2; damaged <= height+2; damaged++ {
-				flipBit(n, "port.node0", damaged)
-			}
-			flipBit(n, "port.node1", height)
-			giveNewDisk(t, n, 3)
-			giveNewDisk(t, n, 2)
-			n.Eventually("calls port/echo", "invoice")
+	n, height := startWith(t, func(*netfile.Ledger) {})
+	fillUntilGone(n, "*-00000000000000000001")
+	for damaged := height - 2; damaged <= height+2; damaged++ {
+		flipBit(n, "port.node0", damaged)
+	}
+	flipBit(n, "port.node1", height)
+	giveNewDisk(t, n, 3)
+	giveNewDisk(t, n, 2)
+	n.Eventually("calls port/echo", "invoice")
 
-			n.Revive("port.node0")
-			n.Until("the node has mended its disk", func() bool {
-				mended, _ := os.ReadDir(filepath.Join(n.Layout.NodeData("port.node0"), "ledger", "mended"))
-				return len(mended) == 5
-			})
-			n.Eventually("doctor", "Found 0 problems")
-			for _, node := range []string{"port.node0", "port.node2", "port.node3"} {
-				n.Stop(node)
-				blocks, err := store.Open(filepath.Join(n.Layout.NodeData(node), "ledger"), store.Options{})
-				n.Must(err)
-				_, err = blocks.Block(height)
-				n.Must(errors.Join(err, blocks.Close()))
-			}
-		})
+	n.Revive("port.node0")
+	n.Until("the node has mended its disk", func() bool {
+		mended, _ := os.ReadDir(filepath.Join(n.Layout.NodeData("port.node0"), "ledger", "mended"))
+		return len(mended) == 5
+	})
+	n.Eventually("doctor", "Found 0 problems")
+	for _, node := range []string{"port.node0", "port.node2", "port.node3"} {
+		n.Stop(node)
+		blocks, err := store.Open(filepath.Join(n.Layout.NodeData(node), "ledger"), store.Options{})
+		n.Must(err)
+		_, err = blocks.Block(height)
+		n.Must(errors.Join(err, blocks.Close()))
 	}
 }
 
@@ -142,13 +137,11 @@ func serveBucket(t *testing.T) (dir string, _ *buckettest.Bucket) {
 	return dir, bucket
 }
 
-func TestSpansFromRules4AreArchivedAfterTheUpgradeAndOutliveEveryDisk(t *testing.T) {
+func TestArchivedSpansOutliveEveryDisk(t *testing.T) {
 	t.Parallel()
 	dir, bucket := serveBucket(t)
-	n, _ := startWith(t, func(l *netfile.Ledger) { l.Rules, l.Archive, l.ArchiveVersioned = 4, bucket.URL, true })
-	n.Eventually("doctor", "waiting archive: port.node", "waiting archive: bank.node0", "ferry admin upgrade port")
+	n, _ := startWith(t, func(l *netfile.Ledger) { l.Archive, l.ArchiveVersioned = bucket.URL, true })
 	for _, ledger := range []string{"port", "bank"} {
-		n.OK("admin", "upgrade", ledger)
 		n.Until("its first span is archived", func() bool {
 			manifests, _ := filepath.Glob(filepath.Join(dir, ledger, "*", "000000000001.*.manifest"))
 			return len(manifests) > 0

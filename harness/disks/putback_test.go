@@ -2,7 +2,6 @@ package disks_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,65 +12,56 @@ import (
 	"tidewater.example/ferry/internal/storage/catalog"
 )
 
-// Under rules 5 the false history is in the archive. Under rules 4 it is in the opinions of two nodes, which would be
-// enough to enter it.
+// The false history is in the archive, and in the opinions of two nodes.
 func TestNothingOfTheHistoryThatAVouchLeftIsEverRead(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []uint32{4, 5} {
-		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
-			t.Parallel()
-			_, bucket := serveBucket(t)
-			n, _ := startWith(t, func(l *netfile.Ledger) {
-				if l.Name == "port" {
-					l.Rules, l.Archive, l.ArchiveVersioned = rules, bucket.URL, true
-				}
-			})
-			port := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
-			n.Stop(append(port, "relay-0")...)
-			var dirs []string
-			for _, node := range port {
-				dirs = append(dirs, n.Layout.NodeData(node), n.Layout.ProcessKeys(node))
-			}
-			for _, dir := range dirs {
-				n.Must(exec.CommandContext(n.Ctx, "cp", "-a", dir, dir+".backup").Run())
-			}
-
-			n.Start(port...)
-			n.Eventually("call port/echo bank/echo pay --detach --key abandoned", "saved")
-			far := n.Metric(port[0], "ferry_ledger_height") + 2*catalog.SpanBlocks
-			n.Until("the false history has whole spans", func() bool {
-				archived := n.Metric(port[0], "ferry_history_unarchived_blocks") < catalog.SpanBlocks
-				return n.Metric(port[0], "ferry_ledger_height") > far && (archived || rules < catalog.Rules)
-			})
-			n.Stop(append(port, "port.gateway0")...)
-			for _, node := range port[:2] {
-				data := n.Layout.NodeData(node)
-				kept := filepath.Join(data+".backup", "pins")
-				n.Must(errors.Join(os.RemoveAll(kept), os.Rename(filepath.Join(data, "pins"), kept)))
-			}
-			for _, dir := range dirs {
-				n.Must(errors.Join(os.RemoveAll(dir), os.Rename(dir+".backup", dir)))
-			}
-
-			n.OK("vouch", "port")
-			n.Start()
-			n.Eventually("call port/echo bank/echo pay --key genuine", "executed", "index 3")
-			if rules < catalog.Rules {
-				n.OK("admin", "upgrade", "port")
-			}
-			n.Until("the true history has gone as far", func() bool {
-				return n.Metric(port[0], "ferry_ledger_height") > far
-			})
-			fillUntilGone(n, "history")
-			for node := range port {
-				giveNewDisk(t, n, node)
-			}
-			n.Revive("port.gateway0")
-			n.Eventually("calls port/echo", "invoice", "genuine")
-			if listed := n.OK("calls", "port/echo"); strings.Contains(listed, "abandoned") {
-				t.Errorf("the listing has a call of the false history:\n%s", listed)
-			}
-			n.Eventually("doctor", "Found 0 problems")
-		})
+	_, bucket := serveBucket(t)
+	n, _ := startWith(t, func(l *netfile.Ledger) {
+		if l.Name == "port" {
+			l.Archive, l.ArchiveVersioned = bucket.URL, true
+		}
+	})
+	port := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	n.Stop(append(port, "relay-0")...)
+	var dirs []string
+	for _, node := range port {
+		dirs = append(dirs, n.Layout.NodeData(node), n.Layout.ProcessKeys(node))
 	}
+	for _, dir := range dirs {
+		n.Must(exec.CommandContext(n.Ctx, "cp", "-a", dir, dir+".backup").Run())
+	}
+
+	n.Start(port...)
+	n.Eventually("call port/echo bank/echo pay --detach --key abandoned", "saved")
+	far := n.Metric(port[0], "ferry_ledger_height") + 2*catalog.SpanBlocks
+	n.Until("the false history has whole spans", func() bool {
+		archived := n.Metric(port[0], "ferry_history_unarchived_blocks") < catalog.SpanBlocks
+		return n.Metric(port[0], "ferry_ledger_height") > far && archived
+	})
+	n.Stop(append(port, "port.gateway0")...)
+	for _, node := range port[:2] {
+		data := n.Layout.NodeData(node)
+		kept := filepath.Join(data+".backup", "pins")
+		n.Must(errors.Join(os.RemoveAll(kept), os.Rename(filepath.Join(data, "pins"), kept)))
+	}
+	for _, dir := range dirs {
+		n.Must(errors.Join(os.RemoveAll(dir), os.Rename(dir+".backup", dir)))
+	}
+
+	n.OK("vouch", "port")
+	n.Start()
+	n.Eventually("call port/echo bank/echo pay --key genuine", "executed", "index 3")
+	n.Until("the true history has gone as far", func() bool {
+		return n.Metric(port[0], "ferry_ledger_height") > far
+	})
+	fillUntilGone(n, "history")
+	for node := range port {
+		giveNewDisk(t, n, node)
+	}
+	n.Revive("port.gateway0")
+	n.Eventually("calls port/echo", "invoice", "genuine")
+	if listed := n.OK("calls", "port/echo"); strings.Contains(listed, "abandoned") {
+		t.Errorf("the listing has a call of the false history:\n%s", listed)
+	}
+	n.Eventually("doctor", "Found 0 problems")
 }

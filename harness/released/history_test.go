@@ -1,9 +1,6 @@
 package released_test
 
 import (
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -55,23 +52,4 @@ func (n *upgrading) readEveryBlock(name string) {
 		}
 		return err == nil
 	})
-}
-
-// dropOldObjects deletes what the release archived, once this build has written every span again.
-func (n *upgrading) dropOldObjects(archive string) {
-	folder := filepath.Join(archive, "*")
-	manifests, _ := filepath.Glob(filepath.Join(folder, strings.Repeat("?", 12)+".manifest"))
-	parts, _ := filepath.Glob(filepath.Join(folder, strings.Repeat("?", 12)+"-*"))
-	if len(manifests) == 0 {
-		n.Fatalf("the release has archived nothing in %s", archive)
-	}
-	for _, old := range manifests {
-		n.until(fmt.Sprint(old, " has a successor"), func() bool {
-			successors, _ := filepath.Glob(strings.TrimSuffix(old, "manifest") + "*.*.manifest")
-			return len(successors) > 0
-		})
-	}
-	for _, old := range append(manifests, parts...) {
-		n.Must(os.Remove(old))
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
 // leaveOlderRules takes both ways of docs/upgrades.md, from the last release's programs under the rules before its own.
@@ -18,12 +19,15 @@ func leaveOlderRules(t *testing.T, released string) {
 	load.leaveCallsOpen()
 	load.exportProofs(n.old)
 
-	t.Log("bank installs this build too early on one node, which joins once the others have left those rules")
+	t.Log("bank installs this build too early on one node, and again once it has left those rules")
+	spec := n.Group.Process("bank.node3").Spec
 	n.Stop("bank.node3")
-	n.Expect("ledger bank.node3", 1, "bank is under rules 3", "the other nodes go on with an earlier release")
+	n.Expect("ledger bank.node3", 1, fmt.Sprint("bank is under rules ", broker.OldestRules-1),
+		"the other nodes go on with an earlier release")
 	load.settleSome()
-	n.old.Expect("admin upgrade bank --without bank.node3", 0)
-	n.Start("bank.node3")
+	n.Must(n.Group.StartAll(n.ctx, []launch.Spec{spec}))
+	n.old.Eventually("admin upgrade bank", "final at height")
+	n.restart(n.Operator, crash, "bank.node3")
 	n.awaitReady("bank.node3")
 	load.replace(n.Operator, wipe, "bank.node2")
 

@@ -25,14 +25,14 @@ import (
 var members = []string{"port", "bank", "carrier"}
 
 // lastRelease is the commit whose networks must upgrade while they run. Its newest rules are broker.OldestRules.
-const lastRelease = "31ec329dfadb18e59ff4b9c6a242f5b2126ebf87"
+const lastRelease = "3cac4e4d5fbedfeeee0a68695aa2ebb8817f0580"
 
 func TestTheLastRelease(t *testing.T) {
 	t.Parallel()
 	released := buildLastRelease(t)
 	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
 	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
-	t.Run("has its gateway named", func(t *testing.T) { nameItsGateway(t, released) })
+	t.Run("serves under the newest rules", func(t *testing.T) { overlookItsGateway(t, released) })
 	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 }
@@ -88,9 +88,6 @@ func upgradeUnderLoad(t *testing.T, released string) {
 	n.raiseRules("bank")
 
 	t.Log("port changes its keys, and every machine")
-	for _, member := range members {
-		n.dropOldObjects(filepath.Join(archive, member))
-	}
 	n.OK("admin", "rotate", "port", "--replace", "1")
 	load.replace(n.Operator, keepOnlyKeys, "port.node0", "port.node1", "port.node2", "port.node3")
 	load.finishOpenCalls()
@@ -148,12 +145,7 @@ func foundOn(t *testing.T, released string, edit func(file string) string) *upgr
 	n.Must(err)
 	n.Must(os.WriteFile(n.Layout.File, []byte(edit(string(file))), 0o600))
 
-	testnet.KeepPorts(t, n.Network())
-	specs := launch.Specs(n.Layout, n.Network().Processes())
-	for i := range specs {
-		specs[i].Binary = released
-	}
-	n.Must(n.Group.StartAll(ctx, specs))
+	n.startAllOn(n.old)
 	for _, service := range []string{"port/clearance", "port/desk", "bank/later", "carrier/cargo", "carrier/desk"} {
 		n.old.OK("admin", "caller", "add", service, "*")
 		n.old.OK("admin", "service", "set", service, "--stall-limit", "1h")
@@ -166,6 +158,15 @@ func foundOn(t *testing.T, released string, edit func(file string) string) *upgr
 		t.Cleanup(n.clients[member].Close)
 	}
 	return n
+}
+
+func (n *upgrading) startAllOn(build *testnet.Operator) {
+	testnet.KeepPorts(n, n.Network())
+	specs := launch.Specs(n.Layout, n.Network().Processes())
+	for i := range specs {
+		specs[i].Binary = build.Binary
+	}
+	n.Must(n.Group.StartAll(n.ctx, specs))
 }
 
 func (n *upgrading) clientOf(service string) *client.Client {

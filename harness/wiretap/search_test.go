@@ -82,7 +82,8 @@ func (n *network) guessSegments(secrets forbidden) {
 		cursor := delivery.Start
 		for _, body := range delivery.Bodies {
 			messages, previous := route.Unsalted(body), cursor
-			if cursor = cursor.Next(rootOf(body, nil)); len(body) == 0 {
+			_, isGreeting := route.ReadGreeting(body) // It has no salt, and says nothing of any call.
+			if cursor = cursor.Next(rootOf(body, nil)); len(body) == 0 || isGreeting {
 				continue
 			}
 			secrets.addHash("the link of a guessed segment", previous.Next(rootOf(messages, nil)).Link)

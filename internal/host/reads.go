@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -264,8 +263,7 @@ func (r reading) inbox(asked *ledgerv1.InboxRead) (*ledgerv1.Inbox, error) {
 func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RegistryResponse, error) {
 		current := r.Registry()
-		// Callers compare nodes' answers, and under the oldest rules a sibling may not know of own_only.
-		if request.GetOwnOnly() && current.Versions.Rules > registry.OldestRules {
+		if request.GetOwnOnly() {
 			current = current.Own()
 		}
 		return &ledgerv1.RegistryResponse{

@@ -122,7 +122,8 @@ func TestAChainGoesOnWithoutADroppedContract(t *testing.T) {
 	f.want(f.block(f.submit(receipt), f.submit(f.peer.Call("tester", "first")),
 		f.submit(f.peer.Call("echo", "call")), send("late")), nil, nil, nil, nil)
 	const gone = "the chain no longer has the service's contract"
-	if got, want := f.results(2), []string{"refused: " + gone, "executed: call"}; !slices.Equal(got, want) {
+	// The second segment is the chain's greeting.
+	if got, want := f.results(3), []string{"refused: " + gone, "executed: call"}; !slices.Equal(got, want) {
 		t.Errorf("the results are %q, want %q", got, want)
 	}
 	last := f.record(f.status().Height)

@@ -41,7 +41,7 @@ func TestAContractsKeyMayBeLongerThanTheStores(t *testing.T) {
 	for _, order := range []string{"a ann", "b bob", "a cy"} {
 		f.want(f.block(f.submit(f.peer.Call("desk", order))), nil)
 	}
-	got := slices.Concat(f.results(1), f.results(2), f.results(3))
+	got := slices.Concat(f.results(1), f.results(3), f.results(4)) // The second is a greeting.
 	if want := []string{"executed: ", "executed: ", "executed: ann"}; !slices.Equal(got, want) {
 		t.Errorf("the results are %q, want %q", got, want)
 	}
@@ -119,31 +119,5 @@ func TestAnOversizedDeliveryIsNotAdmitted(t *testing.T) {
 	f.want(f.block(bring(joined), bring(deliveries[0])), ferry.ErrInvalid, nil)
 	if got := f.verdicts(); !slices.Equal(got, []contract.Reason{contract.Executed}) {
 		t.Errorf("the verdicts are %v", got)
-	}
-}
-
-// R17: the gas that a transaction used is in the next header.
-func TestAFormOfLaterRulesCostsWhatAMalformedOneDoes(t *testing.T) {
-	world := ledgertest.NewWorld("peer")
-	world.Genesis.Versions.Rules = txn.TokenRules - 1
-	f := fixtureOf(t, world)
-	batch := txn.Batch{
-		Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Tokens: make([]txn.TokenID, 1),
-		Ops: []txn.Op{ledgertest.Send("peer", "echo", "a", nil)},
-	}
-	later := batch.Sign(txn.Target{Network: world.Network, Ledger: world.Ledger}, world.Gateway)
-	gasOf := func(raw []byte) uint64 {
-		tx, err := f.TxDecode(f.submit(raw))
-		must(t, err)
-		ctx := sdk.NewContext(f.CommitMultiStore().CacheMultiStore(), cmtproto.Header{Time: time.Now()}, false,
-			f.Logger()).WithExecMode(sdk.ExecModeFinalize)
-		pass := func(ctx sdk.Context, _ sdk.Tx, _ bool) (sdk.Context, error) { return ctx, nil }
-		if _, err := f.Ferry.WrapAnteHandler(pass)(ctx, tx, false); !ferry.ErrInvalid.Is(err) {
-			t.Errorf("a block takes it with %v", err)
-		}
-		return ctx.GasMeter().GasConsumed()
-	}
-	if got, want := gasOf(later), gasOf(make([]byte, len(later))); got != want {
-		t.Errorf("it uses %d gas, want %d", got, want)
 	}
 }

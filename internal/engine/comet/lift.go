@@ -16,8 +16,11 @@ import (
 // this release, and holds nothing that the earlier one left unfinished. Until then it can only copy, which is all that
 // it needs if the ledger has left those rules without it. See journal/lifting.md.
 
-// liftFile has the height of the block that this node has agreed to lift. It is written before the node votes there,
-// so a lock or a decision that has no such file is the earlier release's.
+// liftNote names a lift. An earlier release may have agreed to lift the same block, to other rules.
+func liftNote(height int64) string { return fmt.Sprintln(height, broker.OldestRules) }
+
+// liftFile has the note of the lift that this node has agreed to. It is written before the node votes there,
+// so a lock or a decision that has no such note is the earlier release's.
 func (c *Config) liftFile() string { return filepath.Join(c.DataDir, "consensus", "lift") }
 
 // unlessLifted passes on what the broker says of the next block, but for a lift that this node has agreed to.
@@ -26,7 +29,7 @@ func (c *chain) unlessLifted(unrunnable error) error {
 		return unrunnable
 	}
 	agreed, err := files.Read(c.cfg.Disk, c.cfg.liftFile())
-	if errors.Is(err, fs.ErrNotExist) || err == nil && string(agreed) != fmt.Sprintln(c.height()+1) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && string(agreed) != liftNote(c.height()+1) {
 		return outgrown{unrunnable}
 	}
 	return err
@@ -82,7 +85,7 @@ func (n *node) lift() error {
 		return nil
 	}
 	height := n.ballot.height
-	if err := files.Replace(n.cfg.Disk, n.cfg.liftFile(), fmt.Appendln(nil, height)); err != nil {
+	if err := files.Replace(n.cfg.Disk, n.cfg.liftFile(), []byte(liftNote(height))); err != nil {
 		return fmt.Errorf("record the lift: %w", err)
 	}
 	n.cfg.Logger.Info("lifting the ledger", "rules", broker.OldestRules, "height", height)

@@ -121,7 +121,8 @@ func TestR17NoNodeLiftsItsLedgerOverABlockThatWasDecidedAndNotStored(t *testing.
 	o.stop(o.all()...)
 	for _, node := range o.all() {
 		o.check(os.RemoveAll(filepath.Join(o.data(node), "ledger")))
-		o.check(os.Remove(filepath.Join(o.data(node), "consensus", "lift")))
+		// This is the note of a release that lifted block 1 to older rules.
+		o.check(os.WriteFile(filepath.Join(o.data(node), "consensus", "lift"), []byte("1\n"), 0o600))
 	}
 	o.start(o.all()...)
 	// A node logs only a reason that has lasted, here through its attempts to copy the block.

@@ -12,7 +12,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -106,14 +105,6 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	if wanted == inForce.String() {
 		return registry.Upgrade{Versions: inForce}, 0, nil
 	}
-	if inForce.Rules <= fourthReleaseRules && plan.Rules > fourthReleaseRules {
-		if err := a.checkLeftOut(all, request); err != nil {
-			return plan, 0, err
-		}
-		if err := a.checkGateways(ctx, request.Without); err != nil {
-			return plan, 0, err
-		}
-	}
 	// A node that lacks the versions would refuse the transaction.
 	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
 	if err != nil {
@@ -167,8 +158,7 @@ func (a *Admin) AddContract(ctx context.Context, name string) error {
 // reportsWithout leaves out fewer nodes than it would take to halt the ledger.
 func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without []string) ([]Report, error) {
 	for _, name := range without {
-		isGateway := slices.ContainsFunc(a.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Name == name })
-		if a.Ledger.Node(name) == nil && !isGateway {
+		if a.Ledger.Node(name) == nil {
 			return nil, fmt.Errorf("ledger %s has no node %.80q", a.Ledger.Name, name)
 		}
 	}
@@ -179,28 +169,6 @@ func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without
 			left, voters)
 	}
 	return reports, nil
-}
-
-// fourthReleaseRules are the newest that it has.
-const fourthReleaseRules = 4
-
-// checkLeftOut keeps a node of the fourth release from missing the block that raises the rules. That program stops
-// there and says why. But if it starts later, it copies a state that it cannot read, and crashes.
-func (a *Admin) checkLeftOut(all []Report, request UpgradeRequest) error {
-	for _, report := range all {
-		switch node := report.Node; {
-		case !slices.Contains(request.Without, node):
-		case report.Build == nil:
-			return hint.Next(fmt.Errorf("%s does not answer, and under rules %d it may have a program that would "+
-				"crash if it started after the upgrade", node, fourthReleaseRules),
-				"nothing was sent: start it, or use `ferry admin node add %s ... --replace %s` or `node remove`",
-				a.Ledger.Name, node)
-		case report.Build.Newest().Rules == fourthReleaseRules && request.Height != 0:
-			return hint.Next(fmt.Errorf("%s has a program that would crash if it were down at block %d and started "+
-				"later", node, request.Height), "nothing was sent: install the new build on it, or leave out --at")
-		}
-	}
-	return nil
 }
 
 func newest(reports []Report) (all registry.Versions) {

@@ -53,7 +53,7 @@ func TestARotationDeletesTheRetiredKeysOrNamesThem(t *testing.T) {
 	for _, c := range []struct {
 		engine, rules string
 		deleted       int
-	}{{"sim", "5", 3}, {"comet", "5", 3}, {"sim", "4", 0}} {
+	}{{"sim", "5", 3}, {"comet", "5", 3}, {"sim", "6", 3}} {
 		t.Run(c.engine+c.rules, func(t *testing.T) {
 			t.Parallel()
 			o := testnet.New(t)

@@ -39,7 +39,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 	})
 	flags.Uint64Var(&request.Height, "at", 0, "the `height` of the first block to run them (default the next)")
 	flags.StringSliceVar(&request.Without, "without", nil,
-		"go ahead though these `nodes` lack them; each stops until it has them. Also name gateways that are down")
+		"go ahead though these `nodes` lack them; each stops until it has them")
 	cancel := flags.Bool("cancel", false, "call off the upgrade that is planned")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if err := request.Validate(); err != nil {

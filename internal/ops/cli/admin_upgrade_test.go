@@ -4,25 +4,26 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestALedgerWithADeadMachineLeavesRules4OnceThatIsReplaced(t *testing.T) {
+func TestALedgerWithADeadMachineUpgradesOnceThatIsReplaced(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
 	t.Cleanup(o.LogOnFailure)
 	file := initMember(o, "port", "--engine", "comet", "--relays", "1")
 	part, err := netfile.Load(file)
 	o.Must(err)
-	part.Ledgers[0].Rules = 4
+	part.Ledgers[0].Rules = broker.OldestRules
 	o.Must(part.Write(file))
 	o.OK("member", "assemble", file)
 	o.Start()
 	awaitNodes(o)
 
 	o.Stop("port.node3")
-	o.Expect("admin upgrade port --without port.node3", 1, "nothing was sent", "--replace port.node3")
+	o.Expect("admin upgrade port", 1, "nothing was sent", "port.node3 does not answer")
 	add := fmt.Sprintf("admin node add port port.node4 %s --consensus %s", spareAddress(o), spareAddress(o))
 	o.Expect(add, 0)
 	o.Start("port.node4")

@@ -70,6 +70,8 @@ type Ledger struct {
 	Blocks []Block
 	// PartOf, if set, has a block do its queued work after each so many transactions.
 	PartOf int
+	// Begun, if set, is shown each block before its transactions.
+	Begun func(*broker.Block)
 
 	t         testing.TB
 	sequences map[txn.Session]uint64
@@ -175,6 +177,9 @@ func (l *Ledger) Step(transactions ...[]byte) Block {
 	checkMoved := l.watchReceivers()
 	var written []string
 	making := l.Broker.Begin(noting{l.State, &written}, l.Env)
+	if l.Begun != nil {
+		l.Begun(making)
+	}
 	block := Block{TimeMs: l.Env.Time.UnixMilli()}
 	for _, raw := range transactions {
 		tx, err := txn.Parse(txn.Target{Network: Network, Ledger: l.Name}, raw)

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/envelope"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -44,9 +45,9 @@ func (w *World) NewPeer(t *testing.T, name string, root route.TrustRoot) *Peer {
 	})
 	genesis := w.members()
 	genesis.Root, genesis.Peers = rootOf(p.validator), []registry.Peer{w.peer(w.Ledger, root)}
-	// Under these rules it sends no greeting, so each of its calls is one segment.
-	genesis.Versions.Rules = broker.OldestRules
 	must(t, p.broker.Genesis(p.state, genesis))
+	// It sends no greeting, so each of its calls is one segment.
+	brokertest.Greeted(p.state, w.Ledger)
 	p.ReplaceKey()
 	return p
 }

@@ -1,0 +1,27 @@
+package broker_test
+
+import (
+	"testing"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// unacquainted has ledgers that tell each other nothing, as when one is under rules 4 and forgets a greeting.
+func unacquainted(t *testing.T, terms registry.Terms) *fixture {
+	f := newFixture(t, terms)
+	for _, l := range []*brokertest.Ledger{f.a, f.b, f.c} {
+		for _, peer := range l.View().Registry().Peers {
+			brokertest.Greeted(l.State, peer.Name)
+		}
+	}
+	return f
+}
+
+// greet makes the block in which a ledger leaves rules 4.
+func (f *fixture) greet(l *brokertest.Ledger) brokertest.Block {
+	defer func() { l.Begun = nil }()
+	l.Begun = (*broker.Block).GreetAgain
+	return l.Step()
+}
