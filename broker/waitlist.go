@@ -93,7 +93,7 @@ func (h *handlerContext) mustNotWait(p *pair) bool {
 	b, r := h.block, p.routes
 	patienceMs := standstillTrips * (int64(r.flight.tripMs) + max(b.env.Interval.Milliseconds(), graceMs))
 	return !b.handlersWait() && h.queued && !h.isAside() && !h.stepping.source && !b.env.Proposal.DiskLow &&
-		b.nowMs-p.callee.movedMs > min(patienceMs, silence.Milliseconds()/2) && !b.silent(r)
+		p.callee != nil && b.nowMs-p.callee.movedMs > min(patienceMs, silence.Milliseconds()/2) && !b.silent(r)
 }
 
 // noteMove follows a callee's first listed call, and each that gets its place.
