@@ -65,15 +65,16 @@ type peerRoutes struct {
 	tookEnding bool
 }
 
-func (r *peerRoutes) append(out []byte) []byte {
+func (r *peerRoutes) append(out []byte, whole bool) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = r.unsealed.calls.append(r.held.append(r.ready.calls.append(out)))
 	out = codec.AppendUints(out, r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
-	// Each part is left out while it and all that follow are zero.
-	hasFlight := r.flight != flight{} || r.ready.answers.len()+r.unsealed.answers.len()+r.unsealed.parked.len() > 0
+	// Rules 5 leave out each part while it and all that follow are zero, and go by a waitlist's gain alone.
+	hasFlight := whole || r.flight != flight{} ||
+		r.ready.answers.len()+r.unsealed.answers.len()+r.unsealed.parked.len() > 0
 	hasTold := hasFlight || r.told != acquaintance{}
 	hasKnown := hasTold || r.known != windowSizes{}
 	if hasKnown || r.waitlist.gain != (gain{}) || r.lag.overstay != (wait{}) || r.lag.survey.overstay != (wait{}) {
@@ -99,7 +100,7 @@ func (b *Block) saveRoutes(r *peerRoutes) {
 	b.saveQueue(&r.unsealed.answers)
 	b.saveQueue(&r.unsealed.parked)
 	b.saveQueue(&r.waitlist.pairs)
-	b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
+	b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0], b.settings.mended()))
 }
 
 // unanswered counts the saved calls whose receipts have not arrived.

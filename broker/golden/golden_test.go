@@ -37,20 +37,25 @@ func TestR17EachVersionOfTheRulesKeepsItsResults(t *testing.T) {
 				maps.Copy(told, later)
 			}
 		}
+		if rules >= txn.LongRules {
+			maps.Copy(told, faults)
+		}
 		for _, name := range slices.Sorted(maps.Keys(told)) {
-			switch got, want := play(t, rules, told[name]), pinned[name]; {
-			case want == "" && *record:
-				file = fmt.Appendln(file, got, name)
-				if err := os.WriteFile(path, file, 0o644); err != nil {
-					t.Fatal(err)
+			t.Run(fmt.Sprint(name, " ", rules), func(t *testing.T) {
+				switch got, want := play(t, rules, told[name]), pinned[name]; {
+				case want == "" && *record:
+					file = fmt.Appendln(file, got, name)
+					if err := os.WriteFile(path, file, 0o644); err != nil {
+						t.Fatal(err)
+					}
+				case want == "":
+					t.Errorf("%s has no digest for %q: run this test with -record", path, name)
+				case got != want:
+					t.Errorf("under rules %d, %q has other state, events or statements than before. "+
+						"Validators on two builds would disagree: apply the change under a new version only, as "+
+						"docs/upgrades.md describes", rules, name)
 				}
-			case want == "":
-				t.Errorf("%s has no digest for %q: run this test with -record", path, name)
-			case got != want:
-				t.Errorf("under rules %d, %q has other state, events or statements than before. "+
-					"Validators on two builds would disagree: apply the change under a new version only, as "+
-					"docs/upgrades.md describes", rules, name)
-			}
+			})
 		}
 	}
 }
@@ -61,6 +66,8 @@ type world struct {
 	a, b   *brokertest.Ledger
 	digest hash.Hash
 	keys   int
+	rules  uint32
+	terms  registry.Terms
 }
 
 func play(t *testing.T, rules uint32, s story) string {
@@ -73,7 +80,7 @@ func play(t *testing.T, rules uint32, s story) string {
 	services := map[string]contract.Contract{"app": second, "mute": {}}
 	ledgers := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services, Rules: rules},
 		brokertest.Spec{Name: "b", Services: services, Rules: rules})
-	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New()}
+	w := &world{T: t, a: ledgers[0], b: ledgers[1], digest: sha256.New(), rules: rules, terms: terms}
 	for _, l := range ledgers {
 		w.step(l)
 	}
