@@ -24,7 +24,7 @@ var appToApp = contract.Pair{
 
 // deferring has an app that defers every long call. It is invoked with "end INDEX" or "after SECONDS". While stalling
 // is set its Abandon and Timer are not ready, and while failing is, the Callback of a completed call fails.
-func deferring(t *testing.T, terms registry.Terms, rulesOfB uint32) *fixture {
+func deferring(t *testing.T, terms registry.Terms) *fixture {
 	f := &fixture{T: t}
 	unless := func(ctx contract.Context, fails bool, what string, index uint64) error {
 		if note(ctx, what, index); fails {
@@ -63,7 +63,7 @@ func deferring(t *testing.T, terms registry.Terms, rulesOfB uint32) *fixture {
 		Query:    func(state contract.Reader, _ []byte) ([]byte, error) { return state.Get("runs"), nil },
 	}}
 	both := brokertest.New(t, terms, brokertest.Spec{Name: "a", Services: services},
-		brokertest.Spec{Name: "b", Services: services, Rules: rulesOfB})
+		brokertest.Spec{Name: "b", Services: services})
 	f.a, f.b = both[0], both[1]
 	f.codes(f.a.Do(f.long(1)...), event.Unsupported)
 	f.roundTrip()
@@ -101,7 +101,7 @@ func TestL1APeerThatHasNamedNoFeaturesGetsNoLongCall(t *testing.T) {
 }
 
 func TestL1PendingCallsFillOnlyTheirOwnWindow(t *testing.T) {
-	f := deferring(t, smallWindows(), 0)
+	f := deferring(t, smallWindows())
 	for range 3 {
 		f.codes(f.a.Do(f.long(2)...), event.Saved, event.Saved)
 		f.roundTrip()
@@ -121,7 +121,7 @@ func TestL1PendingCallsFillOnlyTheirOwnWindow(t *testing.T) {
 }
 
 func TestL2AWorkerIsBehindUntilItHasAppliedAnEnding(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	call := f.long(1)[0]
 	call.Peer.Service = broker.Worker
 	f.a.Do(call)
@@ -137,7 +137,7 @@ func TestL2AWorkerIsBehindUntilItHasAppliedAnEnding(t *testing.T) {
 }
 
 func TestL3ACallStaysPendingIfItsAbandonFails(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	calls := f.long(2)
 	calls[1].Timeout *= 3
 	f.a.Do(calls...)
@@ -159,7 +159,7 @@ func TestL3ACallStaysPendingIfItsAbandonFails(t *testing.T) {
 }
 
 func TestL1AnEndingPassesASuspension(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	f.a.Do(f.long(1)...)
 	f.roundTrip()
 	for l, name := range map[*brokertest.Ledger]string{f.a: "b", f.b: "a"} {
@@ -173,7 +173,7 @@ func TestL1AnEndingPassesASuspension(t *testing.T) {
 }
 
 func TestL4AFailingCallbackOfALongCallHoldsNoOrdinaryOne(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	call := f.long(1)[0]
 	f.a.Do(call)
 	f.b.Receive(f.a)
@@ -195,7 +195,7 @@ func TestL4AFailingCallbackOfALongCallHoldsNoOrdinaryOne(t *testing.T) {
 }
 
 func TestL4ALyingDestinationEndsACallOnlyOnce(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	f.a.Do(append(f.long(1), f.calls(0, "ok")...)...)
 	said := func(kind route.Kind, index uint64, reason contract.Reason) route.Message {
 		return route.Message{Kind: kind, Pair: route.Pair{From: "app", To: "app"}, Index: index, Reason: reason}
@@ -208,7 +208,7 @@ func TestL4ALyingDestinationEndsACallOnlyOnce(t *testing.T) {
 }
 
 func TestL5AKeyInvokesOnceUntilItIsForgotten(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	op := f.invocation("after 1")
 	op.Key = txn.NewDatedKey(f.a.Env.Time)
 	other, call := op, f.calls(0, "ok")[0]
@@ -222,7 +222,7 @@ func TestL5AKeyInvokesOnceUntilItIsForgotten(t *testing.T) {
 }
 
 func TestL6TimersFireOnceAndInOrder(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	var ops []txn.Op
 	var want []string
 	for i := range 200 {
@@ -240,7 +240,7 @@ func TestL6TimersFireOnceAndInOrder(t *testing.T) {
 }
 
 func TestL6ATimerThatIsNotReadyWaitsUnlessItIsSkipped(t *testing.T) {
-	f := deferring(t, brokertest.Terms(), 0)
+	f := deferring(t, brokertest.Terms())
 	f.stalling = true
 	f.a.Do(f.invocation("after 0"), f.invocation("after 1"))
 	f.a.Step()

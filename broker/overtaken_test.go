@@ -13,7 +13,7 @@ import (
 
 // deferredBehindAHold has call 2 pending, on a pair that the Callback of call 1 holds. end executes call 2.
 func deferredBehindAHold(t *testing.T) (f *fixture, key string, end func()) {
-	f = deferring(t, brokertest.Terms(), 0)
+	f = deferring(t, brokertest.Terms())
 	calls := append(f.calls(0, "ok"), f.long(1)...)
 	f.a.Do(calls...)
 	f.failing = true
