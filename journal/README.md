@@ -33,6 +33,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
 - [crews](crews.md): copies of a worker share a service's pairs.
+- [Copies that die with their gateway](dead-copies.md)
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
