@@ -44,11 +44,12 @@ func (h *Host) gossipWithin(c *mempool.Candidate, from origin) time.Duration {
 	return lag + h.timetable().Wait(0, lag)
 }
 
-// mayHold reports whether a delivery of some size that a relay brings may wait. It needs the intake's lock.
+// mayHold reports whether a delivery of some size that a relay brings may wait. One that may need a rehearsal does not,
+// since all routes wait while parked ones are admitted. It needs the intake's lock.
 func (h *Host) mayHold(peer, carrier string, bytes int) bool {
 	last := h.intake.carriers[peer]
 	return h.holdInterval() > 0 && bytes < hold.MaxBytes && last.name == carrier && last.alone >= steadyDeliveries &&
-		h.isPaced()
+		h.isPaced() && !h.intake.pool.MayRehearse(peer)
 }
 
 // isPaced reports whether a transaction must wait for a planned cut, and so loses nothing by being held.

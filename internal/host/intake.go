@@ -28,7 +28,7 @@ const (
 type intake struct {
 	mu   sync.Mutex
 	pool *mempool.Pool
-	tip  State
+	tip  *sharedState
 
 	watchers watchers
 	// told is what watchers last heard of each route, and carriers the last relay to move each.
@@ -39,6 +39,7 @@ type intake struct {
 	alarm alarm
 	// senders follow the keys in told.
 	senders *senders
+	rests   rehearsalRests
 	// records has a lock of its own.
 	records recordRation
 }
@@ -46,7 +47,7 @@ type intake struct {
 func (in *intake) start(tip State, pool *mempool.Pool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.tip, in.pool = tip, pool
+	in.tip, in.pool = share(tip), pool
 	in.announceAll()
 }
 
@@ -68,7 +69,7 @@ func (h *Host) Fill(take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
 		return
 	}
-	failed := plan.Fill(h.budget.bound(take))
+	failed := plan.Fill(h.withinDisk(h.budget.bound(take)))
 	if len(failed) > 0 {
 		h.counts.dropped.Add(uint64(len(failed)))
 		h.intake.with(func(pool *mempool.Pool) {
@@ -110,7 +111,7 @@ func (h *Host) moveTip(tip State, move func(*mempool.Pool, mempool.State)) {
 	h.intake.with(func(pool *mempool.Pool) {
 		move(pool, state)
 		h.intake.announceAll()
-		tip, h.intake.tip = h.intake.tip, tip
+		tip, h.intake.tip = h.intake.tip, share(tip)
 	})
 	tip.Release()
 }
@@ -176,14 +177,18 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 		return c
 	}
 	c.Verify()
-	decide := func(pool *mempool.Pool) {
-		pool.Add(c)
-		if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
-			h.config.Gossip(c.Raw(), from.carrier, h.gossipWithin(c, from))
+	var rehearse func()
+	started := in.with(func(pool *mempool.Pool) {
+		if rehearsal := pool.Add(c); rehearsal != nil {
+			rehearse = h.prepareRehearsal(rehearsal, c, from)
+		} else {
+			h.decided(c, from)
 		}
-		in.report(c, from)
+	})
+	if rehearse != nil {
+		rehearse()
 	}
-	if !in.with(decide) {
+	if !started || c.Admission == 0 {
 		c.Admission = mempool.Full
 	}
 	if c.Admission == mempool.Accepted {
@@ -193,6 +198,14 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 		h.sightings.Note(root, delivery)
 	}
 	return c
+}
+
+// decided passes on what the pool has made of a candidate. It needs the intake's lock.
+func (h *Host) decided(c *mempool.Candidate, from origin) {
+	if c.Admission == mempool.Accepted && from.client && h.config.Gossip != nil {
+		h.config.Gossip(c.Raw(), from.carrier, h.gossipWithin(c, from))
+	}
+	h.intake.report(c, from)
 }
 
 // report tells a route's watchers of an offer, and its submitter of the answer.

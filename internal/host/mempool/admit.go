@@ -26,8 +26,8 @@ const (
 	Frozen
 )
 
-// A Candidate is a transaction on its way in: Screen, Verify, then Add. Only Verify is costly, and it
-// does not touch the pool, so a caller that guards the pool with a lock leaves Verify outside.
+// A Candidate is a transaction on its way in: Screen, Verify, then Add, and for a few a Rehearsal. Only Verify and
+// Rehearsal.Run are costly. They do not touch the pool, so a caller that guards that with a lock leaves them outside.
 type Candidate struct {
 	Admission Admission
 	// Detail explains Invalid.
@@ -54,7 +54,9 @@ func (c *Candidate) Raw() []byte { return c.raw }
 func (p *Pool) Admit(raw []byte) *Candidate {
 	c := p.Screen(raw)
 	c.Verify()
-	p.Add(c)
+	if rehearsal := p.Add(c); rehearsal != nil {
+		p.Conclude(rehearsal, rehearsal.Run())
+	}
 	return c
 }
 
@@ -190,10 +192,11 @@ func (c *Candidate) verifySigned() error {
 	return err
 }
 
-// Add decides a verified candidate. The pool may have changed since Screen, so it is placed again.
-func (p *Pool) Add(c *Candidate) {
+// Add decides a verified candidate, or returns the rehearsal that it needs first, which is owed a Conclude. The pool may
+// have changed since Screen, so the candidate is placed again.
+func (p *Pool) Add(c *Candidate) *Rehearsal {
 	if c.Admission != 0 {
-		return
+		return nil
 	}
 	switch tx := c.entry.tx; {
 	case tx.Record != nil:
@@ -211,23 +214,30 @@ func (p *Pool) Add(c *Candidate) {
 			s.extend(c.entry)
 		}
 	default:
-		p.addDelivery(c)
+		if rehearsal := p.addDelivery(c); rehearsal != nil {
+			return rehearsal
+		}
 	}
 	if c.Admission == 0 {
 		c.Admission = Accepted
 	}
+	return nil
 }
 
-func (p *Pool) addDelivery(c *Candidate) {
+func (p *Pool) addDelivery(c *Candidate) *Rehearsal {
 	l := p.placeDelivery(c)
 	if c.Admission != 0 {
-		return
+		return nil
 	}
-	if err := p.extend(l, c.entry); err != nil {
+	switch err := p.extend(l, c.entry); {
+	case errors.Is(err, errUnrehearsed):
+		return p.beginRehearsal(l, c)
+	case err != nil:
 		c.refuse(err)
-		return
+	default:
+		c.raw = l.entries[len(l.entries)-1].tx.Raw
 	}
-	c.raw = l.entries[len(l.entries)-1].tx.Raw
+	return nil
 }
 
 // refuse decides the candidate, unless err is nil.

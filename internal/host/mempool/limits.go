@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"cmp"
+	"crypto/ed25519"
 
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -14,6 +15,15 @@ const (
 	queueBlocks = 2
 	// laneBlocks is shared by all routes, and each may have its equal part even when others took it all.
 	laneBlocks = 3
+)
+
+const (
+	// deliveryPlaces is the part of a block's places that peers can claim, however little each transaction holds.
+	deliveryPlaces = limit.BlockTransactions / 2
+	// lanePlaces is one peer's part of those. A relay that finds a lane full brings the rest in one delivery.
+	lanePlaces = deliveryPlaces / 16
+	// keyBytes of a rotation count as a step, since each key in it is checked.
+	keyBytes = ed25519.PublicKeySize
 )
 
 // load is the block capacity that transactions will take, sooner or later.
@@ -32,7 +42,7 @@ func loadOf(tx *txn.Tx) load {
 				l.steps++
 			}
 		}
-		l.steps += tx.Delivery.Messages()
+		l.steps += tx.Delivery.Messages() + tx.Delivery.RotationBytes()/keyBytes
 	}
 	return l
 }
@@ -55,7 +65,7 @@ func (c Config) MaxBatchBytes() int {
 func (p *Pool) signerFull(s *signer) bool { return !s.below(p.config.share(queueBlocks, 1)) }
 
 func (p *Pool) laneFull(l *lane) bool {
-	if !l.below(p.config.share(queueBlocks, 1)) {
+	if l.rehearsing || len(l.entries) >= lanePlaces || !l.below(p.config.share(queueBlocks, 1)) {
 		return true
 	}
 	return !l.below(p.config.share(laneBlocks, len(p.lanes))) && !p.delivered.below(p.config.share(laneBlocks, 1))

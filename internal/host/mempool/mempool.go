@@ -74,6 +74,8 @@ type Pool struct {
 	delivered load
 	// crowded means that more steps waited for the last block than it holds.
 	crowded bool
+	// rebuilds counts the times that the queues were run again, after which no stage is of use.
+	rebuilds int
 }
 
 type entry struct {
@@ -81,6 +83,8 @@ type entry struct {
 	load
 	// blocks counts those that were made while it waited.
 	blocks int
+	// rehearsed is set once it has waited or passed a rehearsal. If it fails in a block after all, its lane lapses.
+	rehearsed bool
 }
 
 type queue struct {
@@ -110,9 +114,9 @@ type lane struct {
 	current bool
 	// reread says that it has been read since TakeMoved last gave it.
 	reread bool
-	// rehearse, if set, has had that many of the entries.
-	rehearse  func(*txn.Tx) error
-	rehearsed int
+	// stage, if set, has had the first entries. rehearsing says that a candidate has taken it away.
+	stage      *stage
+	rehearsing bool
 }
 
 // A signer is the queue of one gateway or admin. Its sessions share it, in order of arrival.
@@ -241,10 +245,10 @@ func (p *Pool) adoptPeers(peers []registry.Peer) {
 
 // rebuild runs every queue on the state again, without the lost transactions.
 func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
-	p.delivered = load{}
+	p.delivered, p.rebuilds = load{}, p.rebuilds+1
 	p.rebuildRecords(func(e entry) bool { return !lost[e.tx] })
 	for _, l := range p.lanes {
-		if l.rehearse, l.rehearsed = nil, 0; l.current && len(l.entries) == 0 {
+		if l.stage = nil; l.current && len(l.entries) == 0 {
 			continue
 		}
 		l.pending, l.frozen, _ = p.state.Receiver(l.peer)
@@ -253,7 +257,7 @@ func (p *Pool) rebuild(lost map[*txn.Tx]bool) {
 		l.included, l.current, l.reread = l.pending.Cursor.Segment, true, true
 		l.keyless = l.pending.Key == route.HeldKey{}
 		for _, e := range l.empty() {
-			if !lost[e.tx] && !l.frozen {
+			if e.rehearsed = true; !lost[e.tx] && !l.frozen {
 				_ = p.extend(l, e) // whatever the error, the delivery is no longer of use
 			}
 		}
@@ -296,8 +300,10 @@ func (p *Pool) extend(l *lane, e entry) error {
 		return err
 	}
 	if p.state.Pardons(&e.tx.Delivery.Seal, intake.AttestedMs) {
-		if err := p.rehearse(l, e.tx); err != nil {
-			return err
+		if forks {
+			return errPardonedFork
+		} else if !e.rehearsed {
+			return errUnrehearsed
 		}
 	}
 	if forks {
@@ -325,24 +331,6 @@ func (p *Pool) extendKey(l *lane, e entry) error {
 	l.push(e)
 	p.delivered = p.delivered.plus(e.load)
 	return nil
-}
-
-// rehearse finds out whether a block would take a pardoned delivery as the lane's next. One that it would
-// not take freezes nobody, so a relay could offer it for ever to keep the true segments out.
-func (p *Pool) rehearse(l *lane, tx *txn.Tx) error {
-	if l.rehearse == nil {
-		l.rehearse = p.state.Rehearse()
-	}
-	for ; l.rehearsed < len(l.entries); l.rehearsed++ {
-		if queued := l.entries[l.rehearsed].tx; queued.Delivery != nil {
-			_ = l.rehearse(queued) // if it freezes the peer, so the answer below says
-		}
-	}
-	err := l.rehearse(tx)
-	if err == nil {
-		l.rehearsed++
-	}
-	return err
 }
 
 func (s *signer) extend(e entry) {

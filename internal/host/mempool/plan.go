@@ -42,12 +42,13 @@ func (p *Pool) Plan() *Plan {
 	}
 	for i, q := range p.queues() {
 		var sum load
-		for _, e := range q.entries {
+		for place, e := range q.entries {
 			// A queue's claim doubles with each block that passes it over.
 			// Records come next after the lanes, and go with the deliveries.
 			sum = sum.plus(e.load)
 			if i <= plan.lanes {
-				plan.deliveries = append(plan.deliveries, turn{e, i, sum.bytes >> q.waited})
+				claim := max(sum.bytes, place*p.config.BlockBytes/deliveryPlaces)
+				plan.deliveries = append(plan.deliveries, turn{e, i, claim >> q.waited})
 			} else {
 				plan.batches = append(plan.batches, turn{e, i, sum.steps >> q.waited})
 				plan.batchBytes += e.bytes
@@ -57,13 +58,13 @@ func (p *Pool) Plan() *Plan {
 	return plan
 }
 
-// Fill offers take at most a block's bytes: deliveries, then batches, each queue in its order. It
-// returns those that failed, for Drop.
+// Fill offers take at most a block's bytes: deliveries, then batches, each queue in its order. Deliveries leave
+// batches half of the bytes and of the places. It returns those that failed, for Drop.
 //
-// Queues take turns by size and not by count (R9): the next turn goes to the queue that will have had
-// the least. So every route's few live messages come before another's backlog.
+// The next turn goes to the queue that will have had the least of the block (R9), by its bytes or its places.
+// So every route's few live messages come before another's backlog.
 func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
-	var block load
+	block, places := load{}, 0
 	had, stopped := make([]load, plan.queues), make([]bool, plan.queues)
 	offer := func(turns []turn, fits func(turn) bool) {
 		slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.rank, b.rank) })
@@ -76,6 +77,7 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 			switch fate {
 			case Taken:
 				block, had[t.queue] = block.plus(t.load), had[t.queue].plus(t.load)
+				places++
 			case Failed:
 				failed = append(failed, t.tx)
 			case NoRoom:
@@ -87,7 +89,7 @@ func (plan *Plan) Fill(take func(*txn.Tx) Fate) (failed []*txn.Tx) {
 		// Messages past a block's steps could only be written to inboxes, which makes the block slow.
 		useful := block.steps < plan.config.BlockSteps ||
 			had[t.queue].steps < plan.config.share(1, max(1, plan.lanes)).steps
-		return useful && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
+		return useful && places < deliveryPlaces && (block.bytes == 0 || block.bytes+t.bytes <= deliveryBytes)
 	})
 	// New calls give way to a burst that this block can finish: an outcome that waits is a block late for
 	// certain, but a new call often still makes the same block of its destination. They never give way twice
