@@ -20,6 +20,7 @@ func (a *app) consoleCommand() *cobra.Command {
 	}
 	port := cmd.Flags().Uint16("port", 0, "the `port` to listen on (default any free one)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		a.serveWithPlainLog(cmd)
 		network, err := a.network()
 		if err != nil {
 			return err

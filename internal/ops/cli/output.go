@@ -78,13 +78,18 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	if errors.As(err, new(usageError)) || !cmd.HasParent() {
 		failure.Next, code = fmt.Sprintf("see `%s --help`", cmd.CommandPath()), exitUsage
 	}
+	var stderr io.Writer = os.Stderr
+	if a.log != nil {
+		stderr = a.log
+		defer a.log.Flush(lastWordsWait)
+	}
 	if a.json {
-		_ = json.NewEncoder(os.Stderr).Encode(failure)
+		_ = json.NewEncoder(stderr).Encode(failure)
 		return code
 	}
-	fmt.Fprintln(os.Stderr, "error:", failure.Error)
+	fmt.Fprintln(stderr, "error:", failure.Error)
 	if failure.Next != "" {
-		fmt.Fprintln(os.Stderr, "next:", failure.Next)
+		fmt.Fprintln(stderr, "next:", failure.Next)
 	}
 	return code
 }

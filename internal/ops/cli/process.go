@@ -2,9 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
-	"io"
-	"log/slog"
 	"os"
 	"time"
 
@@ -81,18 +78,6 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 	cmd.Flags().StringVar(&logLevel, "log-level", cmp.Or(os.Getenv("FERRY_LOG_LEVEL"), "info"),
 		"debug, info, warn or error, also set by $FERRY_LOG_LEVEL")
 	return cmd
-}
-
-func (a *app) logger(out io.Writer, levelName string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, usageError{fmt.Errorf("--log-level: %w", err)}
-	}
-	options := &slog.HandlerOptions{Level: level}
-	if a.json {
-		return slog.New(slog.NewJSONHandler(out, options)), nil
-	}
-	return slog.New(slog.NewTextHandler(out, options)), nil
 }
 
 // verifiers returns Ferry's own and the binary's.

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/ops/telemetry"
 )
 
 // Options are what a binary adds to the standard command line.
@@ -49,6 +50,8 @@ type app struct {
 	Options
 	json  bool
 	paths netfile.Layout
+	// log is standard error, once the command has begun to serve.
+	log *telemetry.Log
 }
 
 // Linux gives a signal to the process's first thread, and no handler runs while that waits for a file system that

@@ -43,6 +43,7 @@ func (a *app) upCommand() *cobra.Command {
 		GroupID: GroupRun,
 		Args:    Arguments(0, 0),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, _ []string) (err error) {
+			a.serveWithPlainLog(cmd)
 			processes, err := a.share(network, host)
 			if err != nil {
 				return err
@@ -65,10 +66,10 @@ func (a *app) upCommand() *cobra.Command {
 				return err
 			}
 			if ctx.Err() == nil {
-				if err := a.printStarted(cmd, &group, processes, consoleURL); err != nil {
-					return err
-				}
 				report := func(event string) { fmt.Fprintln(cmd.ErrOrStderr(), event) }
+				if err := a.printStarted(cmd, &group, processes, consoleURL); err != nil {
+					report("Cannot print the processes: " + err.Error())
+				}
 				var later sync.WaitGroup
 				later.Go(func() {
 					for spec := range a.newcomers(ctx, host, processes) {
