@@ -66,6 +66,16 @@ func readChanges(ctx context.Context, source *link, first uint64) (*catchupv1.Re
 
 // attestOwn gets the attestations of blocks that this node committed itself.
 func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) error {
+	succession := s.successionBy(func(height uint64) (*ledgerv1.Block, error) {
+		if height <= s.store.Height() {
+			return s.record(height)
+		}
+		proved, err := s.readAncestry(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		return proved.Reseating(height)
+	})
 	for height := s.store.Attested() + 1; height <= min(s.store.Height(), upTo); height++ {
 		response, err := ask(ctx, source,
 			func(ctx context.Context, peer *link) (*catchupv1.ReadHistoryResponse, error) {
@@ -89,7 +99,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 		for _, record := range response.GetRecords() {
 			own.Attestation = record.GetAttestation()
 		}
-		if err := s.verify(root, height, []*ledgerv1.Block{own}); err != nil {
+		if err := succession.follow(root, height, []*ledgerv1.Block{own}); err != nil {
 			return fmt.Errorf("node %s's attestation does not fit this node's own block: %w", source.name, err)
 		}
 		if err := s.store.Attest(own); err != nil {
@@ -101,7 +111,7 @@ func (s *session) attestOwn(ctx context.Context, source *link, upTo uint64) erro
 
 // take checks and commits the blocks after the store's last. The first few come with attestations.
 func (s *session) take(
-	ctx context.Context, source *link, found *survey, proved ancestry, changes []*catchupv1.Change, attested int,
+	ctx context.Context, source *link, found *survey, proved *Ancestry, changes []*catchupv1.Change, attested int,
 ) error {
 	first := s.store.Height() + 1
 	if attested > 0 && s.store.Attested()+1 < first {
@@ -113,7 +123,7 @@ func (s *session) take(
 		if !chained(records[i]) {
 			return fmt.Errorf("%w: block %d has no state statement", errGone, first+uint64(i))
 		}
-		if commitment, known := proved[first+uint64(i)]; known && commitment != event.CommitmentOf(records[i]) {
+		if proved.Denies(first+uint64(i), event.CommitmentOf(records[i])) {
 			return fmt.Errorf("it has given two blocks %d", first+uint64(i))
 		}
 		if err := s.config.Generation.Check(s.config.Network, s.config.Ledger, records[i]); err != nil {
@@ -124,7 +134,7 @@ func (s *session) take(
 	if err != nil {
 		return err
 	}
-	if err := s.verify(root, first, records[:attested]); err != nil {
+	if err := s.successionBy(proved.Reseating).follow(root, first, records[:attested]); err != nil {
 		return err
 	}
 	before, err := s.lastRecord()
@@ -135,7 +145,8 @@ func (s *session) take(
 	if err != nil {
 		return err
 	}
-	if _, allProved := proved[first+uint64(len(records))-1]; !allProved && (attested < len(records) || found.rotated) {
+	_, allProved := proved.commitments[first+uint64(len(records))-1]
+	if !allProved && (attested < len(records) || found.rotated) {
 		if err := s.confirmChain(ctx, source, first, previous, records); err != nil {
 			return err
 		}
@@ -145,7 +156,7 @@ func (s *session) take(
 			return fmt.Errorf("block %d: %w", first+uint64(i), err)
 		}
 		before, previous = records[i], event.CommitmentOf(records[i])
-		if root, err = rootAfter(before, root); err != nil {
+		if root, err = RootAfter(before, root); err != nil {
 			return err
 		}
 	}

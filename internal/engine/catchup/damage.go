@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -41,6 +42,23 @@ func (s *session) pastDamage(ctx context.Context, height uint64, failure error) 
 	}
 	s.config.Logger.Error("an old block is damaged on the other nodes, so this one goes without it", "height", height)
 	return []*ledgerv1.Block{store.Hole(height)}, nil
+}
+
+func isBare(record *ledgerv1.Block) bool { return len(record.GetAttestation()) == 0 }
+
+// confirmBare succeeds if enough peers have lost the attestation of a block that they agree on. A restore keeps such a
+// block if the archive has lost the copies of the next.
+func (s *session) confirmBare(ctx context.Context, source *link, height uint64, record *ledgerv1.Block) error {
+	if record.GetHeight() != height {
+		return fmt.Errorf("it gave block %d for block %d", record.GetHeight(), height)
+	}
+	return s.confirm(ctx, source, claim{nil, func(ctx context.Context, peer *link) ([]byte, error) {
+		response, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: height, Last: height})
+		if len(response.GetRecords()) == 0 {
+			return nil, cmp.Or(err, store.ErrNoBlock)
+		}
+		return response.GetRecords()[0].GetAttestation(), nil
+	}})
 }
 
 // withoutRoot returns one or more of the confirmed records of validators whose rotation is lost. Nobody can check their

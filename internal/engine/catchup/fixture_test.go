@@ -318,7 +318,7 @@ func (m *member) check(height uint64) {
 			m.t.Fatalf("block %d logged %q", h, record.GetLogs())
 		}
 	}
-	must(m.t, m.verify(m.chain.root(0), 1, records))
+	must(m.t, m.succession().follow(m.chain.root(0), 1, records))
 	state := m.store.Final()
 	defer state.Release()
 	for i := range scriptKeys {

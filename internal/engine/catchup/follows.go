@@ -18,6 +18,11 @@ func Follows(previous, untrusted *ledgerv1.Block) error {
 	return nil
 }
 
+// CommitsTo reports whether a block's statements, if they are true, prove those of the block before.
+func CommitsTo(next, previous *ledgerv1.Block) bool {
+	return chained(next) && reports(event.CommitmentOf(previous), next)
+}
+
 // reports is true if a block's state statement has its time and events, and the commitment of the block before.
 func reports(previous route.Hash, record *ledgerv1.Block) bool {
 	report := event.Report(previous, record)

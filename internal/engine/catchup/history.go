@@ -113,25 +113,11 @@ func (n *Node) ownLeadsTo(agreed *ledgerv1.Block) bool {
 // history returns one or more attested records from first on, which enough peers agree on.
 func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.Block, error) {
 	return fromAny(ctx, s, func(ctx context.Context, source *link) ([]*ledgerv1.Block, error) {
-		response, err := source.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: last})
+		response, err := s.readAgreed(ctx, source, first, last)
 		if err != nil {
 			return nil, err
 		}
-		records, digest := response.GetRecords(), newHistoryDigest(response.GetRoot())
-		end := first + uint64(len(records)) - 1
-		if end < first || end > last {
-			return nil, fmt.Errorf("it gave %d records for blocks %d to %d", len(records), first, last)
-		}
-		for _, record := range records {
-			digest.add(record)
-		}
-		if err := s.confirm(ctx, source, claim{digest[:], func(ctx context.Context, peer *link) ([]byte, error) {
-			response, err := peer.ReadHistory(ctx,
-				&catchupv1.ReadHistoryRequest{First: first, Last: end, DigestOnly: true})
-			return response.GetDigest(), err
-		}}); err != nil {
-			return nil, err
-		}
+		records := response.GetRecords()
 		if len(response.GetRoot()) == 0 {
 			return s.withoutRoot(ctx, first, records)
 		}
@@ -139,8 +125,42 @@ func (s *session) history(ctx context.Context, first, last uint64) ([]*ledgerv1.
 		if err != nil {
 			return nil, err
 		}
-		return records, s.verify(root, first, records)
+		if bare := slices.IndexFunc(records, isBare); bare == 0 {
+			return records[:1], s.confirmBare(ctx, source, first, records[0])
+		} else if bare > 0 {
+			records = records[:bare]
+		}
+		return records, s.successionBy(func(height uint64) (*ledgerv1.Block, error) {
+			next, err := s.readAgreed(ctx, source, height, height)
+			if err != nil {
+				return nil, err
+			}
+			return next.GetRecords()[0], nil
+		}).verifyFrom(root, first, records)
 	})
+}
+
+// readAgreed returns one or more of a peer's records from first on, if enough peers have the same but for their
+// attestations.
+func (s *session) readAgreed(
+	ctx context.Context, source *link, first, last uint64,
+) (*catchupv1.ReadHistoryResponse, error) {
+	response, err := source.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: last})
+	if err != nil {
+		return nil, err
+	}
+	records, digest := response.GetRecords(), newHistoryDigest(response.GetRoot())
+	end := first + uint64(len(records)) - 1
+	if end < first || end > last {
+		return nil, fmt.Errorf("it gave %d records for blocks %d to %d", len(records), first, last)
+	}
+	for _, record := range records {
+		digest.add(record)
+	}
+	return response, s.confirm(ctx, source, claim{digest[:], func(ctx context.Context, peer *link) ([]byte, error) {
+		response, err := peer.ReadHistory(ctx, &catchupv1.ReadHistoryRequest{First: first, Last: end, DigestOnly: true})
+		return response.GetDigest(), err
+	}})
 }
 
 // historyDigest covers a trust root and then what all nodes have alike of each record. Which validators

@@ -124,7 +124,7 @@ func TestALiarGetsNoBadAttestationStoredAfterALostRotation(t *testing.T) {
 			records, err := s.history(t.Context(), height, height)
 			must(t, err)
 			if len(records[0].GetAttestation()) > 0 {
-				must(t, s.verify(c.root(1), height, records))
+				must(t, s.succession().follow(c.root(1), height, records))
 			}
 		}
 		return nil

@@ -121,7 +121,8 @@ func (s *session) confirmUnchained(
 	if err != nil {
 		return err
 	}
-	if err := s.verify(root, height, []*ledgerv1.Block{change.GetRecord()}); err != nil {
+	succession := s.successionBy(new(Ancestry).Reseating)
+	if err := succession.follow(root, height, []*ledgerv1.Block{change.GetRecord()}); err != nil {
 		return err
 	}
 	for peer, tip := range tips {

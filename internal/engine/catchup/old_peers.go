@@ -47,7 +47,7 @@ func findRotations(ctx context.Context, peer *link, request *lightv1.OfficeReque
 			return nil, nil, nil
 		}
 		root, _ := route.DecodeTrustRoot(response.Root)
-		root, _ = rootAfter(response.Records[0], root)
+		root, _ = RootAfter(response.Records[0], root)
 		return response.Records[0], response.Root, root.Encode()
 	}
 	last := min(answer.Height, 1<<62)

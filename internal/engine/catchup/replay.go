@@ -17,7 +17,7 @@ func Replay(
 	into *store.Store, last *ledgerv1.Block, root route.TrustRoot, record *ledgerv1.Block, untrustedWrites []byte,
 ) (next route.TrustRoot, err error) {
 	previous := event.CommitmentOf(last)
-	if next, err = rootAfter(record, root); err != nil {
+	if next, err = RootAfter(record, root); err != nil {
 		return root, err
 	}
 	s, change := &session{Node: &Node{store: into}}, &catchupv1.Change{Record: record, Writes: untrustedWrites}

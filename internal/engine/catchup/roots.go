@@ -1,38 +1,44 @@
 package catchup
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/store"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// RootAt returns the trust root that attests a block, up to the one after the store's last.
-func (n *Node) RootAt(height uint64) (route.TrustRoot, error) {
+// succession is that of the store's state.
+func (n *Node) succession() Succession {
+	s := Succession{Verifiers: n.config.Verifiers, Genesis: n.config.GenesisRoot, Proved: n.rotation}
 	state := n.store.Final()
 	defer state.Release()
-	if state.Height() == 0 {
-		return n.config.GenesisRoot, nil
+	if state.Height() > 0 {
+		s.Registry = n.config.RegistryOf(state)
 	}
-	registered := n.config.RegistryOf(state)
-	earlier, _ := slices.BinarySearch(registered.Rotations, height)
-	switch earlier {
-	case len(registered.Rotations):
-		return registered.Root, nil
-	case 0:
-		return n.config.GenesisRoot, nil
+	return s
+}
+
+// successionBy is for blocks that the store's state may not reach.
+func (n *Node) successionBy(proved func(height uint64) (*ledgerv1.Block, error)) Succession {
+	return Succession{Verifiers: n.config.Verifiers, Proved: proved}
+}
+
+// RootAt returns the validators in office at a block, up to the one after the store's last.
+func (n *Node) RootAt(height uint64) (route.TrustRoot, error) { return n.succession().RootAt(height) }
+
+// rootInOffice is the one that attests the block after a height. Validators that an order has seated are in office
+// before they have attested anything, or readers would go back to those that they replace.
+func (n *Node) rootInOffice(attested uint64) (route.TrustRoot, error) {
+	if base := n.config.Generation.Height; attested < base && base == n.store.Height() {
+		record, _ := n.record(base) // RootAt meets the same damage.
+		if root, reseated := generation.ReseatedBy(record); reseated {
+			return root, nil
+		}
 	}
-	rotation, err := n.rotation(registered.Rotations[earlier-1])
-	if err != nil {
-		return route.TrustRoot{}, err
-	}
-	return rootAfter(rotation, route.TrustRoot{})
+	return n.RootAt(attested + 1)
 }
 
 // rotation returns at least the statements and the attestation of a block that has one.
@@ -52,45 +58,8 @@ func (n *Node) record(height uint64) (*ledgerv1.Block, error) {
 	return n.store.Block(height)
 }
 
-// rootAfter returns the root that attests the next block, given the one that attests this.
-func rootAfter(record *ledgerv1.Block, root route.TrustRoot) (route.TrustRoot, error) {
-	for _, statement := range record.GetStatements() {
-		if bytes.HasPrefix(statement, []byte(route.RotationTopic)) {
-			claim, err := route.DecodeClaim(route.RotationTopic, statement)
-			if err != nil {
-				return root, err
-			}
-			return route.DecodeTrustRoot(claim.Value)
-		}
-	}
-	return root, nil
-}
-
-// Verify checks that a record of one of the store's heights is attested by the validators of its time.
-func (n *Node) Verify(untrusted *ledgerv1.Block) (err error) {
+// Verify checks the attestation of a record of one of the store's heights. The caller proves the record itself.
+func (n *Node) Verify(record *ledgerv1.Block) (err error) {
 	defer kv.Catch(&err)
-	root, err := n.RootAt(untrusted.GetHeight())
-	if err != nil {
-		return err
-	}
-	return n.verify(root, untrusted.GetHeight(), []*ledgerv1.Block{untrusted})
-}
-
-// verify checks that the records are of consecutive blocks from first on, each attested by the root of its time.
-func (n *Node) verify(trusted route.TrustRoot, first uint64, untrusted []*ledgerv1.Block) error {
-	for i, record := range untrusted {
-		height := first + uint64(i)
-		attested, err := n.attested(trusted, height, record)
-		if err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
-		}
-		if record.GetHeight() != height || attested.Height != height ||
-			attested.Commitment != event.CommitmentOf(record) {
-			return fmt.Errorf("block %d is not what its validators attested", height)
-		}
-		if trusted, err = rootAfter(record, trusted); err != nil {
-			return fmt.Errorf("block %d: %w", height, err)
-		}
-	}
-	return nil
+	return n.succession().Verify(record)
 }
