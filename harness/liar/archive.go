@@ -29,7 +29,7 @@ const forgedPage, plantedPage = "forged", "planted"
 // spoil reports whether a node has archived the span. Whatever fails is tried again in the next round.
 func (l *Liar) spoil(ctx context.Context, a *archive.Archive, span uint64) (archived bool) {
 	vacant := true
-	for found, err := range a.Copies(ctx, span) {
+	for found, err := range a.Copies(ctx, span, false) {
 		if vacant = false; err != nil {
 			continue
 		}

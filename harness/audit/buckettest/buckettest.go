@@ -101,6 +101,7 @@ func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 		return
 	}
+	w.Header().Set("ETag", version)
 	w.Header().Set("X-Amz-Version-Id", version)
 }
 

@@ -75,6 +75,7 @@ func TestDoctorNamesABucketThatDemandsEncryptionUntilThatIsSet(t *testing.T) {
 			http.Error(w, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>",
 				http.StatusForbidden)
 		default:
+			w.Header().Set("ETag", "stored")
 			select {
 			case stored <- true:
 			default:

@@ -37,6 +37,8 @@ type Archive struct {
 	ledger string
 	// Location is the bucket's URL, or else the directory.
 	Location string
+	// former says that the ledger has left this place. If it denies its versions, it is taken to have none.
+	former bool
 	keys
 }
 
@@ -48,14 +50,16 @@ func Open(config Config) (*Archive, error) {
 	}
 	nowhere := &Archive{ledger: config.Ledger}
 	errKeys := nowhere.derive(config)
-	a, err := nowhere.At(location)
+	a, err := nowhere.at(location, false)
 	return a, errors.Join(err, errKeys)
 }
 
-// At returns the same ledger's archive at another Location.
-func (a *Archive) At(location string) (*Archive, error) {
+// At returns the same ledger's archive at a former Location.
+func (a *Archive) At(location string) (*Archive, error) { return a.at(location, true) }
+
+func (a *Archive) at(location string, former bool) (*Archive, error) {
 	opened, err := openBucket(location)
-	return &Archive{opened, a.ledger, location, a.keys}, err
+	return &Archive{opened, a.ledger, location, former, a.keys}, err
 }
 
 // place starts the names of the objects that begin with a block.

@@ -17,15 +17,14 @@ var (
 	ErrDamaged = errors.New("it is damaged, or was written with another key")
 	// ErrHole is the ErrDamaged of a block that no node could read when an earlier release archived its span.
 	ErrHole = fmt.Errorf("the block was damaged on every node before it was archived, so %w", ErrDamaged)
+	// ErrJunk is the ErrDamaged of an object that does not even begin as an archive's do.
+	ErrJunk = fmt.Errorf("it does not have the archive's format, so %w", ErrDamaged)
 	// ErrDestructible means that a node's credentials can destroy what the archive has.
 	ErrDestructible = errors.New("any node can destroy what is in the archive")
 )
 
 // IsLoss tells an archive that lacks something from one that does not answer.
 func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
-
-// mostListed bounds a listing, since any node can add objects. Far fewer are ever written for one span.
-const mostListed = 1 << 16
 
 // object is one version of what has a name. An empty version is the present one.
 type object struct{ name, version string }
@@ -36,8 +35,9 @@ type bucket interface {
 	put(ctx context.Context, name string, content []byte) error
 	// open fails with ErrMissing if there is no such object. The size is negative if the store does not say.
 	open(ctx context.Context, o object) (content io.ReadCloser, size int64, err error)
-	// list returns the objects of one folder that have a prefix, and if asked every version that is kept of them.
-	list(ctx context.Context, prefix string, versions bool) ([]object, error)
+	// list gives each the objects of one folder that have a prefix, and if asked every version that is kept of them. It
+	// fails unless it has given all.
+	list(ctx context.Context, prefix string, versions bool, each func(object) error) error
 	// remove deletes the present version of an object, if there is one.
 	remove(ctx context.Context, name string) error
 	// probe writes an object and tries to destroy it. It fails with ErrDestructible if it could.

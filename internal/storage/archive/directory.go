@@ -101,7 +101,7 @@ func (d directory) open(ctx context.Context, o object) (io.ReadCloser, int64, er
 	return content, size, nil
 }
 
-func (d directory) list(ctx context.Context, prefix string, _ bool) ([]object, error) {
+func (d directory) list(ctx context.Context, prefix string, _ bool, each func(object) error) error {
 	var entries []fs.DirEntry
 	folder, start := path.Split(prefix)
 	err := run(ctx, d.turns, func(report chan<- error) {
@@ -115,15 +115,14 @@ func (d directory) list(ctx context.Context, prefix string, _ bool) ([]object, e
 		report <- err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var found []object
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), start) && len(found) < mostListed {
-			found = append(found, object{name: folder + entry.Name()})
+		if err == nil && strings.HasPrefix(entry.Name(), start) {
+			err = each(object{name: folder + entry.Name()})
 		}
 	}
-	return found, nil
+	return err
 }
 
 func (d directory) remove(ctx context.Context, name string) error {

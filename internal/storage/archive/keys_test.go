@@ -22,7 +22,7 @@ func TestP7ANodeThatHasLeftReadsNothingLater(t *testing.T) {
 	newcomer, departed := openAs("", joins, stays), openAs(secret, leaves, stays)
 	for reader, want := range map[*Archive]error{newcomer: nil, departed: ErrDamaged} {
 		got, err := (*ledgerv1.Block)(nil), ErrMissing
-		for found, errCopy := range reader.Copies(t.Context(), 1) {
+		for found, errCopy := range reader.Copies(t.Context(), 1, false) {
 			if err = errCopy; err == nil {
 				for got, err = range found.Blocks(t.Context(), 66) {
 					break

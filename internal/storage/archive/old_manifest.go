@@ -2,8 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"iter"
 	"regexp"
@@ -76,24 +78,39 @@ func (m *OldManifest) SameParts(other *OldManifest) bool {
 	return slices.Equal(m.parts, other.parts) && bytes.Equal(m.key, other.key)
 }
 
-// OldBlock reads one of a manifest's blocks, and checks it against the manifest.
-func (a *Archive) OldBlock(ctx context.Context, m *OldManifest, height uint64) (*ledgerv1.Block, error) {
+// OldBlock reads one of a manifest's blocks, and checks it against the manifest. With versions, it looks among those if
+// the object has been overwritten or deleted.
+func (a *Archive) OldBlock(ctx context.Context, m *OldManifest, height uint64, versions bool) (*ledgerv1.Block, error) {
 	first, at := m.first, 0
 	for ; first+m.parts[at].blocks <= height; at++ {
 		first += m.parts[at].blocks
 	}
 	old := m.parts[at]
 	name := fmt.Sprintf("%s-%x.blocks", a.place(first), old.digest[:16])
-	return m.cache.block(ctx, a, part{object{name: name}, first, first + old.blocks - 1}, m.key, height,
-		func(sealed []byte) bool { return sha256.Sum256(sealed) == old.digest })
+	read := func(o object) (*ledgerv1.Block, error) {
+		return m.cache.block(ctx, a, part{o, first, first + old.blocks - 1}, m.key, height,
+			func(sealed []byte) bool { return sha256.Sum256(sealed) == old.digest })
+	}
+	isSettled := func(err error) bool { return !IsLoss(err) || errors.Is(err, ErrHole) }
+	block, loss := read(object{name: name})
+	if !versions || isSettled(loss) {
+		return block, loss
+	}
+	kept, err := a.list(ctx, name, true)
+	for _, o := range kept {
+		if block, err := read(o); isSettled(err) {
+			return block, err
+		}
+	}
+	return nil, cmp.Or(err, loss)
 }
 
 // OldManifests yields those that the archive has for a span, none of which need be true. One that does not open comes
 // as ErrDamaged.
-func (a *Archive) OldManifests(ctx context.Context, span uint64) iter.Seq2[*OldManifest, error] {
+func (a *Archive) OldManifests(ctx context.Context, span uint64, versions bool) iter.Seq2[*OldManifest, error] {
 	return func(yield func(*OldManifest, error) bool) {
 		place := a.place(catalog.FirstOf(span))
-		objects, err := a.list(ctx, place+".", false)
+		objects, err := a.list(ctx, place+".", versions)
 		if err != nil {
 			yield(nil, err)
 		}

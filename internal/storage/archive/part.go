@@ -60,17 +60,27 @@ func (c *partCache) block(
 	return block, nil
 }
 
-func (a *Archive) openPart(ctx context.Context, p part, key []byte, accept func([]byte) bool) (*opened, error) {
-	sealed, err := get(ctx, a.bucket, p.object, mostObjectBytes)
-	if err == nil && len(sealed) == mostObjectBytes && p.first == p.last {
-		select {
-		case heavyTurn <- struct{}{}:
-			defer func() { <-heavyTurn }()
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-		sealed, err = get(ctx, a.bucket, p.object, mostHeavyBytes)
+// getHeavy is get, for a limit that may be over mostObjectBytes.
+func getHeavy(ctx context.Context, from bucket, o object, mostBytes int64) ([]byte, error) {
+	content, err := get(ctx, from, o, mostObjectBytes)
+	if err != nil || len(content) < mostObjectBytes || mostBytes == mostObjectBytes {
+		return content, err
 	}
+	select {
+	case heavyTurn <- struct{}{}:
+		defer func() { <-heavyTurn }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	return get(ctx, from, o, mostBytes)
+}
+
+func (a *Archive) openPart(ctx context.Context, p part, key []byte, accept func([]byte) bool) (*opened, error) {
+	mostBytes := int64(mostObjectBytes)
+	if p.first == p.last {
+		mostBytes = mostHeavyBytes
+	}
+	sealed, err := getHeavy(ctx, a.bucket, p.object, mostBytes)
 	if err != nil {
 		return nil, err
 	} else if accept != nil && !accept(sealed) {

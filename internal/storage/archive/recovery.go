@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"strings"
 )
+
+// mostUploadBytes is the most that a bucket takes as one object. Nothing else bounds a block's writes.
+const mostUploadBytes = 5 << 30
 
 // Recovery is the folder of an archive from which a ledger is rebuilt. Unlike a span's, its objects are deleted once
 // later ones have made them needless. Any node can write anything there. It is safe for concurrent use.
@@ -21,6 +25,9 @@ type Object struct {
 
 // Recovery does no I/O.
 func (a *Archive) Recovery() Recovery { return Recovery{a, a.ledger + ".recovery/"} }
+
+// Archive is the one that has the folder.
+func (r Recovery) Archive() *Archive { return r.archive }
 
 // Readers stands for the nodes that can open what Put writes.
 func (r Recovery) Readers() string { return r.archive.Readers() }
@@ -53,21 +60,33 @@ func (r Recovery) put(ctx context.Context, name string, sealed []byte) error {
 	return r.about(name, r.archive.bucket.put(ctx, r.prefix+name, sealed))
 }
 
-// Get reads what Put wrote.
+// Get reads what Put wrote, if that is no larger than a manifest.
 func (r Recovery) Get(ctx context.Context, o Object) ([]byte, error) {
-	return r.get(ctx, o, func(stored []byte) (sealed, key []byte) {
-		sealed, key, _ = r.archive.unwrap(stored)
-		return sealed, key
-	})
+	return r.get(ctx, o, mostHeavyBytes, r.unwrap)
+}
+
+// GetAnySize is Get for whatever Put can write.
+func (r Recovery) GetAnySize(ctx context.Context, o Object) ([]byte, error) {
+	return r.get(ctx, o, mostUploadBytes, r.unwrap)
+}
+
+func (r Recovery) unwrap(stored []byte) (sealed, key []byte) {
+	sealed, key, _ = r.archive.unwrap(stored)
+	return sealed, key
 }
 
 // GetUnder reads what PutUnder wrote.
 func (r Recovery) GetUnder(ctx context.Context, o Object, key [keyBytes]byte) ([]byte, error) {
-	return r.get(ctx, o, func(stored []byte) (_, _ []byte) { return stored, key[:] })
+	return r.get(ctx, o, mostHeavyBytes, func(stored []byte) (_, _ []byte) { return stored, key[:] })
 }
 
-func (r Recovery) get(ctx context.Context, o Object, split func([]byte) (sealed, key []byte)) ([]byte, error) {
-	content, err := get(ctx, r.archive.bucket, object{r.prefix + o.Name, o.version}, mostHeavyBytes)
+func (r Recovery) get(
+	ctx context.Context, o Object, mostBytes int64, split func([]byte) (sealed, key []byte),
+) ([]byte, error) {
+	content, err := getHeavy(ctx, r.archive.bucket, object{r.prefix + o.Name, o.version}, mostBytes)
+	if err == nil && !bytes.HasPrefix(content, []byte(wrappedLine)) && !bytes.HasPrefix(content, []byte(sealedLine)) {
+		err = ErrJunk
+	}
 	if err == nil {
 		sealed, key := split(content)
 		content, err = unseal(key, r.prefix+o.Name, sealed)

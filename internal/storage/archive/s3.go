@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"os"
@@ -82,23 +83,25 @@ func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
 	return content, info.Size, err
 }
 
-func (b *s3) list(ctx context.Context, prefix string, versions bool) (found []object, err error) {
+func (b *s3) list(ctx context.Context, prefix string, versions bool, each func(object) error) error {
 	options := minio.ListObjectsOptions{Prefix: path.Join(b.prefix, prefix), WithVersions: versions}
 	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if info.Err != nil || len(found) == mostListed {
-			return found, info.Err
+		err := info.Err
+		if err == nil && !info.IsDeleteMarker {
+			err = each(object{prefix + strings.TrimPrefix(info.Key, options.Prefix), info.VersionID})
 		}
-		if !info.IsDeleteMarker {
-			found = append(found, object{prefix + strings.TrimPrefix(info.Key, options.Prefix), info.VersionID})
+		if err != nil {
+			return err
 		}
 	}
-	return found, context.Cause(ctx) // The library ends a listing that is cut short without an error.
+	return context.Cause(ctx) // The library ends a listing that is cut short without an error.
 }
 
-// IsDenial reports whether a bucket has answered that it does not allow a request, or does not know its kind.
+// IsDenial reports whether an archive has answered that it does not allow a request, or does not know its kind.
 func IsDenial(err error) bool {
 	answer, _ := errors.AsType[minio.ErrorResponse](err)
-	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusNotImplemented
+	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusNotImplemented ||
+		errors.Is(err, fs.ErrPermission)
 }
 
 func (b *s3) remove(ctx context.Context, name string) error {
@@ -132,7 +135,7 @@ func (b *s3) probe(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: the bucket has lost a version that was overwritten", ErrDestructible)
 	}
 	// No object has this prefix, so it costs the same however often the probe has run.
-	_, errList := b.list(ctx, name+"-", true)
+	errList := b.list(ctx, name+"-", true, func(object) error { return nil })
 	if err := cmp.Or(err, errList); err != nil {
 		return fmt.Errorf("the node cannot list and get the bucket's versions: %w", err)
 	}

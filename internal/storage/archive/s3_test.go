@@ -28,7 +28,10 @@ func clearEnvironment(t *testing.T) {
 }
 
 func serve(t *testing.T, handler http.HandlerFunc) *url.URL {
-	server := httptest.NewServer(handler)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", "stored")
+		handler(w, r)
+	}))
 	t.Cleanup(server.Close)
 	address, err := url.Parse(server.URL + "/ferry")
 	must(t, err)

@@ -54,16 +54,6 @@ func (s Span) List(ctx context.Context, versions bool) (*Copy, error) {
 	return s.among(objects), err
 }
 
-func (a *Archive) list(ctx context.Context, prefix string, versions bool) ([]object, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, silenceLimit, errSilent)
-	defer cancel()
-	objects, err := a.bucket.list(ctx, prefix, versions)
-	if err != nil {
-		return nil, objectError(prefix+"*", err)
-	}
-	return objects, nil
-}
-
 func (s Span) among(objects []object) *Copy {
 	c := &Copy{Span: s}
 	for _, o := range objects {
@@ -139,10 +129,10 @@ func (c *Copy) ListsManifest() bool {
 
 // Copies yields each copy of a span whose key a manifest gives to this node, so it needs no state. They may be of any
 // history. A manifest that does not open comes as ErrDamaged, unless another does.
-func (a *Archive) Copies(ctx context.Context, span uint64) iter.Seq2[*Copy, error] {
+func (a *Archive) Copies(ctx context.Context, span uint64, versions bool) iter.Seq2[*Copy, error] {
 	return func(yield func(*Copy, error) bool) {
 		prefix := a.place(catalog.FirstOf(span)) + "."
-		objects, failure := a.list(ctx, prefix, false)
+		objects, failure := a.list(ctx, prefix, versions)
 		opened := map[string]bool{}
 		for _, o := range objects {
 			id, rest, _ := strings.Cut(strings.TrimPrefix(o.name, prefix), ".")

@@ -3,9 +3,11 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -36,11 +38,16 @@ func newTransport(secure bool) (http.RoundTripper, error) {
 	return transport{plain}, nil
 }
 
-// RoundTrip reports a 404 that is not the store's own as a bad gateway. A router answers so while it has no
-// backend, and the library would take that for a missing object.
+var errNotTheStore = errors.New("something that stands before the bucket has answered in its place")
+
+// RoundTrip lets only the store say that it has or lacks an object. A router answers 404 while it has no backend, and
+// a page of its own with 200 during maintenance. The library would take those for a missing object, and for an upload
+// or an empty listing.
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.RoundTripper.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusNotFound {
+	if err == nil && response.StatusCode < http.StatusMultipleChoices && !isStores(request, response) {
+		return nil, errors.Join(errNotTheStore, response.Body.Close())
+	} else if err != nil || response.StatusCode != http.StatusNotFound {
 		return response, err
 	}
 	defer response.Body.Close()
@@ -53,6 +60,17 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		response.StatusCode = http.StatusBadGateway
 	}
 	return response, nil
+}
+
+// isStores reports whether a success can be the store's own. It answers an upload with an ETag and nothing else.
+func isStores(request *http.Request, response *http.Response) bool {
+	header := response.Header
+	if request.Method == http.MethodPut {
+		_, err := io.ReadFull(response.Body, make([]byte, 1))
+		return header.Get("ETag") != "" && errors.Is(err, io.EOF)
+	}
+	// Any node can store a page, and the store then gives it with the ID of the request.
+	return !strings.HasPrefix(header.Get("Content-Type"), "text/html") || header.Get("X-Amz-Request-Id") != ""
 }
 
 // watchedConn fails once nothing has moved either way for a time.

@@ -30,7 +30,7 @@ func (c Config) Archived(ctx context.Context, height uint64) iter.Seq2[*ledgerv1
 			return
 		}
 		for _, wanted := range heights {
-			copies, failure := unlistedCopies(ctx, c.Archive, catalog.SpanOf(wanted))
+			copies, failure := unlistedCopies(ctx, c.Archive, catalog.SpanOf(wanted), c.Versioned)
 			for _, read := range append(copies, failing(failure)) {
 				for offered, err := range read(ctx, wanted) {
 					if !yield(offered.block, err) || err != nil && !archive.IsLoss(err) {

@@ -108,7 +108,7 @@ func (h *History) Vouched(ctx context.Context, height uint64) (*ledgerv1.Block, 
 	}
 	var failure error
 	for _, place := range h.places() {
-		block, err := place.OldBlock(ctx, pin, height)
+		block, err := place.OldBlock(ctx, pin, height, h.hasVersions(place))
 		if err == nil {
 			return block, nil
 		}

@@ -100,7 +100,7 @@ func (s *search) heirOf(height uint64) (*ledgerv1.Block, error) {
 // near returns the search for a block that may be in a neighbouring span.
 func (s *search) near(height uint64) *search {
 	if span := catalog.SpanOf(height); span != s.span {
-		return s.searchIn(s.ctx, span, s.reach)
+		return s.searchIn(s.ctx, span, s.reach, s.further...)
 	}
 	return s
 }

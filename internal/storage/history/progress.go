@@ -84,6 +84,9 @@ func (h *History) resumeProgress() error {
 	return nil
 }
 
+// Formers lists the places that the archive has left since the node started, or was leaving then.
+func (h *History) Formers() []*archive.Archive { return h.formers }
+
 func (h *History) isMoving() bool { return h.archive != nil && len(h.progress.get().Formers) > 0 }
 
 // places lists the archive, and then the places from which it is moving.

@@ -33,8 +33,8 @@ type search struct {
 	// reach has the places of the archive that it may read, and silent the failure of each that has not answered.
 	reach  []*archive.Archive
 	silent map[*archive.Archive]error
-	// sources are in the order in which they are tried.
-	sources []source
+	// sources are in the order in which they are tried. The last are the further ones that the caller has given.
+	sources, further []source
 	// proved is the block that was last found, and gave its source.
 	proved *ledgerv1.Block
 	gave   offer
@@ -52,10 +52,10 @@ func (h *History) searchSiblings(ctx context.Context, span uint64) *search {
 	return h.searchIn(ctx, span, nil)
 }
 
-func (h *History) searchIn(ctx context.Context, span uint64, reach []*archive.Archive) *search {
-	s := &search{History: h, ctx: ctx, span: span, reach: reach, silent: map[*archive.Archive]error{}}
+func (h *History) searchIn(ctx context.Context, span uint64, reach []*archive.Archive, further ...source) *search {
+	s := &search{History: h, ctx: ctx, span: span, reach: reach, further: further, silent: map[*archive.Archive]error{}}
 	s.listing, s.unlisted = h.listingOf(span)
-	s.sources = s.allSources()
+	s.sources = append(s.allSources(), further...)
 	if s.entered && s.page == nil {
 		s.unlisted = s.fetchPage()
 	}

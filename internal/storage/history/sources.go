@@ -30,6 +30,7 @@ type source func(ctx context.Context, height uint64) iter.Seq2[offer, error]
 func (s *search) allSources() []source {
 	var usual, rare []source
 	for _, place := range s.reach {
+		versioned := s.hasVersions(place)
 		listed := func(versions bool) source {
 			return s.inPlace(place, func() ([]source, error) {
 				listed, err := s.list(place, versions)
@@ -39,15 +40,15 @@ func (s *search) allSources() []source {
 		if s.entered {
 			usual = append(usual, listed(false))
 		}
-		if s.entered && s.hasVersions(place) {
+		if s.entered && versioned {
 			rare = append(rare, listed(true))
 		}
 		usual = append(usual, s.inPlace(place, func() ([]source, error) { return s.pinnedCopy(place) }))
 		rare = append(rare,
-			s.inPlace(place, func() ([]source, error) { return unlistedCopies(s.ctx, place, s.span) }),
+			s.inPlace(place, func() ([]source, error) { return unlistedCopies(s.ctx, place, s.span, versioned) }),
 			s.inPlace(place, func() (copies []source, _ error) {
 				for pin := range s.siblingsPins(s.ctx, s.span) {
-					copies = append(copies, fromOld(place, pin, offer{}))
+					copies = append(copies, fromOld(place, pin, versioned, offer{}))
 				}
 				return copies, nil
 			}))
@@ -58,20 +59,16 @@ func (s *search) allSources() []source {
 	return slices.Concat([]source{s.siblingsCopies}, usual, rare)
 }
 
-// list finds the span's objects in a place. A former one that denies its versions is taken to have none.
+// list finds the span's objects in a place.
 func (s *search) list(place *archive.Archive, versions bool) (*archive.Copy, error) {
-	listed, err := place.Span(s.span, s.entry.Key).List(s.ctx, versions)
-	if versions && place != s.archive && archive.IsDenial(err) {
-		return s.list(place, false)
-	}
-	return listed, err
+	return place.Span(s.span, s.entry.Key).List(s.ctx, versions)
 }
 
 // hasVersions reports whether a place is said to keep them, and has not been seen to fail at that. The setting and the
 // probe say nothing of a former place.
 func (h *History) hasVersions(place *archive.Archive) bool {
 	why := *h.unsafe.Load()
-	return place != h.archive || len(h.config.Siblings.Get()) > 0 && (why == nil || errors.Is(why, errUnprobed))
+	return place != h.archive || h.config.Versioned && (why == nil || errors.Is(why, errUnprobed))
 }
 
 // inPlace joins the sources that are found in a place when the first block is wanted. A place that has once failed to
@@ -128,10 +125,10 @@ func fromCopy(listed *archive.Copy) source {
 	}
 }
 
-func fromOld(place *archive.Archive, manifest *archive.OldManifest, standing offer) source {
+func fromOld(place *archive.Archive, manifest *archive.OldManifest, versions bool, standing offer) source {
 	return func(ctx context.Context, height uint64) iter.Seq2[offer, error] {
 		return func(yield func(offer, error) bool) {
-			block, err := place.OldBlock(ctx, manifest, height)
+			block, err := place.OldBlock(ctx, manifest, height, versions)
 			yield(offer{block: block, pinned: standing.pinned, undisputed: standing.undisputed}, err)
 		}
 	}
@@ -145,12 +142,14 @@ func (s *search) pinnedCopy(place *archive.Archive) ([]source, error) {
 	if pin == nil {
 		return nil, err
 	}
-	return []source{fromOld(place, pin, offer{pinned: true})}, nil
+	return []source{fromOld(place, pin, s.hasVersions(place), offer{pinned: true})}, nil
 }
 
 // unlistedCopies finds the copies of a span that the node can open without the catalog. They may be of any history.
-func unlistedCopies(ctx context.Context, place *archive.Archive, span uint64) (copies []source, failure error) {
-	for listed, err := range place.Copies(ctx, span) {
+func unlistedCopies(
+	ctx context.Context, place *archive.Archive, span uint64, versions bool,
+) (copies []source, failure error) {
+	for listed, err := range place.Copies(ctx, span, versions) {
 		if err == nil {
 			copies = append(copies, fromCopy(listed))
 		} else if failure = err; !archive.IsLoss(err) {
@@ -158,7 +157,7 @@ func unlistedCopies(ctx context.Context, place *archive.Archive, span uint64) (c
 		}
 	}
 	var old []*archive.OldManifest
-	for manifest, err := range place.OldManifests(ctx, span) {
+	for manifest, err := range place.OldManifests(ctx, span, versions) {
 		if err == nil {
 			old = append(old, manifest)
 		} else if failure = err; !archive.IsLoss(err) {
@@ -170,7 +169,7 @@ func unlistedCopies(ctx context.Context, place *archive.Archive, span uint64) (c
 			sameBlocks := other.SameParts(manifest) || len(other.Note) > 0 && bytes.Equal(other.Note, manifest.Note)
 			return other.Own && !sameBlocks
 		})
-		copies = append(copies, fromOld(place, manifest, offer{undisputed: manifest.Own && !disputed}))
+		copies = append(copies, fromOld(place, manifest, versions, offer{undisputed: manifest.Own && !disputed}))
 	}
 	return copies, failure
 }
