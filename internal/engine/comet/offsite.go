@@ -1,7 +1,9 @@
 package comet
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -36,16 +38,25 @@ func (n *node) openOffSite() (closeIt func()) {
 	if cfg.History.Archive == nil {
 		return func() {}
 	}
+	var mu sync.Mutex
+	var trouble, misuse string
+	tell := func(kind *string, reason string) {
+		mu.Lock()
+		defer mu.Unlock()
+		if *kind = reason; !cfg.History.OffSite {
+			trouble = "" // Such a ledger goes on without its archive.
+		}
+		var report *ledgerv1.TroubleReport
+		if detail := cmp.Or(trouble, misuse); detail != "" {
+			report = &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_FEW_COPIES, Detail: detail}
+		}
+		n.host.SetTrouble(report)
+	}
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
-		Trouble: func(reason string) {
-			if reason == "" || !cfg.History.OffSite {
-				n.host.SetTrouble(nil)
-				return
-			}
-			n.host.SetTrouble(&ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_FEW_COPIES, Detail: reason})
-		},
+		Formers: n.host.History().Formers,
+		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
 	n.offSite = offSite{keeper: keeper, stop: func() {}}
 	n.workers.Go(func() { keeper.Run(n.ctx) })
@@ -83,6 +94,9 @@ func (n *node) keepResumed() error {
 	}
 	n.offSite.stop()
 	n.offSite.ctx, n.offSite.stop = context.WithCancel(n.ctx)
+	if seat, seated := n.seatOffSite(n.chain.epoch.Root); seated {
+		n.offSite.keeper.Seated(seat)
+	}
 	for _, block := range n.chain.unattested {
 		if seat, seated := n.seatOffSite(block.root); seated {
 			logged, err := n.disk.store.Changes(block.header.Height, 1, 1)

@@ -15,10 +15,10 @@ func readAhead[T any](read func(number uint64) (T, error)) *ahead[T] {
 	return &ahead[T]{read, map[uint64]func() (T, error){}}
 }
 
-// at forgets all before the number that precedes this one.
+// at forgets all that are not near this one, so a reader may also go backwards.
 func (a *ahead[T]) at(number uint64) (T, error) {
 	for begun := range a.begun {
-		if begun+1 < number {
+		if begun+1 < number || begun > number+readsAhead+1 {
 			delete(a.begun, begun)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -61,13 +60,21 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	a.state.Release()
 	if took > 0 && seen.height == height {
 		k.config.Logger.Info("the archive has a checkpoint", "height", height, "bytes", seen.size, "took", took)
-		if err := k.prune(ctx, seen.earlier); err != nil && ctx.Err() == nil {
+		err := k.prune(ctx, a.Root, seen.earlier)
+		if k.undeleted = ""; archive.IsDenial(err) {
+			k.undeleted = fmt.Sprint("the archive grows without end, since this node may not delete there: ", err)
+		}
+		if err != nil && ctx.Err() == nil {
 			k.warn("cannot delete what later checkpoints have replaced", err)
 		}
+	}
+	if err == nil {
+		k.findRival(ctx, a.Root)
 	}
 	k.schedule.end(took)
 	if ctx.Err() == nil {
 		k.judge(seen, cmp.Or(err, unrecorded))
+		k.config.Misuse(cmp.Or(k.rival, k.undeleted))
 	}
 }
 
@@ -92,6 +99,11 @@ func (k *Keeper) judge(seen standing, err error) {
 func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, _ error) {
 	stored := a.record.GetHeight()
 	seen = standing{root: a.Root, readers: k.Readers(), at: time.Now(), checked: stored - min(stored, unwritten)}
+	owners, err := k.readOwners(ctx)
+	if err != nil {
+		return seen, false, err
+	}
+	k.owners = owners
 	manifests, heights, err := k.manifests(ctx)
 	for _, height := range heights {
 		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
@@ -125,39 +137,24 @@ func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool,
 	if err != nil || len(chunks) < len(c.keys) {
 		return false, err
 	}
-	lacking, err := k.lacking(ctx, height+1, upTo, hasWrites)
+	lacking, err := k.lacking(ctx, height+1, upTo, func(o archive.Object) bool {
+		return hasWrites(o) && !k.owners.isForeign(o)
+	})
 	return lacking == nil, err
 }
 
-// prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.
-func (k *Keeper) prune(ctx context.Context, kept uint64) error {
-	below := func(prefix string, end uint64, do func(number uint64, objects []archive.Object) error) error {
-		listed, err := k.numbered(ctx, prefix)
-		for _, number := range slices.Sorted(maps.Keys(listed)) {
-			if err == nil && number < end {
-				err = do(number, listed[number])
-			}
-		}
-		return err
+// findRival looks for a later generation, as a rehearsal on the real archive leaves. Every reader would then refuse.
+func (k *Keeper) findRival(ctx context.Context, root route.TrustRoot) {
+	r, err := Read(ctx, *k.Site, k.config.Verifiers, []route.TrustRoot{root})
+	if err != nil {
+		return // The survey meets the same failure.
 	}
-	remove := func(_ uint64, objects []archive.Object) (err error) {
-		for _, o := range objects {
-			if err == nil {
-				err = k.Remove(ctx, o.Name)
-			}
-		}
-		return err
+	latest, _, err := r.begunAfter(k.generation)
+	if err != nil && !errors.Is(err, ErrWhichGeneration) {
+		return
 	}
-	if err := below(k.name("c"), kept, remove); err != nil {
-		return err
+	if k.rival = ""; latest != k.generation {
+		k.rival = fmt.Sprintf("the archive has a later generation than this node's, as a rehearsal leaves: if the ledger "+
+			"has not been recovered, stop whatever has written %s.recovery/g%s, and delete that folder", k.Ledger, latest)
 	}
-	if err := below(k.name("s"), kept, func(height uint64, _ []archive.Object) error {
-		return below(k.chunksPrefix(height), 1<<63, remove)
-	}); err != nil {
-		return err
-	}
-	end := min(kept, k.config.Archived()+1)
-	return below(k.name("b"), end/folderBlocks+1, func(number uint64, _ []archive.Object) error {
-		return below(k.blocksPrefix(number), end, remove)
-	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
@@ -71,8 +72,18 @@ type blockCopy struct {
 	writes     []byte
 }
 
+// attestation returns the one that a copy has, which may be empty, and the height that it should be of.
+func (c *blockCopy) attestation() (untrusted []byte, height uint64) {
+	untrusted, height = c.record.GetAttestation(), c.record.GetHeight()
+	if !catchup.IsNote(untrusted) {
+		return untrusted, height
+	}
+	_, untrusted = catchup.SplitNote(untrusted)
+	return untrusted, height - 1
+}
+
 func (f folder) getBlock(ctx context.Context, o archive.Object, height uint64) (*blockCopy, error) {
-	content, err := f.Get(ctx, o)
+	content, err := f.GetAnySize(ctx, o)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -26,6 +27,8 @@ const (
 	// overdueAfter is when a block that waits for its copy becomes a trouble.
 	overdueAfter = 3 * time.Second
 	warnEvery    = time.Minute
+	// markAgainAfter spaces the attempts at a place that does not answer. Nothing tells when it is back.
+	markAgainAfter = 10 * time.Second
 )
 
 // Seat is a validator's place in the set that attests a block.
@@ -53,8 +56,12 @@ type Config struct {
 	Verifiers  *route.Verifiers
 	// Archived is the height up to which the archive has every span.
 	Archived func() uint64
+	// Formers, if set, lists the places that the archive has left.
+	Formers func() []*archive.Archive
 	// Trouble is told why the ledger waits for the archive, or could not be rebuilt from it, and "" once that is over.
 	Trouble func(reason string)
+	// Misuse, if set, is told in the same way what no node can mend: another history there, or a refusal to delete.
+	Misuse  func(reason string)
 	Logger  *slog.Logger
 	Metrics Metrics
 }
@@ -69,6 +76,10 @@ type Keeper struct {
 	schedule    schedule
 	due         chan attempt
 	arrears     arrears
+	seat        atomic.Pointer[Seat]
+	seated      wake.Signal
+	// owners belongs to Run, and is from the last survey.
+	owners owners
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
 	failingSince time.Time
 
@@ -76,6 +87,8 @@ type Keeper struct {
 	warned time.Time
 	// waiting and unprotected are the two troubles, or "".
 	waiting, unprotected string
+	// rival and undeleted are the two misuses, or "". They belong to Run.
+	rival, undeleted string
 }
 
 type queued struct {
@@ -86,9 +99,15 @@ type queued struct {
 // NewKeeper does no I/O. The caller owes a Run.
 func NewKeeper(config Config) *Keeper {
 	config.Versioned = false // What has been deleted does not count as kept.
+	if config.Formers == nil {
+		config.Formers = func() []*archive.Archive { return nil }
+	}
+	if config.Misuse == nil {
+		config.Misuse = func(string) {}
+	}
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
-		queue: make(chan queued, mostQueued), due: make(chan attempt, 1),
+		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
 	}
 }
 
@@ -166,6 +185,7 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 		k.schedule.end(0) // The store has just begun an epoch, and the next block will do.
 		return
 	}
+	k.Seated(seat)
 	k.due <- attempt{seat, stored, state}
 }
 
@@ -173,6 +193,7 @@ func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
 func (k *Keeper) Run(ctx context.Context) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
+	copying.Go(func() { k.keepMarks(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {
 			select {

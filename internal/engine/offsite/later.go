@@ -1,40 +1,45 @@
 package offsite
 
 import (
-	"slices"
+	"cmp"
+	"fmt"
 
 	"tidewater.example/ferry/internal/engine/generation"
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// Later returns a block after a height that an honest validator has run, or zero. It heeds no generation before one
-// that the caller knows of, since that may have been disowned.
-func (r *Reader) Later(height uint64, known generation.Generation) (_ uint64, failure error) {
-	furthest, err := r.furthest()
-	if err != nil || furthest <= height || generation.Compare(r.lineage[0].generation, known) < 0 {
-		return 0, err
+// Later returns a block after a height that an honest validator has run, or zero if there is none. It fails if it
+// cannot tell. It heeds no generation before one that the caller knows of, since that may have been disowned.
+func (r *Reader) Later(height uint64, known generation.Generation) (uint64, error) {
+	latest, last, err := r.begunAfter(known)
+	if err == nil && latest == known {
+		last, err = r.lastFinding(folder{r.site, known}, height)
 	}
-	// The last may have too few copies, and any node can add to the end.
-	for _, later := range []uint64{furthest, max(furthest-1, height+1), height + 1} {
-		signers := map[route.Hash][]identity.PublicKey{}
-		for c := range r.copies(later, &failure) {
-			signers[c.commitment] = append(signers[c.commitment], c.validator)
-			if r.isProved(c, signers[c.commitment]) {
-				return later, nil
-			}
+	if err == nil && last.unknown != nil {
+		// The validators may have changed since, and any node can add to the end.
+		if next, _ := r.judge(folder{r.site, known}, height+1, false); next.isProof() && next.Height > height {
+			return next.Height, nil
 		}
+		err = fmt.Errorf("it may have a block %d: %w", last.Height, last.unknown)
 	}
-	if archive.IsLoss(failure) {
-		return 0, nil
+	switch {
+	case err != nil:
+		return 0, err
+	case last.Height > height:
+		return last.Height, nil
+	case latest != known:
+		return 0, fmt.Errorf("it has blocks of generation %s, which began after this data's", latest)
 	}
-	return 0, failure
+	moved, err := r.moved(r.roots[len(r.roots)-1])
+	return 0, cmp.Or(err, moved)
 }
 
-// isProved reports whether validators that the machine knows have attested a block, or enough of them have signed it.
-func (r *Reader) isProved(c *blockCopy, signers []identity.PublicKey) bool {
-	return slices.ContainsFunc(r.roots, func(root route.TrustRoot) bool {
-		return vouched(root, signers) || attests(r.verifiers, root, c.record.GetAttestation(), c.record)
-	})
+// Shows reports whether the site proves that a block was made.
+func (r *Reader) Shows(height uint64, commitment route.Hash) (bool, error) {
+	for _, f := range r.folders {
+		if found, err := r.judge(f, height, false); err != nil || found.isProof() && found.Commitment == commitment {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

@@ -6,6 +6,7 @@
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
+//	oOWNER.VALIDATOR                       one validator's mark, which says whose it is and whether it has moved
 //
 // Invariants:
 //   - A checkpoint counts only on the signatures of over a third of the validators, so one is honest.
@@ -15,13 +16,18 @@
 //     a third of the validators, whatever the faulty ones did.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
 //   - A block before a checkpoint that has neither a copy nor a span in the archive is owed its record until it has.
-//   - A copy is deleted only behind the last two checkpoints, and once the archive has its span.
+//   - A copy is deleted only behind the last two checkpoints, and once the archive has its span. No other
+//     ledger's object is deleted.
+//   - The machine's sets of validators are only where trust starts. Later ones follow from attested rotations, and
+//     earlier ones from the blocks that hashes prove.
+//   - An object that may show a later block or generation, and that the machine cannot judge, is a doubt or a refusal.
 //
 // Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md.
 package offsite
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"path"
@@ -97,7 +103,9 @@ func (f folder) isSigned(v voucher, domain string, digest route.Hash) bool {
 	return ed25519.Verify(v.validator[:], f.signedBytes(domain, digest), v.signature)
 }
 
-func tagOf(key ed25519.PrivateKey) string { return fmt.Sprintf("%.8x", key.Public()) }
+func tagOf(key ed25519.PrivateKey) string { return publicTag(key.Public()) }
+
+func publicTag(key crypto.PublicKey) string { return fmt.Sprintf("%.8x", key) }
 
 // seated counts the validators of a root that are among some keys, and says how many must include an honest one.
 func seated(root route.TrustRoot, keys []identity.PublicKey) (count, enough int) {

@@ -73,7 +73,7 @@ func (h *history) rival() *history {
 func (h *history) add(value string, copies int) {
 	draft := h.blocks.Begin()
 	draft.Set([]byte("key"), []byte(value))
-	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: int64(draft.Height()) << 12}
+	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: h.generation.VouchedMs + int64(draft.Height())<<12}
 	var previous route.Hash
 	if h.last != nil {
 		previous = event.CommitmentOf(h.last)
@@ -180,7 +180,9 @@ func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
 		left.add("false", 3)
 	}
 	left.checkpoint(3)
-	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: event.CommitmentOf(h.last), VouchedMs: 1}
+	h.generation = generation.Generation{
+		Number: 1, Height: 2, Commitment: event.CommitmentOf(h.last), VouchedMs: left.last.TimeUnixMs,
+	}
 	h.add("true", 3)
 	h.wantRebuilt(nil, 0, "true")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -25,6 +27,8 @@ type Rebuilt struct {
 	Generation generation.Generation
 	// Checkpoint is the height whose state was read, or zero. The history has a gap before it.
 	Checkpoint, Height uint64
+	// Current says that the machine's latest set of validators has been in office.
+	Current bool
 	// Doubt, if set, says why the ledger may have attested later blocks.
 	Doubt error
 }
@@ -34,9 +38,9 @@ type rebuilding struct {
 	*Reader
 	blocks *store.Store
 	last   *ledgerv1.Block
-	// root attests the next block, and current says that the machine's latest root has been in office.
-	root    route.TrustRoot
-	current bool
+	// root attests the next block.
+	root   route.TrustRoot
+	proved *catchup.Ancestry
 }
 
 // Signed reports whether the machine knows by itself that a block is the ledger's, as from a watermark. One validator's
@@ -45,17 +49,20 @@ type Signed func(height uint64, commitment route.Hash) bool
 
 // Rebuild makes a store at a path from the latest checkpoint that can be read, and all the blocks that follow it.
 func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure error) {
-	end := ^uint64(0)
+	if err := r.chooseLineage(); err != nil {
+		return done, err
+	}
+	var untraced error
 	for _, f := range r.lineage {
-		manifests, heights, err := f.manifests(r.ctx)
+		manifests, err := r.listing(f.name("c"))
 		if err != nil {
 			return done, err
 		}
-		for _, height := range heights {
-			if height > end {
+		for _, height := range slices.Backward(slices.Sorted(maps.Keys(manifests))) {
+			if f != r.lineage[0] && height > r.lineage[0].generation.Height {
 				continue // A later generation has left that history.
 			}
-			c, root, err := f.vouchedCheckpoint(r.ctx, height, manifests[height], r.verifiers, r.roots)
+			c, root, err := r.provedCheckpoint(f, height, manifests[height], &untraced)
 			if err == nil {
 				done, err = r.rebuildFrom(path, c, root, signed)
 			}
@@ -65,13 +72,31 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 				failure = err
 			}
 		}
-		end = min(end, f.generation.Height)
 	}
 	done, err := r.rebuildFrom(path, nil, r.roots[0], signed)
 	if archive.IsLoss(err) {
 		err = cmp.Or(failure, err)
 	}
 	return done.after(failure), err
+}
+
+// provedCheckpoint is vouchedCheckpoint, but also takes validators that the machine knows only by their successors.
+// untraced keeps why the way back to those has failed, as it would again for any earlier checkpoint.
+func (r *Reader) provedCheckpoint(
+	f folder, height uint64, manifests []archive.Object, untraced *error,
+) (*checkpoint, route.TrustRoot, error) {
+	c, root, err := f.vouchedCheckpoint(r.ctx, height, manifests, r.verifiers, r.trusted())
+	if !archive.IsLoss(err) || *untraced != nil {
+		return c, root, err
+	}
+	if found, silence := r.judge(f, height, false); !errors.Is(found.unknown, errStrangers) {
+		return nil, root, cmp.Or(silence, err)
+	}
+	if *untraced = r.learnValidators(height); *untraced != nil {
+		return nil, root, fmt.Errorf("find the validators of block %d, whom the admin's network file may list: %w",
+			height, *untraced)
+	}
+	return f.vouchedCheckpoint(r.ctx, height, manifests, r.verifiers, r.trusted())
 }
 
 // after adds to a doubt why a later checkpoint could not be used, which would have spanned the damage.
@@ -84,7 +109,13 @@ func (r Rebuilt) after(failure error) Rebuilt {
 
 // rebuildFrom starts before the first block if it has no checkpoint.
 func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, signed Signed) (_ Rebuilt, err error) {
-	b := &rebuilding{Reader: r, root: root}
+	b, done := &rebuilding{Reader: r, root: root}, Rebuilt{Generation: r.lineage[0].generation}
+	if c != nil {
+		b.last, done.Checkpoint = c.record, c.record.GetHeight()
+	}
+	if err := b.proveStart(); err != nil {
+		return done, err
+	}
 	if err := os.RemoveAll(path); err != nil {
 		return Rebuilt{}, err
 	}
@@ -93,16 +124,17 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 	}
 	defer func() { err = errors.Join(err, b.blocks.Close()) }()
 	b.blocks.Share()
-	done := Rebuilt{Generation: r.lineage[0].generation}
 	if c != nil {
 		if err := c.importInto(r.ctx, b.blocks); err != nil {
 			return done, err
 		}
-		b.last, done.Checkpoint = c.record, c.record.GetHeight()
 	}
 	var damage error
-	for more := true; more && err == nil; {
-		b.current = b.current || b.root.Equal(r.roots[len(r.roots)-1])
+	for more := true; err == nil; {
+		r.learn(b.root)
+		if done.Current = done.Current || b.root.Equal(r.roots[len(r.roots)-1]); !more {
+			break
+		}
 		damage = nil
 		more, err = b.takeNext(signed, &damage)
 	}
@@ -110,26 +142,44 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 	switch {
 	case err != nil:
 		return done, err
-	case damage != nil && !archive.IsLoss(damage):
+	case isSilence(damage):
 		return done, damage
 	case done.Height < max(done.Generation.Height, 1):
 		return done, cmp.Or(damage, fmt.Errorf("block %d is not in the archive: %w", done.Height+1, archive.ErrMissing))
-	case !b.current && !b.root.Equal(r.roots[len(r.roots)-1]):
-		return done, fmt.Errorf("it ends at block %d, before the validators that this machine knows took office",
-			done.Height)
 	}
 	done.Doubt, err = b.doubt(damage)
 	return done, err
 }
 
+// proveStart fails with a loss unless the block that it starts from leads to the generation's base.
+func (b *rebuilding) proveStart() (err error) {
+	height, f := b.last.GetHeight(), b.lineage[0]
+	if b.proved = new(catchup.Ancestry); height < f.generation.Height {
+		b.proved, err = b.ancestry(height)
+	}
+	isLeft := b.proved.Denies(height, event.CommitmentOf(b.last)) || f.generation.Check(f.Network, f.Ledger, b.last) != nil
+	if err == nil && isLeft {
+		err = fmt.Errorf("the checkpoint of block %d is of a history that was left, so %w", height, archive.ErrMissing)
+	}
+	return err
+}
+
+// attestation returns that of the next block, if the archive has one, and the commitment that it attests.
+func (b *rebuilding) attestation(height uint64, damage *error) ([]byte, route.Hash) {
+	succession := catchup.Succession{Verifiers: b.verifiers, Proved: b.proved.Reseating}
+	for untrusted := range b.attestations(height, damage) {
+		attested, err := succession.Attested(b.root, height, untrusted)
+		if err == nil && attested.Height == height && !b.proved.Denies(height, attested.Commitment) {
+			return untrusted, attested.Commitment
+		}
+	}
+	return nil, route.Hash{}
+}
+
 // takeNext commits the next block if the archive proves one, and reports whether another may follow.
 func (b *rebuilding) takeNext(signed Signed, damage *error) (more bool, _ error) {
 	height := b.last.GetHeight() + 1
-	roots := []route.TrustRoot{b.root}
-	if slices.ContainsFunc(b.lineage, func(f folder) bool { return f.generation.Height-height <= 1 }) {
-		roots = append(roots, b.roots...) // A generation.Reseating may have seated those that attested it.
-	}
-	attestation, commitment := b.attestation(height, roots, damage)
+	attestation, commitment := b.attestation(height, damage)
 	if attestation == nil {
 		var proved bool
 		if commitment, proved = b.vouchedLast(height, signed, damage); !proved {
@@ -180,12 +230,16 @@ func (b *rebuilding) vouchedLast(height uint64, signed Signed, damage *error) (_
 // doubt judges the end of the blocks. Only the next one may have begun to reach the archive.
 func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	height := b.last.GetHeight()
-	furthest, err := b.furthest()
+	if moved, err := b.moved(b.root); moved != nil || err != nil {
+		return moved, err
+	}
+	later, err := b.lastFinding(b.lineage[0], height)
 	if err != nil {
 		return nil, err
 	}
-	if damage == nil && furthest > height+1 {
-		damage = fmt.Errorf("it has objects of block %d, and too few copies of block %d", furthest, height+1)
+	if damage == nil && later.Height > 0 {
+		damage = errors.Join(
+			fmt.Errorf("it has objects of block %d, and too few copies of block %d", later.Height, height+1), later.unknown)
 	}
 	if damage != nil {
 		return fmt.Errorf("it is damaged after block %d: %w", height, damage), nil

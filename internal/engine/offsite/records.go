@@ -39,7 +39,7 @@ func (k *Keeper) oweRecent(last uint64) {
 // oweLacking notes the blocks up to a height that have no copy.
 func (k *Keeper) oweLacking(ctx context.Context, last uint64) error {
 	first := max(k.arrears.checked, k.config.Archived()) + 1
-	lacking, err := k.lacking(ctx, first, last, func(archive.Object) bool { return true })
+	lacking, err := k.lacking(ctx, first, last, func(o archive.Object) bool { return !k.owners.isForeign(o) })
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -60,11 +61,20 @@ func (k *keeping) attempt() {
 func (h *history) wantRecords() {
 	h.Helper()
 	reader, err := Read(h.Context(), *h.Site, attest.NewVerifiers(), []route.TrustRoot{h.root})
-	var record *ledgerv1.Block
-	for err == nil && record.GetHeight()+1 < h.last.Height {
-		record, err = reader.Record(record.GetHeight()+1, record)
-	}
 	h.must(err)
+	h.must(reader.chooseLineage())
+	for height := uint64(1); height < h.last.Height; height++ {
+		own, err := h.blocks.Block(height)
+		h.must(err)
+		found := false
+		for record, err := range reader.Records(height) {
+			found = found || err == nil && catalog.Leaf(record) == catalog.Leaf(own) &&
+				attests(reader.verifiers, h.root, record.GetAttestation(), record)
+		}
+		if !found {
+			h.Fatalf("the archive has no attested copy of block %d", height)
+		}
+	}
 }
 
 func (k *keeping) wantTrouble(part string) {

@@ -13,24 +13,16 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
-	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/route"
 )
-
-// spansAtOnce is how many of the archive's spans are checked together.
-const spansAtOnce = 8
 
 // archivePatience is how long a restore from a directory waits for the archive's copies of blocks.
 const archivePatience = 10 * time.Second
@@ -38,9 +30,15 @@ const archivePatience = 10 * time.Second
 const mendArchive = "check that `archive` is this ledger's, and that the network file and the nodes' keys are the " +
 	"latest; then put back what the archive lacks, from its versions or a replica"
 
+// inGeneration starts a source that is the archive, and names the ledger's last generation there.
+const inGeneration = "archive@"
+
 // isArchive reports whether a source stands for a node's archive, as the empty one does. It refuses another archive,
 // since the nodes would go on without its old blocks.
 func isArchive(p *process, from string) (bool, error) {
+	if strings.HasPrefix(from, inGeneration) {
+		from = ""
+	}
 	p, err := p.withArchive()
 	if err != nil && (from == "" || strings.Contains(from, "://")) {
 		return false, err
@@ -74,18 +72,31 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 	if err := errors.Join(err, os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
-	if order := options.Order; order != nil && len(roots) > 1 {
-		roots = slices.DeleteFunc(roots, seatedBy(p, order).Equal) // They have yet to take office.
-	}
 	refuse := func(err error, next string) error {
 		return hint.Next(fmt.Errorf("the archive at %s: %w", cfg.History.Archive.Location, err), "%s", next)
 	}
 	reader, err := offsite.Read(ctx, cfg.Site(), p.Verifiers, roots)
-	if err != nil {
+	if name, named := strings.CutPrefix(options.From, inGeneration); named && err == nil {
+		g, unparsed := generation.Parse(name)
+		err = cmp.Or(unparsed, reader.Follow(g))
+	}
+	if errors.Is(err, offsite.ErrEmpty) && hasSpans(ctx, cfg.History) {
+		return nil, refuse(fmt.Errorf("%w, and only its old blocks, as under rules 4 or after the loss of %s.recovery",
+			err, p.Ledger.Name), "put that folder back, or name a backup or a node's data; the old blocks may have "+
+			"executed calls, so sign no settlement with --no-archive before you have marked those by your own records")
+	} else if err != nil {
 		return nil, refuse(err, mendArchive)
 	}
 	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
-	if err != nil {
+	// An order's validators have yet to take office, and it names those that it replaces.
+	if err == nil && !rebuilt.Current && options.Order == nil {
+		err = fmt.Errorf("it ends at block %d, before the validators that this machine knows took office",
+			rebuilt.Height)
+	}
+	if errors.Is(err, offsite.ErrWhichGeneration) {
+		return nil, refuse(err, "bring the latest network file and keys; if a rehearsal or a faulty node has made the "+
+			"later generation, name the true one by giving "+inGeneration+"GENERATION in place of a directory")
+	} else if err != nil {
 		return nil, refuse(err, mendArchive)
 	}
 	const orAccept = "; only if that cannot be done, add --accept-loss"
@@ -132,6 +143,16 @@ func checkNoneCopied(ctx context.Context, p *process, end comet.Place, named Gen
 	return nil
 }
 
+// hasSpans reports whether the archive gives any old block of the ledger.
+func hasSpans(ctx context.Context, past history.Config) bool {
+	for _, err := range past.Archived(ctx, 0) {
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // knownRoots lists the network file's sets of validators, and last the one that the machine last saw in office.
 func knownRoots(p *process) ([]route.TrustRoot, error) {
 	origin := light.OriginOf(p.Network.Name, p.Ledger).KeptIn(p.Layout)
@@ -165,93 +186,4 @@ func openIdle(p *process, config history.Config, dir string, blocks *store.Store
 	config.IndexDir = filepath.Join(dir, filepath.Base(config.IndexDir))
 	config.NotesDir = filepath.Join(dir, filepath.Base(config.NotesDir))
 	return history.OpenIdle(config, blocks, cmp.Or(p.Logger, slog.Default()))
-}
-
-// joinHistory closes the gap before a checkpoint. It leaves to the archive the spans that are there, and takes the
-// later blocks from their copies.
-func joinHistory(ctx context.Context, p *process, dir string, reader *offsite.Reader, options Source) error {
-	return withHistory(p, dir, func(past *history.History, blocks *store.Store) error {
-		_, last, found := blocks.Gap()
-		if !found {
-			return nil
-		}
-		archived, damage := findArchived(ctx, past, last, options)
-		if err := cmp.Or(damage, past.Cover(archived)); err != nil {
-			return err
-		}
-		err := fillFromCopies(ctx, past, blocks, reader)
-		if archive.IsLoss(err) && options.AcceptLoss {
-			return past.Cover(last)
-		}
-		return err
-	})
-}
-
-// findArchived returns the end of the last span, up to a height, that the archive has whole. It fails if an earlier
-// span is damaged.
-func findArchived(ctx context.Context, past *history.History, last uint64, options Source) (uint64, error) {
-	check := func(span uint64) error { return past.CheckArchived(ctx, catalog.FirstOf(span), catalog.LastOf(span)) }
-	spans := last / catalog.SpanBlocks
-	for ; spans > 0; spans-- {
-		if err := check(spans - 1); err == nil {
-			break
-		} else if !archive.IsLoss(err) {
-			return 0, err
-		}
-	}
-	if options.SkipHistory || options.AcceptLoss {
-		return spans * catalog.SpanBlocks, nil
-	}
-	// A span that failed its turn is archived after later ones. Its blocks still have their copies.
-	lacking := make([]bool, spans)
-	checks, checking := errgroup.WithContext(ctx)
-	checks.SetLimit(spansAtOnce)
-	for span := uint64(0); span+1 < spans && checking.Err() == nil; span++ {
-		checks.Go(func() error {
-			err := check(span)
-			if lacking[span] = archive.IsLoss(err); lacking[span] {
-				return nil
-			}
-			return err
-		})
-	}
-	err := cmp.Or(checks.Wait(), ctx.Err())
-	if first := slices.Index(lacking, true); first >= 0 {
-		spans = uint64(first)
-	}
-	return spans * catalog.SpanBlocks, err
-}
-
-// fillFromCopies proves each block by its attestation, and all of them by the block that follows the gap.
-func fillFromCopies(
-	ctx context.Context, past *history.History, blocks *store.Store, reader *offsite.Reader,
-) (err error) {
-	first, last, found := blocks.Gap()
-	if !found {
-		return nil
-	}
-	var before *ledgerv1.Block
-	if first > 1 {
-		if before, err = past.Block(ctx, first-1); err != nil {
-			return err
-		}
-	}
-	var records []*ledgerv1.Block
-	for height := first; height <= last; height++ {
-		if before, err = reader.Record(height, before); err != nil {
-			span := catalog.SpanOf(height)
-			return errors.Join(past.CheckArchived(ctx, height, min(catalog.LastOf(span), last)), err)
-		}
-		if records = append(records, before); len(records) == blocksAtOnce || height == last {
-			if err := blocks.Backfill(records); err != nil {
-				return err
-			}
-			records = nil
-		}
-	}
-	next, err := blocks.Block(last + 1)
-	if err != nil {
-		return err
-	}
-	return catchup.Follows(before, next)
 }

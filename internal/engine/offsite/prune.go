@@ -1,0 +1,92 @@
+package offsite
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// A pruning deletes only what is known to be this ledger's.
+type pruning struct {
+	*Keeper
+	ctx  context.Context
+	root route.TrustRoot
+	// ours is as in owners, with the tags that have no mark and have been tried.
+	ours map[string]bool
+}
+
+// prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.
+func (k *Keeper) prune(ctx context.Context, root route.TrustRoot, kept uint64) error {
+	p := pruning{k, ctx, root, maps.Clone(k.owners.ours)}
+	if err := p.checkpoints(kept); err != nil {
+		return err
+	}
+	end := min(kept, k.config.Archived()+1)
+	return p.below(k.name("b"), end/folderBlocks+1, func(number uint64, _ archive.Object) error {
+		return p.below(k.blocksPrefix(number), end, func(_ uint64, o archive.Object) error {
+			if ours, err := p.owns(o); !ours {
+				return err
+			}
+			return k.Remove(ctx, o.Name)
+		})
+	})
+}
+
+// checkpoints knows whose a chunk is only by the manifests of its height. One with none may be a checkpoint that another
+// ledger is writing.
+func (p pruning) checkpoints(kept uint64) error {
+	own, others := map[uint64]bool{}, map[uint64]bool{}
+	if err := p.below(p.name("c"), math.MaxUint64, func(height uint64, o archive.Object) error {
+		ours, err := p.owns(o)
+		if own[height], others[height] = own[height] || ours, others[height] || !ours; !ours || height >= kept {
+			return err
+		}
+		return p.Remove(p.ctx, o.Name)
+	}); err != nil {
+		return err
+	}
+	isShared := slices.Contains(slices.Collect(maps.Values(p.ours)), false)
+	return p.below(p.name("s"), kept, func(height uint64, _ archive.Object) error {
+		if others[height] || isShared && !own[height] {
+			return nil
+		}
+		return p.below(p.chunksPrefix(height), math.MaxUint64, func(_ uint64, o archive.Object) error {
+			return p.Remove(p.ctx, o.Name)
+		})
+	})
+}
+
+// below visits what has a prefix and then a number under an end, in order.
+func (p pruning) below(prefix string, end uint64, visit func(number uint64, o archive.Object) error) error {
+	listed, err := p.numbered(p.ctx, prefix)
+	for _, number := range slices.Sorted(maps.Keys(listed)) {
+		for _, o := range listed[number] {
+			if err == nil && number < end {
+				err = visit(number, o)
+			}
+		}
+	}
+	return err
+}
+
+// owns takes a validator that has left no mark for this ledger's if its first object opens.
+func (p pruning) owns(o archive.Object) (bool, error) {
+	if isNamedFor(o, p.root) {
+		return true, nil
+	}
+	if _, known := p.ours[tagIn(o)]; !known {
+		_, err := p.Get(p.ctx, o)
+		if errors.Is(err, archive.ErrMissing) {
+			return false, nil // Another validator has just deleted it.
+		} else if isSilence(err) {
+			return false, err
+		}
+		p.ours[tagIn(o)] = err == nil
+	}
+	return p.ours[tagIn(o)], nil
+}
