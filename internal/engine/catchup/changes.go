@@ -58,7 +58,8 @@ func readChanges(ctx context.Context, source *link, first uint64) (*catchupv1.Re
 	response, err := ask(ctx, source, func(ctx context.Context, peer *link) (*catchupv1.ReadChangesResponse, error) {
 		return peer.ReadChanges(ctx, &catchupv1.ReadChangesRequest{First: first})
 	})
-	if connect.CodeOf(err) == connect.CodeNotFound {
+	// No message may hold a block's writes, which nothing bounds. The state comes in chunks.
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeResourceExhausted {
 		err = fmt.Errorf("%w: %w", errGone, err)
 	}
 	return response, err

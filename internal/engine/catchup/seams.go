@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -74,6 +75,31 @@ func (n *Node) noteSeam() error {
 // or one false.
 func (n *Node) CheckSeams(ctx context.Context) error { return n.checkSeams(ctx, false) }
 
+// CheckTip returns once enough peers have the store's last attested block, or one of its blocks has proved false. Level
+// is content with a store that is ahead of them, as one of a history that they have left may be.
+func (n *Node) CheckTip(ctx context.Context) error {
+	var foreign error
+	err := n.persist(ctx, "confirm its last block", func(s *session) error {
+		found, err := s.survey(ctx)
+		if err != nil {
+			return err
+		}
+		height := min(found.agreed, n.store.Attested())
+		own, err := n.store.Block(height)
+		if err != nil {
+			return err
+		}
+		holds, err := seamAt(own).fits(ctx, s.agreedBlock)
+		if err == nil && !holds {
+			foreign = foreignError(height)
+		} else if err == nil && height < n.store.Attested() {
+			return fmt.Errorf("the nodes end at block %d", height)
+		}
+		return err
+	})
+	return cmp.Or(foreign, err)
+}
+
 // checkSeams forgets the seams if all prove true. A ledger's only node has the only history.
 func (n *Node) checkSeams(ctx context.Context, timeWillDo bool) error {
 	seams, err := n.seams()
@@ -100,9 +126,12 @@ func (n *Node) checkSeams(ctx context.Context, timeWillDo bool) error {
 	return n.setSeams(nil)
 }
 
-// bearsOut compares a seam with the catalog, the peers' block, or else the archive's. If its time will do, that is
-// compared in the archive's place, since no live call may wait for the archive.
+// bearsOut compares a seam with the block that has been copied after it, the catalog, the peers' block, or else the
+// archive's. If its time will do, that is compared in the archive's place, since no live call may wait for the archive.
 func (s *session) bearsOut(ctx context.Context, own seam, timeWillDo bool) (holds, exact bool, failures error) {
+	if next, _ := s.store.Block(own.Height + 1); chained(next) {
+		return reports(own.Commitment, next), true, nil
+	}
 	if s.config.Past != nil {
 		if leaf, err := s.config.Past.Leaf(ctx, own.Height); err == nil {
 			var listed historyDigest

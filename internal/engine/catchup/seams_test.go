@@ -126,3 +126,29 @@ func TestANodeGoesByItsLastBlocksTimeUntilTheArchiveAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoreThatIsAheadOfItsPeersMustStillHaveTheirBlocks(t *testing.T) {
+	c := newChain()
+	nodes, left := newLedger(t, c, 4), *c
+	left.flavour, left.forkAfter, nodes[0].chain = 1, 2, &left
+	advance(9, nodes[0])
+	advance(5, nodes[1:]...)
+	nodes[0].catchUp(1)
+	if err := nodes[0].CheckTip(t.Context()); err == nil || !strings.Contains(err.Error(), "another history") {
+		t.Errorf("got %v", err)
+	}
+	must(t, nodes[1].CheckTip(t.Context()))
+}
+
+func TestTheBlockThatWasCopiedAfterASeamProvesIt(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(3, nodes[0])
+	must(t, nodes[0].noteSeam())
+	advance(4, nodes[0])
+	seams, err := nodes[0].seams()
+	must(t, err)
+	// It has no peer to ask, as if they had all let go of those blocks.
+	if holds, _, err := (&session{Node: nodes[0].Node}).bearsOut(t.Context(), seams[0], false); !holds {
+		t.Errorf("it does not hold: %v", err)
+	}
+}

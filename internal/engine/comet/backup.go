@@ -36,7 +36,13 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 		return nil, err
 	}
 	if err := withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) error {
+		if err := checkBase(&cfg, blocks); err != nil {
+			return err
+		}
 		if err := copier.Level(ctx, 1); err != nil {
+			return err
+		}
+		if err := copier.CheckTip(ctx); err != nil {
 			return err
 		}
 		fill(blocks)
@@ -47,18 +53,27 @@ func Backup(ctx context.Context, cfg Config, fill func(*store.Store)) (copied *C
 	}); err != nil {
 		return nil, err
 	}
-	if !cfg.generation.IsZero() {
-		if err := generation.Write(cfg.Disk, cfg.DataDir, cfg.generation); err != nil {
-			return nil, err
-		}
-	}
 	err = withCopier(&cfg, func(blocks *store.Store, copier *catchup.Node) (err error) {
 		if copied, err = checkCopy(ctx, blocks, copier); err != nil {
 			return fmt.Errorf("check the copy: %w", err)
 		}
-		return nil
+		return checkBase(&cfg, blocks)
 	})
+	if err == nil && !cfg.generation.IsZero() {
+		err = generation.Write(cfg.Disk, cfg.DataDir, cfg.generation)
+	}
 	return copied, err
+}
+
+// checkBase refuses a copy that has another block than the generation's base, or than its first.
+func checkBase(cfg *Config, blocks *store.Store) error {
+	for _, height := range []uint64{cfg.generation.Height, cfg.generation.Height + 1} {
+		block, _ := blocks.Block(height) // checkCopy finds one that is damaged.
+		if err := cfg.generation.Check(cfg.Network, cfg.Ledger, block); err != nil {
+			return fmt.Errorf("its %w", err)
+		}
+	}
+	return nil
 }
 
 func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err error) {

@@ -111,11 +111,12 @@ func (f folder) manifests(ctx context.Context) (byHeight map[uint64][]archive.Ob
 }
 
 // vouchedCheckpoint returns the one that enough validators of one of the roots have signed among some manifests, and
-// that root. Otherwise it fails with a loss, unless the archive does not answer.
+// that root. Otherwise it fails with a loss, unless the archive does not answer. The loss is also errStrangers if none
+// of the roots has attested the block.
 func (f folder) vouchedCheckpoint(
 	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
 ) (*checkpoint, route.TrustRoot, error) {
-	var damage error
+	var damage, strange error
 	signers := map[route.Hash][]identity.PublicKey{}
 	for _, o := range manifests {
 		c, signer, err := f.getManifest(ctx, o, height)
@@ -127,14 +128,17 @@ func (f folder) vouchedCheckpoint(
 		}
 		digest := c.digest()
 		signers[digest] = append(signers[digest], signer)
-		for _, root := range roots {
-			if vouched(root, signers[digest]) && attests(verifiers, root, c.record.GetAttestation(), c.record) {
-				return c, root, nil
-			}
+		at := slices.IndexFunc(roots, func(root route.TrustRoot) bool {
+			return attests(verifiers, root, c.record.GetAttestation(), c.record)
+		})
+		if at < 0 {
+			strange = fmt.Errorf("the checkpoint of block %d: %w, so %w", height, errStrangers, archive.ErrMissing)
+		} else if vouched(roots[at], signers[digest]) {
+			return c, roots[at], nil
 		}
 	}
-	return nil, route.TrustRoot{}, cmp.Or(damage, fmt.Errorf("too few of the validators that this machine knows have "+
-		"signed the checkpoint of block %d, so %w", height, archive.ErrMissing))
+	return nil, route.TrustRoot{}, cmp.Or(strange, damage,
+		fmt.Errorf("too few validators have signed the checkpoint of block %d, so %w", height, archive.ErrMissing))
 }
 
 func (f folder) getManifest(

@@ -33,6 +33,8 @@ type history struct {
 	root   route.TrustRoot
 	blocks *store.Store
 	last   *ledgerv1.Block
+	// stating, if set, is a statement for each new block.
+	stating []byte
 }
 
 func (h *history) must(err error) {
@@ -49,13 +51,17 @@ func newHistory(t *testing.T) *history {
 	})
 	h.must(err)
 	h.Site = &Site{Recovery: a.Recovery(), Network: "test", Ledger: "port"}
+	h.keys, h.root = newValidators()
+	return h.rival()
+}
+
+func newValidators() (keys []ed25519.PrivateKey, _ route.TrustRoot) {
 	var public []ed25519.PublicKey
 	for range 4 {
-		h.keys = append(h.keys, identity.NewKey())
-		public = append(public, h.keys[len(h.keys)-1].Public().(ed25519.PublicKey))
+		keys = append(keys, identity.NewKey())
+		public = append(public, keys[len(keys)-1].Public().(ed25519.PublicKey))
 	}
-	h.root = comet.Root(public)
-	return h.rival()
+	return keys, comet.Root(public)
 }
 
 // rival is an empty node of the same ledger.
@@ -80,6 +86,9 @@ func (h *history) add(value string, copies int) {
 	}
 	if h.generation.BeginsAt(record.Height) {
 		record.Statements = [][]byte{h.generation.Statement("test", "port")}
+	}
+	if h.stating != nil {
+		record.Statements = append(record.Statements, h.stating)
 	}
 	record.Statements = append(record.Statements,
 		catchup.StateStatement("test", "port", record.GetHeight(), draft.Digest(),

@@ -86,11 +86,8 @@ func (r *Reader) provedCheckpoint(
 	f folder, height uint64, manifests []archive.Object, untraced *error,
 ) (*checkpoint, route.TrustRoot, error) {
 	c, root, err := f.vouchedCheckpoint(r.ctx, height, manifests, r.verifiers, r.trusted())
-	if !archive.IsLoss(err) || *untraced != nil {
+	if !errors.Is(err, errStrangers) || *untraced != nil {
 		return c, root, err
-	}
-	if found, silence := r.judge(f, height, false); !errors.Is(found.unknown, errStrangers) {
-		return nil, root, cmp.Or(silence, err)
 	}
 	if *untraced = r.learnValidators(height); *untraced != nil {
 		return nil, root, fmt.Errorf("find the validators of block %d, whom the admin's network file may list: %w",

@@ -23,7 +23,7 @@ import (
 // as one of this machine's nodes would with a new disk, and touches none of that node's files.
 func Backup(
 	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, dir string,
-) (*comet.Copied, error) {
+) (_ *comet.Copied, err error) {
 	if !l.Traits().Consensus {
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"stop its node, and copy its data directory")
@@ -36,6 +36,7 @@ func Backup(
 	cfg := storedConfig(p)
 	cfg.DataDir, cfg.Nodes, cfg.Key = dir, cometNodes(p.place()), p.PrivateKey
 	cfg.Origin, cfg.Logger = light.OriginOf(network.Name, l).KeptIn(p.Layout), cmp.Or(p.Logger, slog.Default())
+	defer func() { err = errors.Join(err, handDirBack(dir)) }()
 	if err := checkBackupDir(cfg, local); err != nil {
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}

@@ -55,6 +55,9 @@ func runLedger(ctx context.Context, p *process) error {
 	if err := checkState(p); err != nil {
 		return err
 	}
+	if err := syncFiles(vfs.Default, p.Layout.NodeData(p.Name), p.Layout.NodeState(p.Name)); err != nil {
+		return afterLedger(err)
+	}
 	if err := keepName(p); err != nil {
 		return err
 	}

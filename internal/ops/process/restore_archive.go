@@ -90,8 +90,8 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
 	// An order's validators have yet to take office, and it names those that it replaces.
 	if err == nil && !rebuilt.Current && options.Order == nil {
-		err = fmt.Errorf("it ends at block %d, before the validators that this machine knows took office",
-			rebuilt.Height)
+		err = fmt.Errorf("it ends at block %d, before the validators that this machine knows took office or "+
+			"after they had left it", rebuilt.Height)
 	}
 	if errors.Is(err, offsite.ErrWhichGeneration) {
 		return nil, refuse(err, "bring the latest network file and keys; if a rehearsal or a faulty node has made the "+

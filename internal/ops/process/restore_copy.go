@@ -136,6 +136,18 @@ func handBack(p *process) error {
 	return nil
 }
 
+// handDirBack is handBack for any data directory that root has opened, if only to read it.
+func handDirBack(dir string) error {
+	owner := ownerOf(os.Stat(filepath.Join(dir, filepath.Dir(storeLock))))
+	if owner == nil || owner.Uid == 0 || os.Geteuid() != 0 {
+		return nil
+	}
+	if outer := ownerOf(os.Stat(dir)); outer == nil || outer.Uid != owner.Uid {
+		dir = filepath.Join(dir, filepath.Dir(storeLock))
+	}
+	return giveTree(dir, owner)
+}
+
 func giveTree(dir string, owner *syscall.Stat_t) error {
 	// The directory's owner can plant links in it, which must lead nowhere else.
 	root, err := os.OpenRoot(dir)

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/gateway"
+	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
@@ -42,6 +43,10 @@ func ReadStored(
 	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, from string,
 	use func(*Stored) error,
 ) (err error) {
+	if !l.Traits().Consensus {
+		return hint.Next(fmt.Errorf("ledger %s does not run on CometBFT, so no copy of it can be read", l.Name),
+			"start its node, and ask that")
+	}
 	s, p := &Stored{name: l.Name}, &process{Config: config, Network: network}
 	p.Ledger = l
 	local, noKey := localNodes(config, network, l, new(Nodes))
@@ -56,15 +61,17 @@ func ReadStored(
 		if noKey != nil {
 			return noKey
 		}
+		source := Source{From: from, SkipHistory: true}
 		if from, err = os.MkdirTemp("", "ferry-archive-"); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(from)) }()
 		unsigned := func(uint64, route.Hash) bool { return false }
-		if s.Doubt, err = rebuild(ctx, p, from, unsigned, Source{SkipHistory: true}); err != nil {
+		if s.Doubt, err = rebuild(ctx, p, from, unsigned, source); err != nil {
 			return err
 		}
 	}
+	defer func() { err = errors.Join(err, handDirBack(from)) }()
 	cfg := storedConfig(p)
 	cfg.DataDir = from
 	if end, err := comet.EndOf(cfg); err != nil || end.Height == 0 {
@@ -94,9 +101,7 @@ func ReadStored(
 	defer kv.Catch(&err)
 	state := s.blocks.Final()
 	defer state.Release()
-	s.View = broker.New(broker.Config{
-		Network: network.Name, Ledger: l.Name, Contracts: config.Contracts, Verifier: config.Verifiers,
-	}).View(state)
+	s.View = viewOf(p, state)
 	s.Height, s.logged = state.Height(), comet.AttestedInLog(s.blocks)
 	return use(s)
 }
@@ -137,10 +142,17 @@ func (s *Stored) EndedIn(block *ledgerv1.Block, req *ferryv1.ListCallsRequest) (
 func (s *Stored) Name() string { return s.name }
 
 // Lookup finds calls by their keys.
-func (s *Stored) Lookup(_ context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+func (s *Stored) Lookup(ctx context.Context, req *ledgerv1.LookupRequest) (*ledgerv1.LookupResponse, error) {
+	settled := recall.New(s.name, func(timeMs int64) (uint64, error) { return s.Since(ctx, timeMs) })
+	blocks := func(height uint64) (*ledgerv1.Block, error) { return s.Block(ctx, height) }
 	found := new(ledgerv1.LookupResponse)
 	for _, call := range req.GetCalls() {
-		found.Calls = append(found.Calls, s.LookupKey(call.GetService(), call.GetKey()))
+		service := call.GetService()
+		status, err := settled.Complete(blocks, s.Height, service, s.LookupKey(service, call.GetKey()))
+		if err != nil {
+			return nil, err
+		}
+		found.Calls = append(found.Calls, status)
 	}
 	return found, nil
 }

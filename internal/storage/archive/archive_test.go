@@ -6,10 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/ports"
 )
 
@@ -182,11 +185,46 @@ func TestABucketPassesTheProbeOnlyIfTheNodeCannotDeleteItsVersions(t *testing.T)
 }
 
 func TestAPlantedObjectIsNotReadWhole(t *testing.T) {
-	a := open(t, Config{Dir: t.TempDir()})
-	blocks := write(t, a)
-	must(t, os.Truncate(filepath.Join(a.Location, a.Span(1, spanKey).partName(65, 66)), 1<<36))
-	if err := readAll(t, a, blocks, false); !errors.Is(err, ErrDamaged) {
-		t.Errorf("got %v", err)
+	for _, pattern := range []string{"*065-*066.blocks", "*.manifest"} {
+		a := open(t, Config{Dir: t.TempDir()})
+		blocks := write(t, a)
+		paths, _ := filepath.Glob(filepath.Join(a.Location, "port/*", pattern))
+		must(t, errors.Join(os.Truncate(paths[0], 0), os.Truncate(paths[0], 1<<36)))
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := readAll(t, a, blocks, false)
+		runtime.ReadMemStats(&after)
+		if taken := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrDamaged) || taken > 100<<20 {
+			t.Errorf("with a planted %s, a read took %d bytes, and gave %v", pattern, taken, err)
+		}
+	}
+}
+
+func TestAListingIsWholeOrFails(t *testing.T) {
+	const count = 1<<16 + 1
+	a := behind(t, func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, "<ListBucketResult>")
+		for i := range count {
+			fmt.Fprintf(w, "<Contents><Key>port.recovery/h%d</Key></Contents>", i)
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	})
+	if found, err := a.Recovery().List(t.Context(), "h", false); len(found) != count {
+		t.Errorf("it has %d objects: %v", len(found), err)
+	}
+	defer func(usual int) { mostListedBytes = usual }(mostListedBytes)
+	mostListedBytes = 1 << 20
+	if _, err := a.Recovery().List(t.Context(), "h", false); !errors.Is(err, errCrowded) {
+		t.Errorf("one that is cut gave %v", err)
+	}
+}
+
+func TestACopyOfAnySizeIsReadBack(t *testing.T) {
+	node := identity.NewKey()
+	folder := open(t, Config{Dir: t.TempDir(), Key: node, Nodes: []identity.PublicKey{identity.Public(node)}}).Recovery()
+	must(t, folder.Put(t.Context(), "copy", make([]byte, mostHeavyBytes)))
+	if content, err := folder.GetAnySize(t.Context(), Object{Name: "copy"}); len(content) != mostHeavyBytes {
+		t.Errorf("it has %d bytes: %v", len(content), err)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,29 @@ func TestOnlyTheStoreCanSayThatAnObjectIsMissing(t *testing.T) {
 	if _, err := get(t.Context(), store.bucket, object{name: "object"}, mostObjectBytes); !errors.Is(err, ErrMissing) {
 		t.Errorf("the store's 404 gave %v", err)
 	}
+}
+
+func TestAProxysPageIsNoUploadNoListingAndNoDamage(t *testing.T) {
+	page := func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		_, _ = io.WriteString(w, "<html><body>Back soon.</body></html>")
+	}
+	a, blank := behind(t, page), behind(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Del("ETag") })
+	var requests sync.WaitGroup
+	for name, request := range map[string]func() error{
+		"an upload":              func() error { return a.bucket.put(t.Context(), "object", nil) },
+		"an upload with no ETag": func() error { return blank.bucket.put(t.Context(), "object", nil) },
+		"a listing":              func() error { _, err := a.list(t.Context(), "object", false); return err },
+		"a read":                 func() error { _, err := a.Recovery().Get(t.Context(), Object{Name: "object"}); return err },
+	} {
+		requests.Go(func() {
+			if err := request(); err == nil || IsLoss(err) {
+				t.Errorf("%s gave %v", name, err)
+			}
+		})
+	}
+	requests.Wait()
 }
 
 func TestAnUploadHasAChecksumAndOutlastsASlowDown(t *testing.T) {

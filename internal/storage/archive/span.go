@@ -70,6 +70,9 @@ func (s Span) among(objects []object) *Copy {
 	return c
 }
 
+// IsEmpty reports whether it has no part.
+func (c *Copy) IsEmpty() bool { return len(c.parts) == 0 }
+
 // Blocks yields a block from each part that should have it, or why not. With no such part it yields ErrMissing.
 func (c *Copy) Blocks(ctx context.Context, height uint64) iter.Seq2[*ledgerv1.Block, error] {
 	return func(yield func(*ledgerv1.Block, error) bool) {

@@ -4,6 +4,7 @@ package files
 import (
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,6 +26,30 @@ func SyncDir(disk vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// SyncTree makes a file durable, or a directory and all that is in it.
+func SyncTree(disk vfs.FS, path string) error {
+	info, err := disk.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode().IsRegular():
+		file, err := disk.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	case !info.IsDir():
+		return nil
+	}
+	names, err := disk.List(path)
+	for _, name := range names {
+		err = errors.Join(err, SyncTree(disk, disk.PathJoin(path, name)))
+	}
+	return errors.Join(err, SyncDir(disk, path))
 }
 
 // Resync makes bytes that were read from a file durable, by writing them again in their place. A sync alone proves

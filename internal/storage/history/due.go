@@ -42,6 +42,9 @@ func (h *History) ExpectHole(height uint64) error {
 func (h *History) tendAndNote(ctx context.Context, span uint64) error {
 	was := h.due.get(span)
 	cause := h.tend(ctx, span)
+	if archive.IsLoss(cause) && h.isDropped(span) && h.learnFormer(ctx, span) {
+		cause = h.tend(ctx, span)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()

@@ -2,11 +2,13 @@ package history
 
 import (
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,6 +31,13 @@ func guarded(t *testing.T, bucket *buckettest.Bucket, allows func(*http.Request)
 	return guard.URL + "/bucket"
 }
 
+// overwrite empties objects, and leaves their versions.
+func overwrite(t *testing.T, paths []string) {
+	for _, path := range paths {
+		must(t, errors.Join(os.Remove(path), os.WriteFile(path, nil, 0o600)))
+	}
+}
+
 func TestAMoveTakesWhatOnlyTheFormerBucketsVersionsHave(t *testing.T) {
 	t.Parallel()
 	g, bucket := newVersionedGroup(t)
@@ -36,9 +45,7 @@ func TestAMoveTakesWhatOnlyTheFormerBucketsVersionsHave(t *testing.T) {
 	g.place = guarded(t, bucket, func(r *http.Request) bool { return !denied.Load() || !r.URL.Query().Has("versions") })
 	n := g.startAndForget(1)[0]
 	n.stop()
-	for _, overwritten := range objects(g.bucketDir, 0, "*") {
-		must(t, errors.Join(os.Remove(overwritten), os.WriteFile(overwritten, nil, 0o600)))
-	}
+	overwrite(t, objects(g.bucketDir, 0, "*"))
 	g.place, g.versioned = t.TempDir(), false
 	denied.Store(true)
 	n = g.start(0, n.disk)
@@ -48,4 +55,64 @@ func TestAMoveTakesWhatOnlyTheFormerBucketsVersionsHave(t *testing.T) {
 	denied.Store(false)
 	n.checkReads(t)
 	until(t, "the move is over", func() bool { return !n.isMoving() })
+}
+
+func TestANewDiskLearnsTheFormerPlaceFromItsSiblings(t *testing.T) {
+	t.Parallel()
+	for name, moving := range map[string]bool{"they are still there": false, "they are moving": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, _ := newVersionedGroup(t)
+			siblings := g.startAndForget(2)
+			if g.place = filepath.Join(t.TempDir(), "not mounted"); moving {
+				g.startAll(siblings[0].disk.withoutRoom(), siblings[1].disk.withoutRoom())
+			}
+			g.place = t.TempDir()
+			n := g.start(2, g.disk().without(forgettable))
+			n.awaitCovered(t)
+			n.awaitTended(t)
+			n.checkReads(t)
+		})
+	}
+}
+
+func (d *disk) withoutRoom() *disk {
+	d.full.Store(true)
+	return d
+}
+
+func TestAReaderWithNoSiblingsReadsTheVersions(t *testing.T) {
+	t.Parallel()
+	g, _ := newVersionedGroup(t)
+	n := g.startAndForget(1)[0]
+	n.stop()
+	overwrite(t, objects(g.bucketDir, 0, "*"))
+	config := g.config(0)
+	config.Siblings, config.NotesDir = nil, ""
+	h, err := OpenIdle(config, n.disk, n.logger)
+	must(t, err)
+	defer h.Close()
+	(&node{History: h, disk: n.disk}).checkReads(t)
+}
+
+func TestOldObjectsAreReadFromTheVersions(t *testing.T) {
+	t.Parallel()
+	g, bucket := newVersionedGroup(t)
+	g.place = g.bucketDir
+	g.archiveOld(g.blocks, 1)
+	paths, _ := filepath.Glob(g.bucketDir + "/port/*/*")
+	for _, path := range paths {
+		kept := filepath.Join(g.bucketDir, ".versions", strings.TrimPrefix(path, g.bucketDir))
+		must(t, errors.Join(os.MkdirAll(kept, 0o700), os.Rename(path, filepath.Join(kept, "deleted")),
+			os.WriteFile(path, nil, 0o600)))
+	}
+	g.place = bucket.URL
+	// The first node has pinned the manifests, and the second must find them.
+	for rank := range 2 {
+		d := g.fullDisk()
+		h, err := OpenIdle(g.config(rank), d, slog.New(slog.DiscardHandler))
+		must(t, err)
+		(&node{History: h, disk: d}).checkReads(t)
+		h.Close()
+	}
 }

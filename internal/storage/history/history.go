@@ -118,7 +118,7 @@ type History struct {
 	disk    Disk
 	archive *archive.Archive
 	// formers are the places from which the archive is moving.
-	formers []*archive.Archive
+	formers *live.Value[[]*archive.Archive]
 	logger  *slog.Logger
 	index   index
 	notes   table
@@ -218,7 +218,7 @@ func OpenIdle(config Config, local Local, logger *slog.Logger) (*History, error)
 	}
 	h := &History{
 		config: config, local: local, logger: logger, open: new(catalog.Summary), stop: func() {},
-		links: live.Of(links{}), unwatch: func() {},
+		links: live.Of(links{}), formers: live.Of[[]*archive.Archive](nil), unwatch: func() {},
 		dueMore: wake.NewSignal(), wantedMore: wake.NewSignal(), doubtsBucket: wake.NewSignal(),
 	}
 	if disk, own := local.(Disk); own {

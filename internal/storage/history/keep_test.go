@@ -54,3 +54,15 @@ func TestAProofIsLostOnlyOnceTheArchiveHasAnsweredWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANeededProofOutlastsEveryFreeing(t *testing.T) {
+	t.Parallel()
+	g, bucket := newVersionedGroup(t)
+	n := g.startAndForget(1)[0]
+	bucket.Down.Store(true)
+	for range 2 {
+		must(t, n.keepNeeded(t.Context(), forgettable))
+		_, err := n.Keep(g.needed.Load())
+		must(t, err)
+	}
+}

@@ -14,14 +14,27 @@ func (h *History) register(metrics prometheus.Registerer) error {
 		return nil
 	}
 	behind := func(name, help string, reached func() uint64) error {
-		return metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+		gauge := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			return max(0, float64(h.latest.Load().GetHeight())-float64(reached()))
-		}))
+		})
+		return metrics.Register(oncePublished{gauge, h})
 	}
 	return errors.Join(
 		behind("ferry_history_unindexed_blocks", "Blocks that streams and listings must still scan.", h.indexedHeight),
 		behind("ferry_history_unarchived_blocks",
 			"Blocks that this node has not found in the archive; 0 if there is none.", h.ArchivedHeight))
+}
+
+// oncePublished leaves a metric out until the node knows its last block.
+type oncePublished struct {
+	prometheus.Collector
+	history *History
+}
+
+func (c oncePublished) Collect(into chan<- prometheus.Metric) {
+	if c.history.latest.Load() != nil {
+		c.Collector.Collect(into)
+	}
 }
 
 // ArchivedHeight is the block before the first span that the archive is not known to have whole. What earlier

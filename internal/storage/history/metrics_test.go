@@ -1,7 +1,10 @@
 package history
 
 import (
+	"log/slog"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
@@ -56,5 +59,19 @@ func TestANewDiskCountsASpanAsArchivedOnlyIfItOrItsSiblingsHaveFoundIt(t *testin
 				t.Fatalf("blocks up to %d count as archived, though the archive has none of the first", height)
 			}
 		})
+	}
+}
+
+func TestANodeThatDoesNotKnowItsHeightReportsNoBacklog(t *testing.T) {
+	t.Parallel()
+	g, metrics := newGroup(t, 1, t.TempDir()), prometheus.NewRegistry()
+	h, err := Open(g.config(0), g.disk(), slog.New(slog.DiscardHandler), metrics)
+	must(t, err)
+	defer h.Close()
+	for _, want := range []int{0, 2} {
+		if families, err := metrics.Gather(); len(families) != want || err != nil {
+			t.Errorf("it reports %v: %v", families, err)
+		}
+		h.Published(g.blocks[chainBlocks])
 	}
 }

@@ -1,12 +1,14 @@
 package history
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
 
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/catalog"
 )
 
 // progress is how far the scrubber has come, and for which archive.
@@ -57,7 +59,7 @@ func (h *History) resumeProgress() error {
 			return err
 		}
 	}
-	h.progress.notes, h.progress.now, h.formers = h.notes, p, nil
+	h.progress.notes, h.progress.now = h.notes, p
 	if h.archive == nil {
 		return nil
 	}
@@ -70,13 +72,15 @@ func (h *History) resumeProgress() error {
 	if readers := h.archive.Readers(); p.Readers != readers {
 		p.Readers, p.Unshared = readers, p.Tended
 	}
+	var formers []*archive.Archive
 	for _, location := range p.Formers {
 		if former, err := h.archive.At(location); err == nil {
-			h.formers = append(h.formers, former)
+			formers = append(formers, former)
 		} else {
 			h.logger.Warn("cannot read a former place of the archive", "former", location, "error", err)
 		}
 	}
+	h.formers.Set(formers)
 	// A crash must not take the archive's place, nor the pins that were inherited. A full disk need not stop the start.
 	if err := errors.Join(h.progress.change(func(saved *progress) { *saved = p }), h.notes.sync()); err != nil {
 		h.logger.Warn("cannot record where the archive is", "error", err)
@@ -85,7 +89,7 @@ func (h *History) resumeProgress() error {
 }
 
 // Formers lists the places that the archive has left since the node started, or was leaving then.
-func (h *History) Formers() []*archive.Archive { return h.formers }
+func (h *History) Formers() []*archive.Archive { return h.formers.Get() }
 
 func (h *History) isMoving() bool { return h.archive != nil && len(h.progress.get().Formers) > 0 }
 
@@ -95,9 +99,50 @@ func (h *History) places() []*archive.Archive {
 	case h.archive == nil:
 		return nil
 	case h.isMoving():
-		return append([]*archive.Archive{h.archive}, h.formers...)
+		return append([]*archive.Archive{h.archive}, h.formers.Get()...)
 	}
 	return []*archive.Archive{h.archive}
+}
+
+// learnFormer reports whether a sound sibling has named another place that has a span. A new disk knows only the
+// present one.
+func (h *History) learnFormer(ctx context.Context, span uint64) bool {
+	listed, err := h.listingOf(span)
+	if err != nil || !listed.entered {
+		return false
+	}
+	naming := map[string][]string{}
+	for answer, from := range h.askSpan(ctx, span) {
+		for _, location := range append(answer.GetFormerPlaces(), answer.GetArchivedIn()) {
+			known := location == "" || location == h.archive.Location || slices.Contains(h.progress.get().Formers, location)
+			if known || slices.Contains(naming[location], from) {
+				continue
+			}
+			naming[location] = append(naming[location], from)
+			if h.config.Vouch(ctx, naming[location]) && h.adoptFormer(ctx, location, span, listed.entry) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// adoptFormer refuses a place that does not show the span, since a directory may have another path on each machine.
+func (h *History) adoptFormer(ctx context.Context, location string, span uint64, entry catalog.Entry) bool {
+	former, err := h.archive.At(location)
+	if err != nil {
+		return false
+	}
+	if listed, err := former.Span(span, entry.Key).List(ctx, true); err != nil || listed.IsEmpty() {
+		return false
+	}
+	h.logger.Info("the other nodes have old blocks at a former place of the archive", "former", location)
+	return errors.Join(h.progress.change(func(p *progress) {
+		if !slices.Contains(p.Formers, location) {
+			p.Formers = append(slices.Clip(p.Formers), location)
+			h.formers.Set(append(slices.Clip(h.formers.Get()), former))
+		}
+	}), h.notes.flush()) == nil
 }
 
 // finishMove forgets the former places once the archive has every block that the node lacks.

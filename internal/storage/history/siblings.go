@@ -151,6 +151,7 @@ func (s service) Span(ctx context.Context, request *historyv1.SpanRequest) (*his
 	}
 	span := request.GetSpan()
 	response := &historyv1.SpanResponse{Held: s.holdsWhole(span), Dropped: s.isDropped(span)}
+	response.FormerPlaces = s.progress.get().Formers
 	listed, errListed := s.listingOf(span)
 	pin, errPin := s.ownPin(span)
 	if err := errors.Join(errListed, errPin); err != nil {

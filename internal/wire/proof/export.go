@@ -19,6 +19,7 @@ import (
 var (
 	ErrNoCall     = errors.New("no call is saved under the key")
 	ErrNotSettled = errors.New("the call has no outcome yet")
+	ErrForgotten  = errors.New("no call has settled under the key, which is too old to tell whether one was saved")
 )
 
 // Ledger is the part of a ledger.Client that Export uses.
@@ -41,6 +42,8 @@ func Export(ctx context.Context, source Ledger, service, key string) (*Proof, er
 	case ferryv1.Stage_STAGE_SETTLED:
 	case ferryv1.Stage_STAGE_SAVED, ferryv1.Stage_STAGE_DECIDED:
 		return nil, ErrNotSettled
+	case ferryv1.Stage_STAGE_FORGOTTEN:
+		return nil, ErrForgotten
 	default:
 		return nil, ErrNoCall
 	}

@@ -80,7 +80,9 @@ type SpanResponse struct {
 	// The span's page of the catalog, if the node has it.
 	Page []byte `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// The place of the archive in which the node has found the whole span in its present form, if it has.
-	ArchivedIn    string `protobuf:"bytes,5,opt,name=archived_in,json=archivedIn,proto3" json:"archived_in,omitempty"`
+	ArchivedIn string `protobuf:"bytes,5,opt,name=archived_in,json=archivedIn,proto3" json:"archived_in,omitempty"`
+	// The places from which the node is still moving the archive.
+	FormerPlaces  []string `protobuf:"bytes,6,rep,name=former_places,json=formerPlaces,proto3" json:"former_places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *SpanResponse) GetArchivedIn() string {
 		return x.ArchivedIn
 	}
 	return ""
+}
+
+func (x *SpanResponse) GetFormerPlaces() []string {
+	if x != nil {
+		return x.FormerPlaces
+	}
+	return nil
 }
 
 type ProofRequest struct {
@@ -244,14 +253,15 @@ const file_ferry_history_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x1eferry/history/v1/history.proto\x12\x10ferry.history.v1\x1a\x1cferry/ledger/v1/ledger.proto\"!\n" +
 	"\vSpanRequest\x12\x12\n" +
-	"\x04span\x18\x01 \x01(\x04R\x04span\"\x8d\x01\n" +
+	"\x04span\x18\x01 \x01(\x04R\x04span\"\xb2\x01\n" +
 	"\fSpanResponse\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x18\n" +
 	"\adropped\x18\x03 \x01(\bR\adropped\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\fR\x04page\x12\x1f\n" +
 	"\varchived_in\x18\x05 \x01(\tR\n" +
-	"archivedIn\"&\n" +
+	"archivedIn\x12#\n" +
+	"\rformer_places\x18\x06 \x03(\tR\fformerPlaces\"&\n" +
 	"\fProofRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"=\n" +
 	"\rProofResponse\x12,\n" +

@@ -1,0 +1,195 @@
+package offsite
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/attest"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+func (h *history) read(roots ...route.TrustRoot) *Reader {
+	h.Helper()
+	reader, err := Read(h.Context(), *h.Site, attest.NewVerifiers(), roots)
+	h.must(err)
+	return reader
+}
+
+func (h *history) rebuild(r *Reader) (Rebuilt, error) {
+	return r.Rebuild(h.TempDir(), func(uint64, route.Hash) bool { return false })
+}
+
+func (h *history) addMany(count int) {
+	for range count {
+		h.add(fmt.Sprint(h.last.GetHeight()+1), 4)
+	}
+}
+
+// rotate makes a block that hands the ledger to four new keys.
+func (h *history) rotate() {
+	keys, root := newValidators()
+	h.stating = route.Claim{
+		Topic: route.RotationTopic, Network: "test", Ledger: "port", Height: h.last.Height + 1, Value: root.Encode(),
+	}.Statement()
+	h.addMany(1)
+	h.keys, h.root, h.stating = keys, root, nil
+}
+
+func (h *history) recover() {
+	h.generation = generation.Generation{Number: 1, Height: h.last.Height, Commitment: event.CommitmentOf(h.last)}
+}
+
+func (h *history) plant(name, content string) {
+	path := filepath.Join(h.dir, "port.recovery", name)
+	h.must(errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)))
+}
+
+func TestTheSetInOfficeProvesACheckpointOfTheOneBefore(t *testing.T) {
+	h := newHistory(t)
+	genesis, forger := h.root, h.rival()
+	h.addMany(1)
+	h.rotate()
+	h.addMany(2)
+	h.checkpoint(2)
+	h.addMany(1)
+	h.rotate()
+	h.addMany(1)
+	// Validators that never held office have signed a later one.
+	forger.keys, forger.root = newValidators()
+	for range 5 {
+		forger.add("forged", 0)
+	}
+	forger.checkpoint(4)
+	done, err := h.rebuild(h.read(genesis, h.root))
+	if err != nil || done.Doubt != nil || done.Checkpoint != 4 || done.Height != 7 || !done.Current {
+		t.Errorf("rebuilt %+v: %v", done, err)
+	}
+}
+
+func TestALaterGenerationThatCannotBeProvedIsARefusal(t *testing.T) {
+	h := newHistory(t)
+	stale := h.root
+	h.addMany(2)
+	h.recover()
+	h.keys, h.root = newValidators()
+	h.addMany(2)
+	if _, err := h.rebuild(h.read(stale)); !errors.Is(err, ErrWhichGeneration) {
+		t.Errorf("a rebuild gave %v", err)
+	}
+	if later, err := h.read(stale).Later(2, generation.Generation{}); err == nil {
+		t.Errorf("the later block is %d", later)
+	}
+}
+
+func TestARehearsalHidesNothing(t *testing.T) {
+	h := newHistory(t)
+	drill := h.rival()
+	h.addMany(2)
+	drill.addMany(2)
+	drill.recover()
+	drill.addMany(1)
+	h.addMany(3)
+	if _, err := h.rebuild(h.read(h.root)); !errors.Is(err, ErrWhichGeneration) {
+		t.Errorf("a rebuild gave %v", err)
+	}
+	named := h.read(h.root)
+	h.must(named.Follow(generation.Generation{}))
+	if done, err := h.rebuild(named); err != nil || done.Doubt != nil || done.Height != 5 {
+		t.Errorf("rebuilt %+v: %v", done, err)
+	}
+	var told string
+	k := h.keeping()
+	k.keepers[0].config.Misuse = func(reason string) { told = reason }
+	if k.attempt(); !strings.Contains(told, drill.generation.String()) {
+		t.Errorf("a validator tells %q", told)
+	}
+}
+
+func TestJunkNeitherCastsADoubtNorHidesABlock(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(3)
+	h.must(os.Mkdir(filepath.Join(h.dir, "port.recovery/g0/b0000000009"), 0o700))
+	for _, height := range []uint64{4, 300} {
+		h.plant(fmt.Sprintf("%s%012d.0123456789abcdef", h.blocksPrefix(height/folderBlocks), height), "junk")
+	}
+	for height, want := range map[uint64]uint64{1: 3, 3: 0} {
+		if later, err := h.read(h.root).Later(height, h.generation); later != want || err != nil {
+			t.Errorf("after block %d comes %d: %v", height, later, err)
+		}
+	}
+	h.wantRebuilt(nil, 0, "3")
+}
+
+func TestBlocksBeyondAMissingOneCastADoubt(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	h.add("lost", 0)
+	h.add("lost", 0)
+	h.addMany(1)
+	if done, err := h.rebuild(h.read(h.root)); err != nil || done.Doubt == nil {
+		t.Errorf("rebuilt %+v: %v", done, err)
+	}
+}
+
+// attemptDue makes a checkpoint whatever the blocks weigh.
+func (k *keeping) attemptDue() {
+	for _, keeper := range k.keepers {
+		keeper.schedule.blocks, keeper.schedule.weight = 1, leastWeight
+	}
+	k.attempt()
+}
+
+func TestTwoLedgersInOneFolderLeaveEachOtherAlone(t *testing.T) {
+	h, staging := newHistory(t), newHistory(t)
+	node := identity.NewKey()
+	shared, err := archive.Open(archive.Config{
+		Dir: h.dir, Network: "staging", Ledger: "port", Key: node, Nodes: []identity.PublicKey{identity.Public(node)},
+	})
+	h.must(err)
+	staging.Site = &Site{Recovery: shared.Recovery(), Network: "staging", Ledger: "port"}
+	// The real ledger's validators are of a release that leaves no marks.
+	for _, key := range staging.keys {
+		h.must(staging.putMark(t.Context(), key, mark{}))
+	}
+	h.addMany(2)
+	h.checkpoint(2)
+	h.addMany(1)
+	k := staging.keeping()
+	for _, keeper := range k.keepers {
+		keeper.config.Archived = func() uint64 { return 100 }
+	}
+	for range 3 {
+		staging.addMany(4)
+		k.attemptDue()
+	}
+	h.wantRebuilt(nil, 2, "3")
+	staging.wantRebuilt(nil, 12, "12")
+	if left, _ := filepath.Glob(filepath.Join(h.dir, "*/*/[cs]000000000004*")); left != nil {
+		t.Errorf("it has not deleted its own %q", left)
+	}
+}
+
+func TestAPlaceThatTheValidatorsHaveLeftIsInDoubtUntilTheyReturn(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	for i, step := range []struct {
+		validator int
+		movedTo   string
+		inDoubt   bool
+	}{{0, "/next", false}, {1, "/next", true}, {1, "", false}, {1, h.dir, false}} {
+		h.must(h.putMark(t.Context(), h.keys[step.validator], mark{uint64(i), step.movedTo}))
+		done, err := h.rebuild(h.read(h.root))
+		_, unknown := h.read(h.root).Later(2, h.generation)
+		if h.must(err); (done.Doubt != nil) != step.inDoubt || (unknown != nil) != step.inDoubt {
+			t.Errorf("after %+v the doubts are %v and %v", step, done.Doubt, unknown)
+		}
+	}
+}
