@@ -20,7 +20,9 @@ func TestRootLeavesNoFileOfItsOwnInACopyThatItReads(t *testing.T) {
 	w, backup := start(t, func(*netfile.LedgerPlan) {}), filepath.Join(t.TempDir(), "backup")
 	w.Eventually("call port/echo bank/echo --key first", "executed")
 	w.OK("backup", "port", backup)
-	w.Must(filepath.Walk(backup, func(path string, _ fs.FileInfo, _ error) error { return os.Chown(path, nobody, nobody) }))
+	w.Must(filepath.Walk(backup, func(path string, _ fs.FileInfo, _ error) error {
+		return os.Chown(path, nobody, nobody)
+	}))
 	for _, line := range []string{"calls port/echo --from ", "backup port "} {
 		w.Expect(line+backup, 0)
 		w.Must(filepath.Walk(backup, func(path string, info fs.FileInfo, err error) error {

@@ -154,7 +154,8 @@ func (k *Keeper) findRival(ctx context.Context, root route.TrustRoot) {
 		return
 	}
 	if k.rival = ""; latest != k.generation {
-		k.rival = fmt.Sprintf("the archive has a later generation than this node's, as a rehearsal leaves: if the ledger "+
-			"has not been recovered, stop whatever has written %s.recovery/g%s, and delete that folder", k.Ledger, latest)
+		k.rival = fmt.Sprintf("the archive has a later generation than this node's, as a rehearsal leaves: if the "+
+			"ledger has not been recovered, stop whatever has written %s.recovery/g%s, and delete that folder",
+			k.Ledger, latest)
 	}
 }

@@ -150,5 +150,7 @@ func (f folder) getCheckpointed(ctx context.Context, o archive.Object, height ui
 	if err != nil {
 		return nil, err
 	}
-	return &blockCopy{voucher: voucher{validator: signer}, record: c.record, commitment: event.CommitmentOf(c.record)}, nil
+	return &blockCopy{
+		voucher: voucher{validator: signer}, record: c.record, commitment: event.CommitmentOf(c.record),
+	}, nil
 }

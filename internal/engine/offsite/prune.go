@@ -37,8 +37,8 @@ func (k *Keeper) prune(ctx context.Context, root route.TrustRoot, kept uint64) e
 	})
 }
 
-// checkpoints knows whose a chunk is only by the manifests of its height. One with none may be a checkpoint that another
-// ledger is writing.
+// checkpoints knows whose a chunk is only by the manifests of its height. One with none may be a checkpoint that
+// another ledger is writing.
 func (p pruning) checkpoints(kept uint64) error {
 	own, others := map[uint64]bool{}, map[uint64]bool{}
 	if err := p.below(p.name("c"), math.MaxUint64, func(height uint64, o archive.Object) error {

@@ -74,7 +74,9 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 		}
 	}
 	done, err := r.rebuildFrom(path, nil, r.roots[0], signed)
-	if archive.IsLoss(err) {
+	if archive.IsLoss(err) && len(r.owners.ours) > 0 && len(r.owners.marks) == 0 {
+		err = fmt.Errorf("its marks are another ledger's, and were written with another key: %w", cmp.Or(failure, err))
+	} else if archive.IsLoss(err) {
 		err = cmp.Or(failure, err)
 	}
 	return done.after(failure), err
@@ -154,7 +156,8 @@ func (b *rebuilding) proveStart() (err error) {
 	if b.proved = new(catchup.Ancestry); height < f.generation.Height {
 		b.proved, err = b.ancestry(height)
 	}
-	isLeft := b.proved.Denies(height, event.CommitmentOf(b.last)) || f.generation.Check(f.Network, f.Ledger, b.last) != nil
+	isLeft := b.proved.Denies(height, event.CommitmentOf(b.last)) ||
+		f.generation.Check(f.Network, f.Ledger, b.last) != nil
 	if err == nil && isLeft {
 		err = fmt.Errorf("the checkpoint of block %d is of a history that was left, so %w", height, archive.ErrMissing)
 	}
@@ -236,7 +239,8 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	}
 	if damage == nil && later.Height > 0 {
 		damage = errors.Join(
-			fmt.Errorf("it has objects of block %d, and too few copies of block %d", later.Height, height+1), later.unknown)
+			fmt.Errorf("it has objects of block %d, and too few copies of block %d", later.Height, height+1),
+			later.unknown)
 	}
 	if damage != nil {
 		return fmt.Errorf("it is damaged after block %d: %w", height, damage), nil

@@ -40,11 +40,15 @@ func joinHistory(ctx context.Context, p *process, dir string, reader *offsite.Re
 		if !found {
 			return nil
 		}
-		j := &joining{ctx: ctx, past: past, blocks: blocks, salvage: past.Salvage(ctx, reader.Records), options: options}
+		j := &joining{
+			ctx: ctx, past: past, blocks: blocks, salvage: past.Salvage(ctx, reader.Records), options: options,
+		}
 		j.succession = catchup.Succession{
 			Verifiers: p.Verifiers, Genesis: storedConfig(p).Genesis.Root, Proved: j.rotations(),
 		}
-		if err := blocks.View(func(state kv.Reader) { j.succession.Registry = viewOf(p, state).Registry() }); err != nil {
+		if err := blocks.View(func(state kv.Reader) {
+			j.succession.Registry = viewOf(p, state).Registry()
+		}); err != nil {
 			return err
 		}
 		spans, err := j.spansToLeave(last)

@@ -25,12 +25,15 @@ func TestACopyFindsACallWhoseDatedKeyIsForgotten(t *testing.T) {
 	s := &Stored{View: port.View(), name: "port", logged: map[uint64]*ledgerv1.Block{}}
 	for _, block := range port.Blocks {
 		s.Height++
-		s.logged[s.Height] = &ledgerv1.Block{Height: s.Height, TimeUnixMs: block.TimeMs, Outcomes: block.Events.Outcomes}
+		s.logged[s.Height] = &ledgerv1.Block{
+			Height: s.Height, TimeUnixMs: block.TimeMs, Outcomes: block.Events.Outcomes,
+		}
 	}
 	if stage := s.LookupKey("echo", sent).GetStage(); stage != ferryv1.Stage_STAGE_FORGOTTEN {
 		t.Fatalf("the state still has the key, as %v", stage)
 	}
-	found, err := s.Lookup(t.Context(), &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "echo", Key: sent}}})
+	found, err := s.Lookup(t.Context(),
+		&ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{{Service: "echo", Key: sent}}})
 	if err != nil || found.GetCalls()[0].GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED {
 		t.Errorf("found %v: %v", found, err)
 	}

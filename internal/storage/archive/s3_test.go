@@ -76,7 +76,10 @@ func TestAProxysPageIsNoUploadNoListingAndNoDamage(t *testing.T) {
 		"an upload":              func() error { return a.bucket.put(t.Context(), "object", nil) },
 		"an upload with no ETag": func() error { return blank.bucket.put(t.Context(), "object", nil) },
 		"a listing":              func() error { _, err := a.list(t.Context(), "object", false); return err },
-		"a read":                 func() error { _, err := a.Recovery().Get(t.Context(), Object{Name: "object"}); return err },
+		"a read": func() error {
+			_, err := a.Recovery().Get(t.Context(), Object{Name: "object"})
+			return err
+		},
 	} {
 		requests.Go(func() {
 			if err := request(); err == nil || IsLoss(err) {

@@ -114,7 +114,8 @@ func (h *History) learnFormer(ctx context.Context, span uint64) bool {
 	naming := map[string][]string{}
 	for answer, from := range h.askSpan(ctx, span) {
 		for _, location := range append(answer.GetFormerPlaces(), answer.GetArchivedIn()) {
-			known := location == "" || location == h.archive.Location || slices.Contains(h.progress.get().Formers, location)
+			known := location == "" || location == h.archive.Location ||
+				slices.Contains(h.progress.get().Formers, location)
 			if known || slices.Contains(naming[location], from) {
 				continue
 			}
