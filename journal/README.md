@@ -26,12 +26,14 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [retries](retries.md): how retries share a limited service's runs.
 - [two-times](two-times.md): a ledger that is ahead keeps two times.
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
+- [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
 - [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
 - [route-features](route-features.md): how a ledger learns which messages a peer reads.
 - [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
 - [crews](crews.md): copies of a worker share a service's pairs.
+- [Copies that die with their gateway](dead-copies.md)
 - [passes](passes.md): how a worker's backlog drains while its calls expire.
 - [fair-turns](fair-turns.md): a turn at a block is charged for the bytes and steps that it takes.
 - [token-fence](token-fence.md): a batch names each operation's token, and the broker checks it.
