@@ -82,10 +82,14 @@ func (h *History) tendDue(ctx context.Context) error {
 				return err
 			}
 		}
+		// The patrol may have mended the last of them.
+		if err := h.finishMove(); err != nil {
+			return err
+		}
 		var again <-chan time.Time
 		if len(spans) > 0 {
 			again = time.After(rest)
-			if err := errors.Join(h.finishMove(), h.notes.flush()); err != nil {
+			if err := h.notes.flush(); err != nil {
 				return err
 			}
 		}
