@@ -221,7 +221,8 @@ func TestAListingIsWholeOrFails(t *testing.T) {
 
 func TestACopyOfAnySizeIsReadBack(t *testing.T) {
 	node := identity.NewKey()
-	folder := open(t, Config{Dir: t.TempDir(), Key: node, Nodes: []identity.PublicKey{identity.Public(node)}}).Recovery()
+	config := Config{Dir: t.TempDir(), Key: node, Nodes: []identity.PublicKey{identity.Public(node)}}
+	folder := open(t, config).Recovery()
 	must(t, folder.Put(t.Context(), "copy", make([]byte, mostHeavyBytes)))
 	if content, err := folder.GetAnySize(t.Context(), Object{Name: "copy"}); len(content) != mostHeavyBytes {
 		t.Errorf("it has %d bytes: %v", len(content), err)
