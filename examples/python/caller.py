@@ -9,6 +9,7 @@ from ferry import RETRY_SECONDS, Database, Gateway, Message, Refusal, Unknown, a
 
 SERVICE = "echo"
 BATCH_CALLS = 500
+ANSWER_SECONDS = 0.02
 
 
 def storable(value: object) -> Jsonb:
@@ -52,7 +53,7 @@ def settle_refusal(gateway: Gateway, key: str, failure: Message) -> str:
 
 
 def leave_new(db: Database, shipment: str, state: str, why: str | None = None) -> None:
-    """The outcome may have come first, and then it stays."""
+    """Another copy of the program may have taken the row further, and then it stays."""
     answer = storable(why) if state != "saved" else None
     db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s AND state = 'new'", [state, answer, shipment])
 
@@ -61,9 +62,15 @@ def hear(gateway: Gateway, db: Database) -> None:
     def record(outcome: Message) -> None:
         if "\0" in outcome["key"]:
             return  # It is another program's call, since no row can have this key.
+        # The key may be another call's. Only the answer to the row's own call tells, and an outcome can overtake that.
+        while db.execute("SELECT 1 FROM declarations WHERE shipment = %s AND state = 'new'", [outcome["key"]]).fetchone():
+            time.sleep(ANSWER_SECONDS)
         state = "cleared" if outcome["verdict"] == "VERDICT_EXECUTED" else "rolled back"
         answer = next((outcome[form] for form in ("json", "text", "result", "reason") if form in outcome), None)
-        db.execute("UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s", [state, storable(answer), outcome["key"]])
+        db.execute(
+            "UPDATE declarations SET state = %s, answer = %s WHERE shipment = %s AND state = 'saved'",
+            [state, storable(answer), outcome["key"]],
+        )
 
     apply_once(gateway, db, "Outcomes", {"services": [SERVICE], "encoding": "ENCODING_JSON"}, "outcomes", record)
 

@@ -26,9 +26,6 @@ type Config struct {
 	Ready func(bool)
 }
 
-// Hands is how many pairs a connector votes on at once. A pair whose vote fails keeps one until its call stalls.
-const Hands = 256
-
 // Outgoing names a pair at its source.
 func Outgoing(pair *ferryv1.Pair) string {
 	return fmt.Sprintf("%s to %s lane %d", pair.From, pair.To, pair.Lane)

@@ -11,48 +11,70 @@ import (
 // idleBlocks is how far a stored cursor may fall behind while there is nothing to store with it.
 const idleBlocks = 256
 
-// FirstVerdicts returns the cursor of verdicts for a connector that has none.
-func (cfg *Config) FirstVerdicts(ctx context.Context, c *client.Client) (*ferryv1.Cursor, error) {
-	return cfg.first(ctx, c, true, ferryv1.Verdict_VERDICT_EXECUTED, ferryv1.Verdict_VERDICT_PENDING)
+// A Past names the kinds of a service's calls that a member's system must hear of.
+type Past struct {
+	incoming bool
+	verdicts []ferryv1.Verdict
 }
 
-// FirstOutcomes is FirstVerdicts for outcomes.
-func (cfg *Config) FirstOutcomes(ctx context.Context, c *client.Client) (*ferryv1.Cursor, error) {
-	return cfg.first(ctx, c, false, ferryv1.Verdict_VERDICT_UNSPECIFIED)
-}
+// These are the pasts that connectors ask about. A system that loses its reservations together with its cursor has
+// none that a rollback could free, so it needs only the calls that it has Accepted.
+var (
+	Outcomes = Past{false, []ferryv1.Verdict{ferryv1.Verdict_VERDICT_UNSPECIFIED}}
+	Verdicts = Past{true, []ferryv1.Verdict{ferryv1.Verdict_VERDICT_UNSPECIFIED, ferryv1.Verdict_VERDICT_PENDING}}
+	Accepted = Past{true, []ferryv1.Verdict{ferryv1.Verdict_VERDICT_EXECUTED, ferryv1.Verdict_VERDICT_PENDING}}
+)
 
-// first begins at the present, unless the service has had calls with such verdicts. A connector cannot tell a system
-// that still needs those from one to which another program has applied them, so the operator must.
-func (cfg *Config) first(
-	ctx context.Context, c *client.Client, incoming bool, verdicts ...ferryv1.Verdict,
-) (*ferryv1.Cursor, error) {
-	if cfg.FromBlock > 0 {
+// First returns the cursor for a connector that has none. That is the present, unless the service has such a past. A
+// connector cannot tell a system that still needs it from one to which another program has applied it, so the operator
+// must.
+func (cfg *Config) First(ctx context.Context, c *client.Client, past Past) (*ferryv1.Cursor, error) {
+	info, err := c.Info(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case cfg.FromBlock > info.Height+1:
+		return nil, fmt.Errorf("--from-block %d is too high, since the ledger's next block is %d",
+			cfg.FromBlock, info.Height+1)
+	case cfg.FromBlock > 0:
 		return &ferryv1.Cursor{Height: cfg.FromBlock}, nil
 	}
-	info, err := c.Info(ctx)
-	if err != nil {
-		return nil, err
+	height, err := cfg.Earliest(ctx, c, past, nil)
+	if height > 0 {
+		return nil, fmt.Errorf("%s has had calls since block %d, and this connector has no record of them: "+
+			"give --from-block with the first block that is not yet applied, which is %d if all are",
+			cfg.Service, height, info.Height+1)
 	}
-	for _, verdict := range verdicts {
-		req := &ferryv1.ListCallsRequest{Service: cfg.Service, Incoming: incoming, Verdict: verdict, Limit: 1}
-		for more := true; more; more = req.Cursor != nil {
-			page, err := c.ListCalls(ctx, req)
-			if err != nil {
-				return nil, err
-			}
-			if req.Cursor = page.Next; len(page.Calls) > 0 {
-				return nil, fmt.Errorf("%s has had calls since block %d, and this connector has no record of them: "+
-					"give --from-block with the first block that is not yet applied, which is %d if all are",
-					cfg.Service, page.Calls[0].Height, info.Height+1)
-			}
-		}
-	}
-	return &ferryv1.Cursor{Height: info.Height}, nil
+	return &ferryv1.Cursor{Height: info.Height}, err
 }
 
-// FollowOutcomes passes the service's outcomes to store until either fails.
+// Earliest returns the first block, from a cursor on, that has some of such a past. It returns 0 if none has.
+func (cfg *Config) Earliest(
+	ctx context.Context, c *client.Client, past Past, from *ferryv1.Cursor,
+) (height uint64, _ error) {
+	for _, verdict := range past.verdicts {
+		req := &ferryv1.ListCallsRequest{
+			Service: cfg.Service, Incoming: past.incoming, Verdict: verdict, Limit: 1, Cursor: from,
+		}
+		for more := true; more; {
+			page, err := c.ListCalls(ctx, req)
+			if err != nil {
+				return 0, err
+			}
+			if len(page.Calls) > 0 && (height == 0 || page.Calls[0].Height < height) {
+				height = page.Calls[0].Height
+			}
+			req.Cursor, more = page.Next, page.Next != nil && len(page.Calls) == 0
+		}
+	}
+	return height, nil
+}
+
+// FollowOutcomes passes the service's outcomes to store until either fails. It tells heard, if set, each block before
+// which all are stored.
 func (cfg *Config) FollowOutcomes(
 	ctx context.Context, c *client.Client, cursor *ferryv1.Cursor, store func(*ferryv1.OutcomesResponse) error,
+	heard func(uint64),
 ) error {
 	for res, err := range c.Outcomes(ctx, &ferryv1.OutcomesRequest{Services: []string{cfg.Service}, Cursor: cursor}) {
 		if err == nil && (len(res.Outcomes) > 0 || res.Cursor.GetHeight() >= cursor.Height+idleBlocks) {
@@ -60,6 +82,8 @@ func (cfg *Config) FollowOutcomes(
 		}
 		if err != nil {
 			return err
+		} else if heard != nil {
+			heard(res.Cursor.GetHeight())
 		}
 	}
 	return nil

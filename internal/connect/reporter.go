@@ -12,14 +12,27 @@ import (
 
 const (
 	reportEvery = time.Second
-	// repeatEvery bounds how long the report of another copy, which may be gone, stands in place of this one's.
-	repeatEvery = time.Minute
+	// A service has one report. These bound how long another copy's stands in place of this one's troubles, and of its
+	// word that there are none.
+	repeatTroubles, repeatAllClear = 5 * time.Second, time.Minute
+	// failureBytes bounds the text of an error, which may quote a peer.
+	failureBytes = 1000
 	// A report of so many troubles, each of so many bytes, is within what a ledger takes.
 	reportedTroubles, troubleBytes = 6, 320
 )
 
 // Reporter tells the ledger what is wrong, for `ferry doctor`. Its zero value has nothing to say yet.
-type Reporter struct{ text atomic.Pointer[string] }
+type Reporter struct {
+	// ForAll says that this copy knows the troubles of all the service's copies. Otherwise it never repeats that all is
+	// well, which would hide theirs.
+	ForAll bool
+
+	text atomic.Pointer[string]
+}
+
+func cut(text string, bytes int) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), bytes)], ""))
+}
 
 // Set replaces the troubles.
 func (r *Reporter) Set(troubles ...string) {
@@ -29,8 +42,7 @@ func (r *Reporter) Set(troubles ...string) {
 			fmt.Fprintf(&text, "%d more problems\n", len(troubles)-i)
 			break
 		}
-		line := strings.Join(strings.Fields(trouble), " ")
-		text.WriteString(strings.ToValidUTF8(line[:min(len(line), troubleBytes)], "") + "\n")
+		text.WriteString(cut(strings.Join(strings.Fields(trouble), " "), troubleBytes) + "\n")
 	}
 	r.text.Store(new(text.String()))
 }
@@ -41,8 +53,19 @@ func (r *Reporter) Run(ctx context.Context, c *client.Client, service string) {
 	var sent time.Time
 	for Sleep(ctx, reportEvery) {
 		text := r.text.Load()
-		if text != nil && (*text != last || time.Since(sent) > repeatEvery) && c.Report(ctx, service, *text) == nil {
+		if text != nil && r.isDue(*text, last, sent) && c.Report(ctx, service, *text) == nil {
 			last, sent = *text, time.Now()
 		}
+	}
+}
+
+func (r *Reporter) isDue(text, last string, sent time.Time) bool {
+	switch {
+	case text != last || sent.IsZero():
+		return true
+	case text != "":
+		return time.Since(sent) > repeatTroubles
+	default:
+		return r.ForAll && time.Since(sent) > repeatAllClear
 	}
 }

@@ -3,35 +3,72 @@ package connect
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
+	"time"
 )
 
-// Retries has a value for each failed pair that is being tried again. It keeps those pairs to a quarter of a
-// connector's connections, since their tries are likely to hang.
-type Retries chan struct{}
+// Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
+// last try also hung share another. So neither kind holds up a sound pair, and one lost request waits for none that hang.
+type Retries struct{ all, failed, hung ration }
 
 // NewRetries returns those of a connector with so many connections.
-func NewRetries(connections int) Retries { return make(Retries, max(connections/4, 1)) }
+func NewRetries(connections int) *Retries {
+	r, quarter := new(Retries), max(connections/4, 1)
+	r.all.places = make(chan struct{}, connections)
+	r.failed.places, r.hung.places = make(chan struct{}, quarter), make(chan struct{}, quarter)
+	return r
+}
+
+type ration struct {
+	places chan struct{}
+	// pairs counts those that have a place or wait for one.
+	pairs atomic.Int64
+}
+
+// with runs a step once there is a place, and tells it how many pairs want each.
+func (r *ration) with(ctx context.Context, step func(crowd int) error) error {
+	r.pairs.Add(1)
+	defer r.pairs.Add(-1)
+	select {
+	case r.places <- struct{}{}:
+		defer func() { <-r.places }()
+		return step(max(int(r.pairs.Load())/cap(r.places), 1))
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // A Setback follows one pair through the failures of one kind of its work.
 type Setback struct {
 	Backoff
 	Pair, Kind string
-	Retries    Retries
+	Retries    *Retries
 	// Last is the failure of the last try, or empty.
 	Last string
+	// Held says that the pair waits for some reason of its own. Other goroutines may read it.
+	Held atomic.Bool
+	// hung says that the last try took longer than any pause between tries.
+	hung bool
 }
 
-// Try runs a step that needs a connection.
-func (s *Setback) Try(ctx context.Context, step func() error) error {
-	if s.Last != "" {
-		select {
-		case s.Retries <- struct{}{}:
-			defer func() { <-s.Retries }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// Try runs a step that needs a connection, and tells it how many pairs want each of those that it could have had.
+func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err error) {
+	timed := func(retrying int) error {
+		return s.Retries.all.with(ctx, func(crowd int) error {
+			began := time.Now()
+			defer func() { s.hung = time.Since(began) > longestPause }()
+			return step(max(crowd, retrying))
+		})
 	}
-	err := step()
+	switch {
+	case s.hung:
+		s.hung = false // A pair that gets no turn here must not stay here.
+		err = s.Retries.hung.with(ctx, timed)
+	case s.Last != "":
+		err = s.Retries.failed.with(ctx, timed)
+	default:
+		err = timed(1)
+	}
 	if err == nil {
 		s.Clear()
 	}
@@ -39,12 +76,13 @@ func (s *Setback) Try(ctx context.Context, step func() error) error {
 }
 
 // Clear follows a success, after which a failure is new again, and its pause is short.
-func (s *Setback) Clear() { s.Last, s.Backoff = "", Backoff{} }
+func (s *Setback) Clear() { s.Last, s.hung, s.Backoff = "", false, Backoff{} }
 
 // Note records a failure, and logs it if it is a new one.
 func (s *Setback) Note(logger *slog.Logger, failure error) {
-	if failure.Error() != s.Last {
-		s.Last = failure.Error()
-		logger.Warn("a pair is held up", "pair", s.Pair, "while", s.Kind, "error", failure)
+	s.Held.Store(true)
+	if text := cut(failure.Error(), failureBytes); text != s.Last {
+		s.Last = text
+		logger.Warn("a pair is held up", "pair", s.Pair, "while", s.Kind, "error", text)
 	}
 }

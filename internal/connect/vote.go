@@ -1,6 +1,8 @@
 package connect
 
 import (
+	"time"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 )
@@ -22,6 +24,12 @@ func DealOf(deal *ferryv1.Deal) *Deal {
 		shown.Legs = append(shown.Legs, leg.Pair.GetTo())
 	}
 	return shown
+}
+
+// Deadline returns an offer's deadline. A peer chooses it, so it is kept to the years that JSON and databases can hold.
+func Deadline(offer *ferryv1.Offer) time.Time {
+	const endOf9999Ms = 253402300799_000
+	return time.UnixMilli(min(max(offer.DeadlineUnixMs, 0), endOf9999Ms)).UTC()
 }
 
 // VoteOn turns an app's accept, refuse or defer into a vote. An app that accepts has reserved durably, and will obey

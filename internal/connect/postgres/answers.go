@@ -34,6 +34,10 @@ func (l *line) land(ctx context.Context, page []flight) error {
 		a := &answers[i]
 		var saved client.Saved
 		switch {
+		case f.Verb == "withdraw":
+			a.verdict, a.reason = notSaved, connect.Word(ferryv1.Cause_CAUSE_WITHDRAWN)
+			a.detail = "it was cancelled before it left"
+			continue
 		case f.Verb != "call":
 			// A cancel must not overtake its call.
 			if a.err = broken; broken == nil {
@@ -91,11 +95,12 @@ func (l *line) order(ctx context.Context, r row) (err error) {
 // have entered it again after the database was put back.
 func (l *line) lookUp(ctx context.Context, r row, a *answer) error {
 	for pause := new(connect.Backoff); ; pause.Wait(ctx) {
-		// The client answers from no block before one that it has heard of.
+		// The client answers from no block before one that it has heard of. And if the stream brings this outcome too, it
+		// must come first: it would be taken for a stray once the app had deleted the row.
 		info, err := l.ledger.Info(ctx)
 		if err != nil {
 			return err
-		} else if info.Height+1 >= r.Horizon {
+		} else if min(info.Height+1, l.heard.Load()) >= r.Horizon {
 			break
 		}
 	}

@@ -41,6 +41,7 @@ func open(n *testnet.Net, name string, settings ...string) *bank {
 	b.use(pgtest.New(n.TB, settings...))
 	n.OK("connect", "postgres", "--install", "--database", b.server.Database())
 	b.exec(readFile(n, "../../../examples/postgres/bank.sql"))
+	b.exec("INSERT INTO bank.peers VALUES ('north/echo'), ('nowhere/bank')")
 	return b
 }
 

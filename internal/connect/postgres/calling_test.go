@@ -105,10 +105,10 @@ func TestARowThatCannotBeACallIsRefusedAtOnce(t *testing.T) {
 
 func TestARowThatTheLedgerRefusesIsReportedAndItsPairGoesOn(t *testing.T) {
 	b := south(t)
-	_, err := b.Client("south").Call(b.Ctx,
+	used, err := b.Client("south").Call(b.Ctx,
 		client.Call{From: "bank", To: "north/echo", Key: "used", Payload: []byte("1")})
 	b.Must(err)
-	b.connect()
+	b.connect("--from-block", fmt.Sprint(used.SettledHeight+1))
 	b.exec(insert("a") + insert("used") + insert("b") +
 		"SELECT bank.pay('ann', 'nowhere/bank', 'x', 300);" + insert("c"))
 	b.becomes(unended, "0")
@@ -151,7 +151,7 @@ func TestACallCanBeCancelledInTheTransactionThatMakesIt(t *testing.T) {
 	b.connect()
 	// Nothing serves north/bank.
 	b.exec("SELECT bank.pay('ann', 'north/bank', 'x', 300); UPDATE ferry.calls SET cancel = true")
-	b.becomes("SELECT outcome, reason FROM ferry.calls", "rolled_back cancelled")
+	b.becomes("SELECT outcome, reason FROM ferry.calls", "not_saved cancelled")
 	b.is(accounts, "ann 1000 0, bob 1000 0")
 }
 

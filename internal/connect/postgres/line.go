@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -169,6 +170,9 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 			return nil, ctx.Err()
 		}
 		rows, err := l.read(ctx, most)
+		if err == nil && len(rows) > 0 {
+			err = l.clear(ctx, rows)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -182,6 +186,35 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 		}
 	}
 	return page, ctx.Err()
+}
+
+// clear readies rows to leave. It makes them durable, and withdraws the keys of those that are cancelled. Their
+// followers wait for that, since an earlier attempt may yet save such a call.
+func (l *line) clear(ctx context.Context, rows []row) error {
+	for _, r := range rows {
+		if r.Verb == "missing" {
+			return fmt.Errorf("call %s is in ferry.outbox, but the connector sees no such row in ferry.calls", r.Key)
+		}
+	}
+	if err := l.flush(ctx); err != nil {
+		return err
+	}
+	var asking errgroup.Group
+	for i, r := range rows {
+		if r.Verb != "withdraw" {
+			continue
+		}
+		l.requests <- struct{}{}
+		asking.Go(func() error {
+			defer func() { <-l.requests }()
+			status, err := l.ledger.Withdraw(ctx, l.Service, r.Key)
+			if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
+				rows[i].Verb = "call" // Its answer says whether the key's call is this one.
+			}
+			return err
+		})
+	}
+	return asking.Wait()
 }
 
 // read takes no row that is newer than the last news. Such a row might follow one whose ordinal is below unread.

@@ -20,7 +20,7 @@ type outbox struct {
 	*term
 	// ledger is closed with the outbox, which ends the resends of its calls.
 	ledger *client.Client
-	// requests has a value for each cancel, completion or look-up in flight.
+	// requests has a value for each withdrawal, cancel, completion or look-up in flight.
 	requests chan struct{}
 	lines    sync.WaitGroup
 }
@@ -80,7 +80,7 @@ func (t *term) news(ctx context.Context, seen string) (news map[string]int64, no
 	var first int64
 	var snapshot *string
 	news = map[string]int64{}
-	rows, _ := t.own.Query(ctx, "SELECT * FROM ferry.news($1, $2::text::pg_snapshot)", t.Service, seen)
+	rows, _ := t.own.Query(ctx, "SELECT * FROM ferry.news($1, $2, $3::text::pg_snapshot)", t.id, t.Service, seen)
 	_, err = pgx.ForEachRow(rows, []any{&pair, &first, &snapshot}, func() error {
 		if snapshot != nil {
 			now = *snapshot

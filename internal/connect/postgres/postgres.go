@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -27,18 +26,9 @@ type Config struct {
 	Serve string
 }
 
-// Install makes or upgrades the schema, and does nothing else.
-func Install(ctx context.Context, database string) error {
-	conn, err := pgx.Connect(ctx, database)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	return install(ctx, conn, steps)
-}
-
-// Run connects the service until ctx ends. It waits out a database or a gateway that is down. It fails if it cannot
-// begin for any other reason, if the ledger refuses it for good, or if a newer release upgrades the schema.
+// Run connects the service until ctx ends. It waits out a gateway that is down, and a database that is down or being
+// restored. It fails if it cannot begin for any other reason, if the ledger refuses it for good, or if a newer release
+// upgrades the schema.
 func Run(ctx context.Context, cfg Config) error {
 	database, err := pgxpool.ParseConfig(cfg.Database)
 	if err != nil {
@@ -48,16 +38,18 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	var reporter connect.Reporter
+	reporter := connect.Reporter{ForAll: true}
 	var reporting sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	defer func() { stop(); reporting.Wait(); c.Close() }()
 	reporting.Go(func() { reporter.Run(ctx, c, cfg.Service) })
 
 	var pause connect.Backoff
-	for began := false; ; pause.Wait(ctx) {
+	for began, met := false, false; ; pause.Wait(ctx) {
 		t := newTerm(&cfg, c, database, &reporter)
+		t.met = met
 		err := t.run(ctx)
+		met = t.met
 		cfg.Ready(false)
 		_, refused := errors.AsType[*client.Refusal](err)
 		switch began = began || t.began; {
@@ -80,5 +72,5 @@ func unreachable(err error) bool {
 		// These are the classes for connections, standbys, deadlocks, resources, locks and shutdowns.
 		return slices.Contains([]string{"08", "25", "40", "53", "55", "57"}, refused.Code[:2])
 	}
-	return errors.Is(err, errSession)
+	return errors.Is(err, errSession) || errors.Is(err, errMoved)
 }

@@ -85,7 +85,7 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 	b.Must(err)
 	defer late.Close(b.Ctx)
 	var votes []string
-	err = late.QueryRow(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
+	err = late.QueryRow(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', 2000, '{2}',
 		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`,
 	).Scan(&votes, nil, nil)
 	if b.Must(err); fmt.Sprint(votes) != "[refuse]" {
@@ -215,7 +215,7 @@ func TestCopiesShareThePairsAndAPausedOneIsFenced(t *testing.T) {
 	b.Pause(b.Process("south.copy0"))
 	round()
 	b.becomes(fmt.Sprintf("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'ferry %s'", old), "0")
-	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', NULL)", old), "fenced")
+	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', 0, 0, NULL, NULL)", old), "fenced")
 	b.Must(b.Process("south.copy0").Signal(syscall.SIGCONT))
 	b.becomes("SELECT count(*) FROM ferry.copies", "2")
 	round()

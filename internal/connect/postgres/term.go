@@ -1,12 +1,11 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"hash/fnv"
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -14,22 +13,17 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
 )
 
 const (
 	beatEvery = 250 * time.Millisecond
-	// silence is how long the database may take over a connection or a heartbeat, before another is sought.
-	silence = 15 * time.Second
 	// ownConnections serve the outbox's news and the two streams, which no pair may hold up.
 	ownConnections = 3
 	// maxRun is about as many calls as ferry.vote_on reserves before it returns, which then share one durable commit.
 	maxRun = 512
 )
-
-var errSession = errors.New("the session with the database failed")
 
 // A term is a copy's work under one row of ferry.copies. It trusts nothing that an earlier term learned, since the
 // database that answers now may have lost its last transactions.
@@ -39,6 +33,8 @@ type term struct {
 	client   *client.Client
 	database *pgxpool.Config
 	reporter *connect.Reporter
+	// met says that the process has found the schema, in this term or an earlier one.
+	met bool
 	// began says that the term got as far as work, at the given time.
 	began   bool
 	beganAt time.Time
@@ -46,11 +42,15 @@ type term struct {
 	end context.CancelCauseFunc
 	// own runs none of the app's code, and work does.
 	own, work *pgxpool.Pool
-	retries   connect.Retries
+	retries   *connect.Retries
 	share     atomic.Pointer[share]
-	inbox     connect.Drains
-	// caughtUp says that no verdict waits whose reservation was lost.
-	caughtUp atomic.Bool
+
+	verdicts, outcomes stream
+	// heard is a block before which all outcomes have come to the inbox.
+	heard          atomic.Uint64
+	inbox, notices connect.Drains
+	// replaying says that, at the last heartbeat, a verdict waited whose reservation was lost.
+	replaying atomic.Bool
 }
 
 // share is a copy's place among the service's copies. Two may overlap for a moment, which only repeats work.
@@ -64,19 +64,11 @@ func (s *share) has(pair string) bool {
 
 func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *connect.Reporter) *term {
 	t := &term{
-		Config: cfg, id: rand.Text(), client: c, database: database.Copy(), reporter: reporter,
-		retries: connect.NewRetries(cfg.Connections),
+		Config: cfg, id: rand.Text(), client: c, reporter: reporter, retries: connect.NewRetries(cfg.Connections),
+		verdicts: stream{name: "verdicts", past: connect.Accepted},
+		outcomes: stream{name: "outcomes", past: connect.Outcomes},
 	}
-	t.database.ConnConfig.ConnectTimeout = silence
-	maps.Copy(t.database.ConnConfig.RuntimeParams, map[string]string{
-		"application_name": "ferry " + t.id, "client_encoding": "UTF8",
-		"default_transaction_isolation": "read committed",
-		// What must be durable asks for that itself.
-		"synchronous_commit": "off",
-		// A plan that was made while a queue was empty must not scan it once it is long.
-		"enable_seqscan": "off", "jit": "off", "plan_cache_mode": "force_generic_plan",
-		"lock_timeout": "2s", "statement_timeout": "30s", "idle_in_transaction_session_timeout": "10s",
-	})
+	t.database = t.sessions(database)
 	return t
 }
 
@@ -92,9 +84,8 @@ func (t *term) run(ctx context.Context) error {
 	}
 	// Closing may wait for a server that hangs.
 	defer func() { go conn.Close(context.Background()) }()
-	verdicts, outcomes, err := t.enlist(ctx, conn)
-	if conn.IsClosed() {
-		return fmt.Errorf("%w: %w", errSession, err)
+	if err = t.enlist(ctx, conn); conn.IsClosed() {
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("%w: %w", errSession, err))
 	} else if err != nil {
 		return err
 	}
@@ -109,17 +100,17 @@ func (t *term) run(ctx context.Context) error {
 
 	t.began, t.beganAt = true, time.Now()
 	t.inbox.Drain = func(pair string) { t.apply(ctx, pair) }
+	t.notices.Drain = func(string) { t.announce(ctx) }
 	var tasks errgroup.Group
 	start := func(task func() error) { tasks.Go(func() error { t.end(task()); return nil }) }
 	start(func() error { return t.beat(ctx, conn) })
-	start(func() error { return t.takeOutcomes(ctx, outcomes) })
+	start(func() error { return t.takeOutcomes(ctx) })
 	if t.Serve != "" {
-		start(func() error {
-			return t.client.Work(ctx, client.Worker{
-				Service: t.Service, Cursor: verdicts, Vote: t.vote, Commit: t.takeVerdicts,
-				MaxRun: maxRun, Concurrency: connect.Hands, Shared: true,
-			})
-		})
+		server := &connect.Server{
+			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
+			Commit: t.takeVerdicts, MaxRun: maxRun,
+		}
+		start(func() error { return server.Run(ctx, t.client) })
 	}
 	t.Logger.Info("connected", "service", t.Service, "database", t.database.ConnConfig.Database)
 	t.Ready(true)
@@ -128,66 +119,27 @@ func (t *term) run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (t *term) pool(ctx context.Context, size int) (*pgxpool.Pool, error) {
-	cfg := t.database.Copy()
-	cfg.MaxConns = int32(size)
-	cfg.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		const first = `SELECT
-			set_config('search_path', format('%I, ', $1::text) || current_setting('search_path'), false) WHERE $1 <> ''`
-		_, err := conn.Exec(ctx, first, t.Serve)
-		return err
+// enlist readies the database, and finds the cursors that it has.
+func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
+	err := t.setUp(ctx, conn)
+	if err == nil {
+		err = t.checkSchema(ctx, conn)
 	}
-	return pgxpool.NewWithConfig(ctx, cfg)
-}
-
-// enlist readies the database, and returns the cursors that it has.
-func (t *term) enlist(ctx context.Context, conn *pgx.Conn) (verdicts, outcomes *ferryv1.Cursor, err error) {
-	err = install(ctx, conn, steps)
 	if err == nil && t.Serve != "" {
-		if err = checkFunctions(ctx, conn, t.Serve); err == nil {
-			verdicts, err = t.cursor(ctx, conn, "verdicts", t.FirstVerdicts)
-		}
+		err = checkFunctions(ctx, conn, t.Serve)
 	}
 	if err == nil {
-		outcomes, err = t.cursor(ctx, conn, "outcomes", t.firstOutcomes)
+		err = t.findCursors(ctx, conn)
 	}
 	if err == nil {
 		_, err = conn.Exec(ctx, "SELECT ferry.enlist($1, $2, $3), ferry.commit_durably()", t.id, t.Service, t.Serve)
 	}
-	return verdicts, outcomes, err
-}
-
-// cursor returns a stream's stored cursor, which the first copy ever to run has to make.
-func (t *term) cursor(
-	ctx context.Context, conn *pgx.Conn, stream string,
-	first func(context.Context, *client.Client) (*ferryv1.Cursor, error),
-) (*ferryv1.Cursor, error) {
-	for {
-		cursor := new(ferryv1.Cursor)
-		err := conn.QueryRow(ctx, "SELECT height, position, mark FROM ferry.cursors WHERE service = $1 AND stream = $2",
-			t.Service, stream).Scan(&cursor.Height, &cursor.Position, &cursor.Mark)
-		if !errors.Is(err, pgx.ErrNoRows) {
-			return cursor, err
-		}
-		if cursor, err = first(ctx, t.client); err == nil {
-			_, err = conn.Exec(ctx, "INSERT INTO ferry.cursors VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-				t.Service, stream, cursor.Height, cursor.Position, cursor.Mark)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
-
-// firstOutcomes begins at the present. No earlier call has a row, and a row that takes one's key looks it up.
-func (t *term) firstOutcomes(ctx context.Context, c *client.Client) (*ferryv1.Cursor, error) {
-	info, err := c.Info(ctx)
-	return &ferryv1.Cursor{Height: info.GetHeight() + 1}, err
+	return err
 }
 
 // beat keeps the copy enlisted, follows its share of the pairs, and passes the database's problems on.
 func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
-	const query = `SELECT place, places, waiting, ARRAY(
+	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ARRAY(
 			SELECT format('%s: %s: %s', pair, kind, message) FROM ferry.problems
 			WHERE starts_with(pair, $2 || ' ') AND since < now() - interval '1 second' ORDER BY since LIMIT 1000)
 		FROM ferry.beat($1, $2)`
@@ -196,8 +148,10 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 	for ok := true; ok; ok = connect.Sleep(ctx, beatEvery) {
 		var now share
 		var waiting, problems []string
+		var replaying bool
 		patient, cancel := context.WithTimeout(ctx, silence)
-		err := conn.QueryRow(patient, query, t.id, t.Service).Scan(&now.place, &now.places, &waiting, &problems)
+		err := conn.QueryRow(patient, query, t.id, t.Service).
+			Scan(&now.place, &now.places, &waiting, &replaying, &problems)
 		if cancel(); err != nil {
 			return err
 		}
@@ -205,7 +159,11 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
+		if t.replaying.Store(replaying); replaying {
+			problems = append([]string{"no new call is reserved until the lost reservations are made again"}, problems...)
+		}
 		t.reporter.Set(problems...)
+		t.notices.Wake(t.Service)
 		t.wake(waiting...)
 	}
 	return nil

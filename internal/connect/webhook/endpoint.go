@@ -3,7 +3,6 @@ package webhook
 import (
 	"bytes"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,8 @@ import (
 
 const (
 	requestTimeout = 30 * time.Second
+	// All pairs share one connection of HTTP/2, which a request that times out does not close. A lost ping does.
+	pingAfter, pingTimeout = 5 * time.Second, 10 * time.Second
 	// answerBytes holds the largest result, even if JSON escapes every byte.
 	answerBytes = 2 << 20
 	// longestRetryAfter bounds how long an answer can put off the next try.
@@ -47,46 +48,52 @@ func newEndpoint(cfg *Config) (*endpoint, error) {
 	e := &endpoint{url: cfg.URL, requests: make(chan struct{}, cfg.Connections), client: http.Client{
 		Timeout:       requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     &http.Transport{MaxIdleConnsPerHost: cfg.Connections, IdleConnTimeout: time.Minute},
+		Transport: &http.Transport{
+			MaxIdleConnsPerHost: cfg.Connections, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout,
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+		},
 	}}
-	errSecret := errors.New("each secret must be whsec_ and then 24 to 64 random bytes in base64")
-	for _, secret := range cfg.Secrets {
-		key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
-		if err != nil || len(key) < 24 || len(key) > 64 {
-			return nil, errSecret
-		}
+	for _, key := range cfg.Secrets {
 		signer, err := standardwebhooks.NewWebhookRaw(key)
 		if err != nil {
 			return nil, err
 		}
 		e.signers = append(e.signers, signer)
 	}
-	if len(e.signers) == 0 {
-		return nil, errSecret
-	}
 	return e, nil
 }
 
-// post makes one try, and returns the body of a successful answer.
-func (e *endpoint) post(ctx context.Context, m message) ([]byte, error) {
+// post makes one try, and passes the body of a successful answer to read. With no read, the status alone counts.
+func (e *endpoint) post(ctx context.Context, m message, read func([]byte) error) error {
 	e.requests <- struct{}{}
 	defer func() { <-e.requests }()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	req, err := e.request(ctx, m)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	res, err := e.client.Do(req)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return nil, failed.Err // The address may hold a secret, and this text goes to the ledger.
+		return failed.Err // The address may hold a secret, and this text goes to the ledger.
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer res.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(res.Body, answerBytes))
-	if res.StatusCode/100 != 2 {
-		return nil, &statusError{m.id, res.StatusCode, retryAfter(res.Header.Get("Retry-After"))}
+	if read == nil {
+		// The body is read only so that the connection can be used again.
+		defer time.AfterFunc(time.Second, cancel).Stop()
 	}
-	return answer, err
+	answer, err := io.ReadAll(io.LimitReader(res.Body, answerBytes))
+	switch {
+	case res.StatusCode/100 != 2:
+		return &statusError{m.id, res.StatusCode, retryAfter(res.Header.Get("Retry-After"))}
+	case read == nil:
+		return nil
+	case err != nil:
+		return err
+	}
+	return read(answer)
 }
 
 func (e *endpoint) request(ctx context.Context, m message) (*http.Request, error) {

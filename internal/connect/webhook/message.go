@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,8 @@ type message struct {
 	pair, id string
 	body     []byte
 	made     time.Time
+	// height is the block of a verdict or outcome.
+	height uint64
 }
 
 // data describes a call. Content is text if it is UTF-8, and otherwise base64.
@@ -47,64 +50,74 @@ func render(content []byte) (text string, other []byte) {
 	return "", content
 }
 
-func (d data) message(kind, name string, pair *ferryv1.Pair, happened time.Time) message {
+func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happened time.Time, height uint64) message {
 	d.From, d.To, d.Lane = pair.From, pair.To, pair.Lane
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s #%d", connect.Outgoing(pair), d.Index))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s%s #%d", cfg.Founding, connect.Outgoing(pair), d.Index))
 	d.Call = fmt.Sprintf("%x", digest[:16])
 	step := kind
 	if d.Verdict == "pending" {
 		step = d.Verdict
 	}
-	// Only a time past the year 9999 could fail, and offerMessage bounds the one that a peer chooses.
+	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
 	body, _ := json.Marshal(struct {
 		Type      string    `json:"type"`
 		Timestamp time.Time `json:"timestamp"`
-		Data      data      `json:"data"`
+		Data      *data     `json:"data"`
 	}{"call." + kind, happened.UTC(), d})
-	return message{name, step + "_" + d.Call, body, time.Now()}
+	return message{name, step + "_" + d.Call, body, time.Now(), height}
 }
 
-func offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
-	const lastMs = 253402300799_000
-	d := data{Index: o.Index, Long: o.Long, Deadline: time.UnixMilli(min(max(o.DeadlineUnixMs, 0), lastMs)).UTC()}
+func (cfg *Config) offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
+	d := data{Index: o.Index, Long: o.Long, Deadline: connect.Deadline(o)}
 	d.Deal = connect.DealOf(o.Deal)
 	d.Payload, d.PayloadBase64 = render(o.Payload)
-	return d.message("offer", connect.Incoming(pair), pair, time.Now())
+	return cfg.message(&d, "offer", connect.Incoming(pair), pair, time.Now(), 0)
 }
 
-func verdictMessage(v *ferryv1.Decision) message {
+func (cfg *Config) verdictMessage(v *ferryv1.Decision) message {
 	d := data{Index: v.Index, Verdict: connect.Word(v.Verdict), Reason: connect.Word(v.Reason)}
 	if d.WasPending = v.WasPending; v.DealId != "" {
 		d.Deal = &connect.Deal{ID: v.DealId}
 	}
 	d.Payload, d.PayloadBase64 = render(v.Payload)
 	d.Result, d.ResultBase64 = render(v.Result)
-	return d.message("verdict", connect.Incoming(v.Pair), v.Pair, time.Now())
+	return cfg.message(&d, "verdict", connect.Incoming(v.Pair), v.Pair, time.Now(), v.Height)
 }
 
-func outcomeMessage(o *ferryv1.Outcome, happened time.Time) message {
+func (cfg *Config) outcomeMessage(o *ferryv1.Outcome, block *ferryv1.OutcomesResponse) message {
 	d := data{Index: o.Index, Key: o.Key, Verdict: connect.Word(o.Verdict), Reason: connect.Word(o.Reason)}
 	d.Deal = connect.DealOf(o.Deal)
 	d.Result, d.ResultBase64 = render(o.Result)
-	return d.message("outcome", connect.Outgoing(o.Pair), o.Pair, happened)
+	return cfg.message(&d, "outcome", connect.Outgoing(o.Pair), o.Pair, time.UnixMilli(block.TimeUnixMs), block.Height)
 }
 
-// parseVote takes nothing for a yes but a yes, since a server may answer 200 to requests that it does not know.
+// parseVote takes nothing for a yes but a yes, since a server may answer 200 to requests that it does not know. A
+// result is final once its call is executed, so an answer that leaves it in doubt is no vote either.
 func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 	var said struct {
-		Vote         string  `json:"vote"`
-		Result       *string `json:"result"`
-		ResultBase64 []byte  `json:"result_base64"`
+		Vote         string `json:"vote"`
+		Result       string `json:"result"`
+		ResultBase64 []byte `json:"result_base64"`
 	}
-	if err := json.Unmarshal(answer, &said); err != nil {
+	answer = bytes.TrimPrefix(answer, []byte("\uFEFF"))
+	err := json.Unmarshal(answer, &said)
+	result := append(said.ResultBase64, said.Result...)
+	switch {
+	case err != nil:
+	case !utf8.Valid(answer):
+		err = errors.New("it is not UTF-8")
+	case said.Vote != "accept" && said.Vote != "refuse" && said.Vote != "defer":
+		err = errors.New(`it needs a "vote" of accept, refuse or defer`)
+	case said.Result != "" && len(said.ResultBase64) > 0:
+		err = errors.New(`it has both a "result" and a "result_base64"`)
+	case len(result) == 0:
+		// Any other field may be meant for the result.
+		strict := json.NewDecoder(bytes.NewReader(answer))
+		strict.DisallowUnknownFields()
+		err = strict.Decode(&said)
+	}
+	if err != nil {
 		return client.Vote{}, fmt.Errorf("the answer to an offer is no vote: %w", err)
 	}
-	vote := connect.VoteOn(offer, said.Vote, said.ResultBase64)
-	if said.Result != nil {
-		vote.Result = []byte(*said.Result)
-	}
-	if said.Vote != "accept" && !vote.Refuse && !vote.Defer {
-		return vote, errors.New(`the answer to an offer needs a "vote" of accept, refuse or defer`)
-	}
-	return vote, nil
+	return connect.VoteOn(offer, said.Vote, result), nil
 }

@@ -2,7 +2,7 @@ package webhook
 
 import (
 	"context"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,21 +11,64 @@ import (
 	"tidewater.example/ferry/internal/connect"
 )
 
-// A pair takes no offer while it has had requests to deliver for longer than lag, and looks again after behindPause.
-const lag, behindPause = time.Second, 20 * time.Millisecond
+const (
+	// A pair is behind once it has had requests to deliver for longer than lag. It then takes an offer only after so
+	// many deliveries, which is more than a call can bring, and looks for those after each behindPause.
+	lag, behindPause   = time.Second, 20 * time.Millisecond
+	deliveriesPerOffer = 3
+)
 
 type pair struct {
-	// posting is held during a request, so the HTTP service has one at a time from each pair.
-	posting sync.Mutex
+	// posting has a value during a request, so the HTTP service has one at a time from each pair.
+	posting chan struct{}
+	// offered has the undecided indexes that this copy has offered, in order. It belongs to whoever is posting.
+	offered []uint64
 	// decided is the last index whose verdict has come.
 	decided atomic.Uint64
 	// owedSince is when the oldest request in the spool was made, or nil.
 	owedSince atomic.Pointer[time.Time]
+	delivered atomic.Uint64
 }
 
 func (k *connector) pair(name string) *pair {
-	p, _ := k.pairs.LoadOrStore(name, new(pair))
+	p, found := k.pairs.Load(name)
+	if !found {
+		p, _ = k.pairs.LoadOrStore(name, &pair{posting: make(chan struct{}, 1)})
+	}
 	return p.(*pair)
+}
+
+// inTurn makes a request once the pair has no other. It goes on if ctx ends, so that no later one overtakes it.
+func (p *pair) inTurn(ctx context.Context, request func() error) error {
+	done := make(chan error, 1)
+	select {
+	case p.posting <- struct{}{}:
+		go func() { done <- request(); <-p.posting }()
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// admit notes an offer, or else says why the service must not see it. A gateway passes over calls that are about to
+// expire, and offers them after all if its passes are lost.
+func (p *pair) admit(index uint64) (objection string) {
+	decided := p.decided.Load()
+	open, _ := slices.BinarySearch(p.offered, decided+1)
+	p.offered = p.offered[open:]
+	switch place, repeated := slices.BinarySearch(p.offered, index); {
+	case index <= decided:
+		return "the call is already decided"
+	case place == len(p.offered):
+		p.offered = append(p.offered, index)
+	case !repeated:
+		return "a later call is already reserved"
+	}
+	return ""
 }
 
 // drain delivers a pair's verdicts or outcomes in order, however long that takes.
@@ -38,9 +81,10 @@ func (k *connector) drain(name string) {
 		for ; delivered < len(page); delivered++ {
 			m := page[delivered]
 			p.owedSince.Store(&m.made)
-			if !k.insist(k.ctx, s, p, func() error { _, err := k.endpoint.post(k.ctx, m); return err }) {
+			if !k.insist(k.ctx, s, p, func() error { return k.endpoint.post(k.ctx, m, nil) }) {
 				break
 			}
+			p.delivered.Add(1)
 		}
 		if delivered > 0 {
 			err = k.spool.drop(name, delivered)
@@ -55,25 +99,26 @@ func (k *connector) drain(name string) {
 }
 
 // vote answers one offer at a time, so that no vote waits for a later call that hangs.
-func (k *connector) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-	name, offer := connect.Incoming(run.Pair), run.Offers[0]
-	p, s := k.pair(name), &connect.Setback{Pair: name, Kind: "voting", Retries: k.retries}
-	for since := p.owedSince.Load(); since != nil && time.Since(*since) > lag; since = p.owedSince.Load() {
-		if !connect.Sleep(ctx, behindPause) {
+func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
+	p, offer := k.pair(s.Pair), run.Offers[0]
+	for enough := p.delivered.Load() + deliveriesPerOffer; p.delivered.Load() < enough; {
+		if since := p.owedSince.Load(); since == nil || time.Since(*since) <= lag {
+			break
+		}
+		if s.Held.Store(true); !connect.Sleep(ctx, behindPause) {
 			return nil, ctx.Err()
 		}
 	}
-	vote := client.Vote{Refuse: true, Result: []byte("the call is already decided")}
+	var vote client.Vote
 	voted := k.insist(ctx, s, p, func() error {
-		if offer.Index <= p.decided.Load() {
+		if objection := p.admit(offer.Index); objection != "" {
+			vote = client.Vote{Refuse: true, Result: []byte(objection)}
 			return nil
 		}
-		// The request goes on if the run becomes void. The call's verdict might otherwise overtake it.
-		answer, err := k.endpoint.post(k.ctx, offerMessage(run.Pair, offer))
-		if err == nil {
+		return k.endpoint.post(k.ctx, k.offerMessage(run.Pair, offer), func(answer []byte) (err error) {
 			vote, err = parseVote(offer, answer)
-		}
-		return err
+			return err
+		})
 	})
 	if !voted {
 		return nil, ctx.Err()
@@ -83,14 +128,10 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, 
 
 // insist repeats a request until it succeeds or ctx ends, and reports which.
 func (k *connector) insist(ctx context.Context, s *connect.Setback, p *pair, request func() error) bool {
+	defer k.troubles.clear(s)
 	for ctx.Err() == nil {
-		err := s.Try(ctx, func() error {
-			p.posting.Lock()
-			defer p.posting.Unlock()
-			return request()
-		})
+		err := s.Try(ctx, func(int) error { return p.inTurn(ctx, request) })
 		if err == nil {
-			k.troubles.clear(s)
 			return true
 		}
 		if ctx.Err() == nil {

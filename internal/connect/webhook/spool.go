@@ -3,6 +3,7 @@ package webhook
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/connect"
 )
 
 // pageMessages bounds what a pair holds in memory, and what a crash makes it deliver again.
@@ -29,23 +31,59 @@ type spooled struct {
 	ID   string          `json:"id"`
 	Made time.Time       `json:"made"`
 	Body json.RawMessage `json:"body"`
+	// Height is 0 in files of the fifth release.
+	Height uint64 `json:"height"`
 }
 
 func openSpool(path, service string) (*spool, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
-	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType})
+	if err := checkLength(path); err != nil {
+		return nil, err
+	}
+	db, err := openFile(path, false)
 	if err != nil {
-		return nil, fmt.Errorf("opening %s, which each copy needs for itself: %w", path, err)
+		return nil, err
 	}
 	db.MaxBatchDelay = time.Millisecond
 	s := &spool{db, []byte(service)}
 	return s, db.Update(func(tx *bbolt.Tx) error { _, err := tx.CreateBucketIfNotExists(s.service); return err })
 }
 
-// cursor returns a stream's stored cursor, or else stores the first.
-func (s *spool) cursor(stream string, first func() (*ferryv1.Cursor, error)) (cursor *ferryv1.Cursor, err error) {
+func openFile(path string, readOnly bool) (*bbolt.DB, error) {
+	db, err := bbolt.Open(path, 0o600,
+		&bbolt.Options{Timeout: time.Second, FreelistType: bbolt.FreelistMapType, ReadOnly: readOnly})
+	if err != nil {
+		return nil, fmt.Errorf("opening %s, which each copy needs for itself: %w", path, err)
+	}
+	return db, nil
+}
+
+// checkLength refuses a file that lacks some of its pages, since reading those would end the process. Opening a file
+// only to read looks at none but the first two.
+func checkLength(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	db, err := openFile(path, true)
+	if err != nil {
+		return err
+	}
+	return errors.Join(db.View(func(tx *bbolt.Tx) error {
+		if info.Size() >= tx.Size() {
+			return nil
+		}
+		return fmt.Errorf("%s is cut short, at %d of %d bytes: remove it, and give --from-block with a block before "+
+			"any request that is undelivered", path, info.Size(), tx.Size())
+	}), db.Close())
+}
+
+// cursor returns a stream's stored cursor, or nil.
+func (s *spool) cursor(stream string) (cursor *ferryv1.Cursor, err error) {
 	err = s.db.View(func(tx *bbolt.Tx) error {
 		stored := tx.Bucket(s.service).Get([]byte(stream))
 		if stored == nil {
@@ -54,13 +92,7 @@ func (s *spool) cursor(stream string, first func() (*ferryv1.Cursor, error)) (cu
 		cursor = new(ferryv1.Cursor)
 		return proto.Unmarshal(stored, cursor)
 	})
-	if err != nil || cursor != nil {
-		return cursor, err
-	}
-	if cursor, err = first(); err != nil {
-		return nil, err
-	}
-	return cursor, s.add(stream, nil, cursor)
+	return cursor, err
 }
 
 func (s *spool) add(stream string, messages []message, next *ferryv1.Cursor) error {
@@ -71,12 +103,58 @@ func (s *spool) add(stream string, messages []message, next *ferryv1.Cursor) err
 				return err
 			}
 		}
-		cursor, err := proto.Marshal(next)
-		if err != nil {
+		return putCursor(service, stream, next)
+	})
+}
+
+func putCursor(service *bbolt.Bucket, stream string, cursor *ferryv1.Cursor) error {
+	value, err := proto.Marshal(cursor)
+	if err != nil {
+		return err
+	}
+	return service.Put([]byte(stream), value)
+}
+
+// rewind puts streams at the starts of blocks. It drops the requests that they will bring again, which would otherwise
+// come before earlier ones.
+func (s *spool) rewind(cursors map[string]*ferryv1.Cursor) error {
+	return s.db.Update(func(tx *bbolt.Tx) error {
+		service := tx.Bucket(s.service)
+		for stream, cursor := range cursors {
+			if err := putCursor(service, stream, cursor); err != nil {
+				return err
+			}
+		}
+		return service.ForEachBucket(func(pair []byte) error {
+			_, incoming, err := connect.ParsePair(string(pair))
+			from := cursors[outcomes]
+			if incoming {
+				from = cursors[verdicts]
+			}
+			if err != nil || from == nil {
+				return err
+			}
+			return dropFrom(service.Bucket(pair), from.Height)
+		})
+	})
+}
+
+// dropFrom removes a pair's last messages, from a block on, and gives their places again.
+func dropFrom(queue *bbolt.Bucket, height uint64) error {
+	for place := queue.Sequence(); ; place-- {
+		var m spooled
+		key := binary.BigEndian.AppendUint64(nil, place)
+		if value := queue.Get(key); value != nil {
+			if err := json.Unmarshal(value, &m); err != nil {
+				return err
+			}
+		}
+		if m.Height == 0 || m.Height < height {
+			return queue.SetSequence(place)
+		} else if err := queue.Delete(key); err != nil {
 			return err
 		}
-		return service.Put([]byte(stream), cursor)
-	})
+	}
 }
 
 func push(service *bbolt.Bucket, m message) error {
@@ -88,7 +166,7 @@ func push(service *bbolt.Bucket, m message) error {
 	if err != nil {
 		return err
 	}
-	value, err := json.Marshal(spooled{m.id, m.made, m.body})
+	value, err := json.Marshal(spooled{m.id, m.made, m.body, m.height})
 	if err != nil {
 		return err
 	}
@@ -118,7 +196,7 @@ func (s *spool) read(pair string) (page []message, err error) {
 			if err := json.Unmarshal(value, &m); err != nil {
 				return err
 			}
-			page, size = append(page, message{pair, m.ID, m.Body, m.Made}), size+len(value)
+			page, size = append(page, message{pair, m.ID, m.Body, m.Made, m.Height}), size+len(value)
 			_, value = entries.Next()
 		}
 		return nil

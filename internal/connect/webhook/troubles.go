@@ -9,7 +9,7 @@ import (
 	"tidewater.example/ferry/internal/connect"
 )
 
-// troubles has the last failure of each pair and kind of work, until that next succeeds.
+// troubles has the last failure of each pair and kind of work, until that succeeds or is no longer wanted.
 type troubles struct{ failures sync.Map }
 
 type trouble struct {

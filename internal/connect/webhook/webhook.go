@@ -20,7 +20,9 @@ type Config struct {
 	// AllowHTTP admits a URL without TLS whose host is not this machine. Whoever is on that path can then forge votes.
 	AllowHTTP bool
 	// Secrets each sign every request, so that one can be replaced with no outage.
-	Secrets []string
+	Secrets [][]byte
+	// Founding goes into each call's ID, to tell this ledger from any other that has had its name.
+	Founding string
 	// Serve adds offers and verdicts to the outcomes.
 	Serve bool
 	// State is the spool's file.
@@ -34,7 +36,7 @@ type connector struct {
 	end      context.CancelCauseFunc
 	endpoint *endpoint
 	spool    *spool
-	retries  connect.Retries
+	retries  *connect.Retries
 	drains   connect.Drains
 	troubles troubles
 	// pairs has a *pair under each name.
@@ -71,12 +73,7 @@ func Run(parent context.Context, cfg Config) (err error) {
 }
 
 func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
-	var verdicts *ferryv1.Cursor
-	outcomes, err := k.spool.cursor("outcomes", func() (*ferryv1.Cursor, error) { return k.FirstOutcomes(k.ctx, c) })
-	if err == nil && k.Serve {
-		verdicts, err = k.spool.cursor("verdicts",
-			func() (*ferryv1.Cursor, error) { return k.FirstVerdicts(k.ctx, c) })
-	}
+	cursors, err := k.findCursors(c)
 	if err != nil {
 		return err
 	}
@@ -88,14 +85,12 @@ func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
 	for _, name := range waiting {
 		k.drains.Wake(name)
 	}
-	tasks.Go(func() { k.end(k.FollowOutcomes(k.ctx, c, outcomes, k.takeOutcomes)) })
+	tasks.Go(func() { k.end(k.FollowOutcomes(k.ctx, c, cursors[outcomes], k.takeOutcomes, nil)) })
 	if k.Serve {
-		tasks.Go(func() {
-			k.end(c.Work(k.ctx, client.Worker{
-				Service: k.Service, Cursor: verdicts, Vote: k.vote, Commit: k.takeVerdicts,
-				Concurrency: connect.Hands, Shared: true,
-			}))
-		})
+		server := &connect.Server{
+			Service: k.Service, Retries: k.retries, Cursor: cursors[verdicts], Vote: k.vote, Commit: k.takeVerdicts,
+		}
+		tasks.Go(func() { k.end(server.Run(k.ctx, c)) })
 	}
 	var reporter connect.Reporter
 	tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
@@ -112,20 +107,20 @@ func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
 func (k *connector) takeOutcomes(res *ferryv1.OutcomesResponse) error {
 	var messages []message
 	for _, o := range res.Outcomes {
-		messages = append(messages, outcomeMessage(o, time.UnixMilli(res.TimeUnixMs)))
+		messages = append(messages, k.outcomeMessage(o, res))
 	}
-	return k.take("outcomes", messages, res.Cursor)
+	return k.take(outcomes, messages, res.Cursor)
 }
 
 func (k *connector) takeVerdicts(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 	var messages []message
 	for _, d := range decisions {
-		messages = append(messages, verdictMessage(d))
+		messages = append(messages, k.verdictMessage(d))
 		if !d.WasPending {
 			k.pair(connect.Incoming(d.Pair)).decided.Store(d.Index)
 		}
 	}
-	return k.take("verdicts", messages, next)
+	return k.take(verdicts, messages, next)
 }
 
 func (k *connector) take(stream string, messages []message, next *ferryv1.Cursor) error {

@@ -24,12 +24,13 @@ func (a *app) connectCommand() *cobra.Command {
 
 // connectorCommand completes a command that runs a connector for the service in its first argument.
 func (a *app) connectorCommand(
-	cmd *cobra.Command, connections int, run func(context.Context, connect.Config) error,
+	cmd *cobra.Command, connections int,
+	run func(context.Context, connect.Config, *netfile.Network, *netfile.Ledger) error,
 ) *cobra.Command {
 	var cfg connect.Config
 	tokenFile := tokenFlag(cmd)
 	cmd.Flags().Uint64Var(&cfg.FromBlock, "from-block", 0,
-		"at the first start for a service that has had calls, the first `block` that is not yet applied")
+		"the first `block` that is not yet applied, if the connector has no record of the service's calls")
 	cmd.Flags().IntVar(&cfg.Connections, "connections", connections, "how many pairs to work on at once")
 	metrics := cmd.Flags().String("metrics", "127.0.0.1:0", "serve /metrics, /healthz and /readyz on this `host:port`")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -59,7 +60,7 @@ func (a *app) connectorCommand(
 		launch.ReportReady(server.Address())
 		cfg.Service, cfg.Ready = args[0], server.SetReady
 		cfg.Open = func() (*client.Client, error) { return client.Open(a.layout().File, ledger.Name, token) }
-		return run(cmd.Context(), cfg)
+		return run(cmd.Context(), cfg, network, ledger)
 	})
 	return cmd
 }

@@ -3,15 +3,20 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/connect"
 	"tidewater.example/ferry/internal/connect/webhook"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 )
+
+// foundingRules are the first under which a ledger was founded whose webhooks' IDs tell it from others of its name. An
+// older ledger's services have stored IDs that do not, and would take a repeat under a new ID for a new call.
+const foundingRules = 6
 
 func (a *app) connectWebhookCommand() *cobra.Command {
 	var cfg webhook.Config
@@ -32,12 +37,19 @@ specification says, and is repeated until it is answered. Each pair's requests c
 		"the `file` for cursors and undelivered requests (default DATA/webhooks/LEDGER/SERVICE)")
 	// Both flags exist.
 	_, _ = cmd.MarkFlagRequired("url"), cmd.MarkFlagRequired("secret-file")
-	return a.connectorCommand(cmd, 64, func(ctx context.Context, common connect.Config) error {
+	return a.connectorCommand(cmd, 64, func(
+		ctx context.Context, common connect.Config, network *netfile.Network, ledger *netfile.Ledger,
+	) error {
 		secrets, err := identity.LoadToken(*secretFile)
 		if err != nil {
 			return err
 		}
-		cfg.Config, cfg.Secrets = common, strings.Fields(secrets)
+		if cfg.Secrets, err = webhook.ParseSecrets(secrets); err != nil {
+			return fmt.Errorf("%s: %w", *secretFile, err)
+		}
+		if cfg.Config = common; ledger.Rules >= foundingRules {
+			cfg.Founding = fmt.Sprintf("%s %d ", network.Name, ledger.GenesisUnixMS)
+		}
 		cfg.State = cmp.Or(cfg.State, filepath.Join(a.layout().Data, "webhooks", cfg.Service))
 		return webhook.Run(ctx, cfg)
 	})

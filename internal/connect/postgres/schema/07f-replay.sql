@@ -1,0 +1,89 @@
+-- A database that was put back lacks the reservations of calls that are decided. While the inbox has a verdict of
+-- such a call, the service reserves nothing new, and its events are applied one at a time in the ledger's order. So
+-- reserve finds all that it counted on the first time, and nothing that came later has taken it.
+
+CREATE INDEX inbox_lost ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE lost;
+CREATE INDEX inbox_sound ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE NOT lost;
+
+CREATE FUNCTION ferry.is_replaying(service text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND lost);
+END $$;
+
+CREATE FUNCTION ferry.is_failing(line text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM ferry.problems WHERE pair = line AND kind IN ('applying', 'sending'));
+END $$;
+
+-- This gives the event whose turn it is in a replay, or NULL. A pair that fails is passed, but no lost verdict is.
+CREATE FUNCTION ferry.next_replayed(service text) RETURNS ferry.inbox LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  first_lost ferry.inbox;
+  earlier ferry.inbox;
+BEGIN
+  SELECT * INTO first_lost FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND lost AND height IS NOT NULL
+  ORDER BY height, position LIMIT 1;
+  IF NOT FOUND THEN
+    RETURN NULL;
+  END IF;
+  SELECT * INTO earlier FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND NOT lost
+    AND (height, position) < (first_lost.height, first_lost.position) AND NOT ferry.is_failing(pair)
+  ORDER BY height, position LIMIT 1;
+  RETURN CASE WHEN FOUND THEN earlier ELSE first_lost END;
+END $$;
+
+-- All outcomes from before the block heard are in the inbox. While the replay is stuck, events that need no new
+-- reservation go on, since the operator may need one of them to make room.
+CREATE FUNCTION ferry.has_turn(e ferry.inbox, heard bigint) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  due ferry.inbox := ferry.next_replayed(split_part(e.pair, ' ', 1));
+BEGIN
+  IF due.pair IS NULL OR e.height IS NULL THEN
+    RETURN true;
+  ELSIF (due.pair, due.ordinal) = (e.pair, e.ordinal) THEN
+    RETURN e.height <= heard;
+  END IF;
+  RETURN NOT e.lost AND (ferry.is_failing(due.pair) OR ferry.is_failing(e.pair));
+END $$;
+
+-- This makes a lost reservation again. It returns false if it cannot, and the call has since been rolled back.
+CREATE FUNCTION ferry.reserve_again(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  c ferry.incoming;
+  v ferry.vote;
+  long boolean;
+  why text;
+  context text;
+BEGIN
+  IF e.late AND e.deal_id IS NULL THEN
+    RAISE EXCEPTION 'call % was executed, but the connector has never seen its payload', e.index;
+  END IF;
+  -- The verdict of a call that was accepted at once does not say whether it was long.
+  FOREACH long IN ARRAY CASE WHEN e.verdict = 'pending' OR e.late THEN ARRAY[true] ELSE ARRAY[false, true] END LOOP
+    c := ferry.new_incoming(e.pair, e.index, e.payload, long, NULL,
+      CASE WHEN e.deal_id IS NOT NULL THEN jsonb_build_object('id', e.deal_id) END);
+    BEGIN
+      v := ferry.run_app('reserve', c, NULL);
+      IF coalesce(v.answer, '') NOT IN ('accept', 'defer') THEN
+        RAISE EXCEPTION '%', encode(v.result, 'escape'); -- This undoes whatever the function wrote.
+      END IF;
+      c.vote := v.answer;
+      c.result := v.result;
+      -- If the lost vote deferred the call and this one does not, nobody else will complete it.
+      c.completion := nullif(v.answer, 'defer');
+      INSERT INTO ferry.incoming SELECT c.*;
+      RETURN true;
+    EXCEPTION WHEN OTHERS OR assert_failure THEN
+      GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
+      IF NOT ferry.blames_call(SQLSTATE, context) THEN
+        RAISE;
+      END IF;
+      why := concat_ws('; as a long call: ', why, nullif(left(SQLERRM, 400), why));
+    END;
+  END LOOP;
+  IF EXISTS (SELECT FROM ferry.inbox WHERE pair = e.pair AND ordinal > e.ordinal AND index = e.index
+    AND verdict = 'rolled_back') THEN
+    RETURN false;
+  END IF;
+  RAISE EXCEPTION 'call % was %, but its reservation is lost, and reserve now refuses it: %', e.index, e.verdict, why;
+END $$;

@@ -1,0 +1,104 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+const (
+	// silence is how long the database may take over a connection or a heartbeat, before another is sought.
+	silence          = 15 * time.Second
+	statementTimeout = 30 * time.Second
+	// answerWithin is over what the server allows a statement, so only a dead connection or a missing standby passes it.
+	answerWithin = statementTimeout + 5*time.Second
+	// The app's code may wait between so long for a lock, as other pairs' need of its connection allows.
+	leastLockWait, longestLockWait = 20 * time.Millisecond, 2 * time.Second
+	// warned is the key under which a connection has the last warning that it got.
+	warned = "warning"
+)
+
+var errSession = errors.New("the session with the database failed")
+
+// sessions returns the configuration of the term's connections.
+func (t *term) sessions(database *pgxpool.Config) *pgxpool.Config {
+	cfg := database.Copy()
+	cfg.PingTimeout, cfg.AfterConnect = silence, t.setUp
+	conn := cfg.ConnConfig
+	conn.ConnectTimeout, conn.Tracer = silence, watchdog{t}
+	conn.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	conn.RuntimeParams["client_encoding"] = "UTF8"
+	conn.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notice.SeverityUnlocalized == "WARNING" {
+			conn.CustomData()[warned] = notice.Message
+		}
+	}
+	return cfg
+}
+
+// setUp gives a session its settings, which a pool such as PgBouncer would not pass on at its start. It keeps them in
+// ferry.settings, from which ferry.run_app puts them back.
+func (t *term) setUp(ctx context.Context, conn *pgx.Conn) error {
+	const set = `SELECT set_config(key, value, false) FROM jsonb_each_text(set_config('ferry.settings', ($1::jsonb
+		|| jsonb_build_object('ferry.login', session_user, 'ferry.serves', $2::text, 'search_path',
+			concat_ws(', ', quote_ident(nullif($2, '')), nullif(current_setting('search_path'), '')))
+		)::text, false)::jsonb)`
+	_, err := conn.Exec(ctx, set, map[string]any{
+		"application_name": "ferry " + t.id, "client_encoding": "UTF8", "client_min_messages": "warning",
+		"default_transaction_isolation": "read committed",
+		// What must be durable asks for that itself.
+		"synchronous_commit": "off",
+		// A plan that was made while a queue was empty must not scan it once it is long.
+		"enable_seqscan": "off", "jit": "off", "plan_cache_mode": "force_generic_plan",
+		"lock_timeout": longestLockWait.Milliseconds(), "statement_timeout": statementTimeout.Milliseconds(),
+		"idle_in_transaction_session_timeout": "10s",
+	}, t.Serve)
+	return err
+}
+
+func (t *term) pool(ctx context.Context, size int) (*pgxpool.Pool, error) {
+	cfg := t.database.Copy()
+	cfg.MaxConns = int32(size)
+	return pgxpool.NewWithConfig(ctx, cfg)
+}
+
+// lockWaitMS divides the wait for a lock by the pairs that want each connection, so that all of them get a turn in
+// about the longest wait.
+func lockWaitMS(crowd int) int64 {
+	return max(longestLockWait/time.Duration(crowd), leastLockWait).Milliseconds()
+}
+
+// flush returns nil once all that the term has read is on disk, and on the synchronous standbys. Nothing leaves for the
+// ledger before that. A commit shows sooner if it does not wait, or if its wait is cancelled, which is only a warning.
+func (t *term) flush(ctx context.Context) error {
+	return t.work.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		notes := conn.Conn().PgConn().CustomData()
+		delete(notes, warned)
+		_, err := conn.Exec(ctx, "SELECT ferry.flush($1)", t.id)
+		if warning := notes[warned]; err == nil && warning != nil {
+			return fmt.Errorf("a commit may not be durable: %s", warning)
+		}
+		return err
+	})
+}
+
+// watchdog ends a term if any of its statements goes unanswered.
+type watchdog struct{ term *term }
+
+type alarmKey struct{}
+
+func (w watchdog) TraceQueryStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceQueryStartData) context.Context {
+	return context.WithValue(ctx, alarmKey{}, time.AfterFunc(answerWithin, func() {
+		w.term.end(fmt.Errorf("%w: a statement has had no answer in %v, so its connection is dead or a "+
+			"synchronous standby is missing", errSession, answerWithin))
+	}))
+}
+
+func (watchdog) TraceQueryEnd(ctx context.Context, _ *pgx.Conn, _ pgx.TraceQueryEndData) {
+	ctx.Value(alarmKey{}).(*time.Timer).Stop()
+}
