@@ -108,3 +108,19 @@ func TestTheCallerOutlivesOutcomesThatPostgreSQLCannotHold(t *testing.T) {
 		t.Errorf("the answers are %s, want %s", got, want)
 	}
 }
+
+func TestARowIsNotClearedByAnotherCallThatHasItsKey(t *testing.T) {
+	n, psql, start := harbour(t)
+	for _, key := range []string{"taken", "refused", "last"} {
+		_, err := n.Client("port").Call(n.Ctx, client.Call{From: "echo", To: "customs/echo", Key: key})
+		n.Must(err)
+	}
+	psql("-c", "INSERT INTO declarations VALUES ('taken', 45, 'new'), ('refused', 45, 'refused'), ('last', 1, 'saved')")
+	start("caller.py", "port")
+	n.Until("the outcomes have come", func() bool {
+		return psql("-c", "SELECT count(*) FROM declarations WHERE state IN ('new', 'saved')") == "0"
+	})
+	if got := psql("-c", "SELECT shipment FROM declarations WHERE state <> 'refused'"); got != "last" {
+		t.Errorf("these are cleared: %s", got)
+	}
+}

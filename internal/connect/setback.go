@@ -8,7 +8,8 @@ import (
 )
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
-// last try also hung share another. So neither kind holds up a sound pair, and one lost request waits for none that hang.
+// last try also hung share another. So neither kind holds up a sound pair, and one lost request waits for none that
+// hang.
 type Retries struct{ all, failed, hung ration }
 
 // NewRetries returns those of a connector with so many connections.

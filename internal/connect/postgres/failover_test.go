@@ -36,10 +36,12 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.prefix("commit", "PERFORM pg_sleep(0.5);")
 	ends := b.send(payment(2, "ann", -1019))
 	b.Must(p.Signal(syscall.SIGCONT))
-	ends("executed")
-	b.becomes(accounts, "ann 0 0, bob 500 0")
+	b.becomes(accounts, "ann 1019 0, bob 500 0")
 	b.becomes("SELECT key FROM ferry.strays ORDER BY index", "lost, changed")
 	b.Eventually("doctor", "stray: call changed was executed", "its reservation is lost")
+	// No new call is reserved while a lost reservation cannot be made again.
+	b.is("SELECT count(*) FROM ferry.incoming", "0")
+	b.is(accounts, "ann 1019 0, bob 500 0")
 
 	b.exec(insert("lost") +
 		"INSERT INTO ferry.calls (key, destination, payload) VALUES ('changed', 'north/echo', '1');" +
@@ -47,6 +49,7 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	b.becomes("SELECT key, index, outcome FROM ferry.calls WHERE length(key) < 10 ORDER BY key",
 		"changed <nil> not_saved, lost 2 executed, new 4 executed")
 	b.is("SELECT key FROM ferry.strays", "changed")
+	ends("executed")
 	b.becomes(accounts, "ann 0 0, bob 300 0")
 }
 

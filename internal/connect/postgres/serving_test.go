@@ -233,11 +233,7 @@ func TestAConnectorDoesNotGuessWhatAnEarlierWorkerHasApplied(t *testing.T) {
 	fresh := open(b.Net, "south")
 	fresh.exec("INSERT INTO bank.accounts VALUES ('ann', 1001)")
 	for schema, want := range map[string]string{"bank": "give --from-block", "public": "reserve, commit, release"} {
-		_, said, code := b.Try("connect", "postgres", "south/bank",
-			"--database", fresh.server.Database(), "--serve", schema)
-		if code != 1 || !strings.Contains(said, want) {
-			t.Fatalf("it ended with %d and %q, want %q", code, said, want)
-		}
+		fresh.refusesToStart(want, "--serve", schema)
 	}
 	fresh.connect("--from-block", fmt.Sprint(page.Calls[1].Height))
 	fresh.becomes(accounts, "ann 1021 0")

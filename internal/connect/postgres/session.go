@@ -15,7 +15,7 @@ const (
 	// silence is how long the database may take over a connection or a heartbeat, before another is sought.
 	silence          = 15 * time.Second
 	statementTimeout = 30 * time.Second
-	// answerWithin is over what the server allows a statement, so only a dead connection or a missing standby passes it.
+	// answerWithin is over what the server allows a statement. Only a dead connection or a missing standby passes it.
 	answerWithin = statementTimeout + 5*time.Second
 	// The app's code may wait between so long for a lock, as other pairs' need of its connection allows.
 	leastLockWait, longestLockWait = 20 * time.Millisecond, 2 * time.Second

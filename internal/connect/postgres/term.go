@@ -160,7 +160,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending = t.startSending(ctx, now)
 		}
 		if t.replaying.Store(replaying); replaying {
-			problems = append([]string{"no new call is reserved until the lost reservations are made again"}, problems...)
+			problems = append([]string{"no new call is reserved until lost reservations are made again"}, problems...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

@@ -68,14 +68,17 @@ type desk struct {
 }
 
 func newDesk(t testing.TB, more ...netfile.LedgerPlan) *desk {
-	n := testnet.Start(t,
-		append(more, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"desk", "worker"}))...)
+	return deskOn(testnet.Start(t,
+		append(more, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"desk", "worker"}))...))
+}
+
+func deskOn(n *testnet.Net) *desk {
 	d := &desk{Net: n, taken: map[string]bool{}, lanes: map[uint64][]*event{}}
-	d.secrets = filepath.Join(t.TempDir(), "secret")
+	d.secrets = filepath.Join(n.TempDir(), "secret")
 	// The desk knows only the second of the connector's secrets, whose file is as Windows would save it.
 	n.Must(os.WriteFile(d.secrets, []byte("\uFEFF"+secret("a")+"\r\n"+secret("b")+"\r\n"), 0o600))
 	server := httptest.NewServer(d)
-	t.Cleanup(server.Close)
+	n.Cleanup(server.Close)
 	d.url = server.URL
 	return d
 }
@@ -317,9 +320,7 @@ func TestAConnectorThatCannotBeRightDoesNotStart(t *testing.T) {
 		"each copy needs for itself": nil, "24 to 64": {"--secret-file", weak}, "like https": {"--url", "desk:80"},
 		"--allow-http": {"--url", "http://desk.invalid"}, "--from-block": {"--state", weak + ".state"},
 	} {
-		if _, said, code := d.Try(d.flags(flags...)...); code != 1 || !strings.Contains(said, want) {
-			t.Errorf("it ended with %d and %q, want %q", code, said, want)
-		}
+		d.refusesToStart(want, flags...)
 	}
 }
 
