@@ -100,3 +100,12 @@ func TestTheExampleDealsOnlyWithBanks(t *testing.T) {
 	call.From = "echo"
 	b.send(call)("rolled_back refused")
 }
+
+func TestACallIsNotReservedAfterALaterOneOfItsPair(t *testing.T) {
+	b := south(t)
+	b.exec(`INSERT INTO ferry.incoming (id, source, destination, lane, index, long, vote, pending)
+		VALUES ('south/bank from north/bank lane 0 #2', 'north/bank', 'south/bank', 0, 2, false, 'accept', false)`)
+	b.connect()
+	b.send(payment(0, "bob", 1))("rolled_back refused a later call")
+	b.send(payment(0, "bob", 1))("executed")
+}
