@@ -45,7 +45,7 @@ The webhook connector has the same shape, with a file for an inbox. It cannot sh
 ## Fencing
 
 No answer depends on a lease. Two copies may send the same rows, since keys and `after` make that harmless. They may vote on the same call, since the first stored vote is the answer. The table of copies only spares them that work.
-It is unlogged, so a crash, a promotion or a restored backup empties it, and every copy must start again from what the database then has. No separate test for "the database went back" is needed.
+It is unlogged, so a crash, a promotion or a restored backup empties it, and every copy must start again from what the database then has. That proved [too little for a dump](restored-databases.md).
 
 Each request is one statement. With transactions that span round trips, a paused copy would keep its locks on accounts.
 

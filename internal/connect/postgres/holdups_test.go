@@ -20,9 +20,6 @@ type pool struct {
 	dir string
 	// The next connection that asks for the outbox's news passes nothing more if mute is set.
 	mute atomic.Bool
-	// The connection with the number stray, counted from 1, goes to the server in the directory other.
-	stray int
-	other string
 }
 
 const socket = ".s.PGSQL.5432"
@@ -35,12 +32,12 @@ func (b *bank) through(p *pool) (flags []string) {
 	b.Must(err)
 	b.Cleanup(func() { _, _ = listener.Close(), os.RemoveAll(p.dir) })
 	go func() {
-		for n := 1; ; n++ {
+		for {
 			near, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go p.carry(near, map[bool]string{true: p.other, false: b.server.Dir}[n == p.stray])
+			go p.carry(near, b.server.Dir)
 		}
 	}()
 	return []string{"--database", "user=ferry dbname=postgres default_query_exec_mode=cache_describe host=" + p.dir}
@@ -83,17 +80,17 @@ func TestAConnectorWorksThroughAPoolAndLeavesAConnectionThatGoesDead(t *testing.
 	b.becomes(order, "a, b")
 }
 
-func TestAConnectionThatReachesAStandbySkipsNoRow(t *testing.T) {
+func TestNoNewsComesFromAStandby(t *testing.T) {
 	b := south(t)
 	standby := b.server.Backup("--write-recovery-conf")
 	standby.Start()
-	// With no verdicts to take, the second connection is the first to ask for news.
-	b.connect(append(b.through(&pool{stray: 2, other: standby.Dir}), "--serve", "")...)
-	open := b.begin(insert("b"))
-	b.exec(insert("a"))
-	b.becomes(order, "a")
-	b.Must(open.Commit(b.Ctx))
-	b.becomes(order, "a, b")
+	b.connect("--database", fmt.Sprintf("host=%s,%s user=ferry dbname=postgres", standby.Dir, b.server.Dir))
+	const news = "SELECT count(*) FROM ferry.news('asking', 'south/bank', '1:1:')"
+	b.exec("INSERT INTO ferry.copies VALUES ('asking', 'another', '')")
+	b.is(news, "1")
+	// A standby's snapshots list no open transactions, so their rows would pass for seen.
+	b.use(standby)
+	b.is(news, "during recovery")
 }
 
 func TestOutcomesAreWrittenWhileNoneCanBeAnnounced(t *testing.T) {

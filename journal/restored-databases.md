@@ -1,0 +1,48 @@
+# A database that was restored
+
+Testers, all models, made the PostgreSQL connector pay twice or skip verdicts in eight ways, mostly with no sign. It had taken a living connection for an unchanged database, and a visible row for a durable one.
+The invariant is now that, after any restore or failover, either the books match the ledger or a problem says where they do not. Only the chosen options were built.
+
+## Knowing that it happened
+
+A physical copy is whole when it opens, and ends every session. A logical one has neither property: rows come before triggers, and `pg_restore --clean` keeps the sessions.
+
+| Option | Judgement |
+|---|---|
+| Count on the unlogged table of copies being empty | This was the first design. `pg_dump` copies such tables. |
+| Wait for Ferry's own triggers | The app's come later. |
+| Refuse the app's inserts too until the operator has spoken | It would stop a bank after `pg_upgrade`, and rows that wait do no harm. |
+| **A row that names the cluster, table and transaction that wrote it, and an operator's word** | Chosen. The transaction's number catches a reload of data alone. A tool that copies that table row by row gives a false alarm, which only costs the word. |
+
+Each batch of events also names the cursor at which it began. That needs no guess about how the database went back.
+
+## Nothing leaves before it is durable
+
+The first design had the app's own commit wait for the standby. But a wait that is cancelled leaves the row visible, and an app may choose `local`. So the connector commits once more after it has read, and sends only then.
+That commit sets a sequence, which writes to the log, takes no lock and leaves no dead row. It is a statement of its own, since a cancelled wait shows only as a warning, and the app's code may raise others.
+
+## Replaying in order
+
+Two rules do separate jobs. No new reservation while a lost one waits keeps money from being promised twice. The ledger's order, outcomes included, lets each lost one be made again.
+
+Strict order alone can block itself. A lost reservation may need the money of a stray, whose row the operator enters again, and whose outcome then queues behind later ones.
+So while the replay is stuck, events that need no new reservation go on. A pair that fails for its own reasons is passed in the same way. Lost reservations never pass each other.
+
+The client does not say when a stream has caught up. So a term lists the service's calls from its cursor, and takes no outcome until those verdicts are in the inbox.
+
+A vote that the old primary gave can still be on its way when the new one begins to reserve. Its verdict then starts a replay of its own, and a problem shows if the money is gone.
+
+## Keys
+
+A default key from the event and a count makes code that runs again repeat its calls under the same keys. Skipping keys that already have a row was rejected: an operator who had entered the stray by hand would then pay twice.
+The insert fails instead, and the pair shows a problem.
+
+## Cost
+
+Each step of the app's code now ends by resetting the session, each event is fenced, and the inbox has more indexes. The parts were not measured apart.
+The machine had 8 cores, shared with other work, and the runs alternated.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `BothWays`, 20,000 payments, a second each way | 3,124 and 3,420 | 2,036 and 1,966 |
+| `LoneCall`, mean ms beyond the Go client | 4.8 and 8.7 | 5.1 and 5.1 |
