@@ -135,7 +135,8 @@ func TestACallDoesNotWaitForAllItsPairsCommits(t *testing.T) {
 	b.exec(`INSERT INTO ferry.incoming SELECT 'south/bank from north/bank lane 0 #' || -n, 'north/bank', 'south/bank',
 		0, -n, '{}', '', false, NULL, NULL, 'accept', NULL, NULL, false FROM generate_series(1, $1) n`, calls)
 	b.exec(`INSERT INTO ferry.inbox (pair, ordinal, index, verdict, late, came_at)
-		SELECT split_part(id, ' #', 1), -index, index, 'executed', false, now() - interval '1 minute' FROM ferry.incoming;
+		SELECT split_part(id, ' #', 1), -index, index, 'executed', false, now() - interval '1 minute'
+		FROM ferry.incoming;
 		INSERT INTO ferry.pairs (pair, decided, queued) SELECT pair, 0, count(*) FROM ferry.inbox GROUP BY 1`)
 	b.connect()
 	b.send(payment(0, "bob", 1))("executed")

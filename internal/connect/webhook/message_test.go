@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,7 +37,7 @@ func TestSecretsAreReadAsToolsAndPeopleWriteThem(t *testing.T) {
 	long, short := bytes.Repeat([]byte("l"), 64), bytes.Repeat([]byte("s"), 48)
 	a, b := base64.StdEncoding.EncodeToString(long), base64.StdEncoding.EncodeToString(short)
 	keys, err := ParseSecrets("# since May\nwhsec_" + a[:76] + "\r\n" + a[76:] + "\n\nwhsec_" + b + " # old\n" + b)
-	if err != nil || !bytes.Equal(bytes.Join(keys, []byte(" ")), bytes.Join([][]byte{long, short, short}, []byte(" "))) {
+	if err != nil || !slices.EqualFunc(keys, [][]byte{long, short, short}, bytes.Equal) {
 		t.Errorf("got %q and %v", keys, err)
 	}
 	if _, err := ParseSecrets("whsec_" + a + "\nthe new one"); err == nil || !strings.Contains(err.Error(), "line 2") {
