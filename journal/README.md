@@ -137,6 +137,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
+- [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 
 ## Operating
 
