@@ -85,7 +85,7 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 	b.Must(err)
 	defer late.Close(b.Ctx)
 	var votes []string
-	err = late.QueryRow(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', '{2}',
+	err = late.QueryRow(b.Ctx, `CALL ferry.vote_on('late', 'south/bank from north/bank lane 0', 2000, '{2}',
 		ARRAY['{"account": "bob", "amount": -1}'::bytea], '{false}', '{NULL}', '{NULL}', NULL, NULL, NULL)`,
 	).Scan(&votes, nil, nil)
 	if b.Must(err); fmt.Sprint(votes) != "[refuse]" {
@@ -215,7 +215,7 @@ func TestCopiesShareThePairsAndAPausedOneIsFenced(t *testing.T) {
 	b.Pause(b.Process("south.copy0"))
 	round()
 	b.becomes(fmt.Sprintf("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'ferry %s'", old), "0")
-	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', NULL)", old), "fenced")
+	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', 0, 0, NULL, NULL)", old), "fenced")
 	b.Must(b.Process("south.copy0").Signal(syscall.SIGCONT))
 	b.becomes("SELECT count(*) FROM ferry.copies", "2")
 	round()
@@ -233,11 +233,7 @@ func TestAConnectorDoesNotGuessWhatAnEarlierWorkerHasApplied(t *testing.T) {
 	fresh := open(b.Net, "south")
 	fresh.exec("INSERT INTO bank.accounts VALUES ('ann', 1001)")
 	for schema, want := range map[string]string{"bank": "give --from-block", "public": "reserve, commit, release"} {
-		_, said, code := b.Try("connect", "postgres", "south/bank",
-			"--database", fresh.server.Database(), "--serve", schema)
-		if code != 1 || !strings.Contains(said, want) {
-			t.Fatalf("it ended with %d and %q, want %q", code, said, want)
-		}
+		fresh.refusesToStart(want, "--serve", schema)
 	}
 	fresh.connect("--from-block", fmt.Sprint(page.Calls[1].Height))
 	fresh.becomes(accounts, "ann 1021 0")
