@@ -33,8 +33,8 @@ func (h *Host) diskLow() bool {
 	return low
 }
 
-// withinDisk wraps the argument of one Fill, so that calls which the disk cannot hold wait at their source. The receipts
-// behind them wait too, so this comes long after diskLow.
+// withinDisk wraps the argument of one Fill, so that calls which the disk cannot hold wait at their source. The
+// receipts behind them wait too, so this comes long after diskLow.
 func (h *Host) withinDisk(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 	if h.config.Disk == nil {
 		return take

@@ -37,7 +37,8 @@ func (s *thawedPeer) Verify(_, _ []byte) (route.Attested, error) {
 }
 
 func (*thawedPeer) Receiver(peer string) (_ route.Receiver, frozen, known bool) {
-	return route.Receiver{Network: "net", Source: peer, Destination: "here", Root: route.TrustRoot{Kind: "k"}}, false, true
+	root := route.TrustRoot{Kind: "k"}
+	return route.Receiver{Network: "net", Source: peer, Destination: "here", Root: root}, false, true
 }
 
 func (s *thawedPeer) Rehearse() func(*txn.Tx) error {

@@ -192,8 +192,8 @@ func (c *Candidate) verifySigned() error {
 	return err
 }
 
-// Add decides a verified candidate, or returns the rehearsal that it needs first, which is owed a Conclude. The pool may
-// have changed since Screen, so the candidate is placed again.
+// Add decides a verified candidate, or returns the rehearsal that it needs first, which is owed a Conclude. The pool
+// may have changed since Screen, so the candidate is placed again.
 func (p *Pool) Add(c *Candidate) *Rehearsal {
 	if c.Admission != 0 {
 		return nil
