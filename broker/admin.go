@@ -148,6 +148,9 @@ func (b *Block) rotate(root route.TrustRoot) error {
 }
 
 func (b *Block) waive(w *registry.Waiver) error {
+	if b.settings.mended() && w.Peer == b.broker.config.Ledger && w.From == w.To && !w.Leg {
+		return b.waiveTimer(w.From, w.Index)
+	}
 	r := b.routesWith(w.Peer)
 	if r == nil {
 		return fmt.Errorf("%.80q is not a peer", w.Peer)
@@ -156,7 +159,7 @@ func (b *Block) waive(w *registry.Waiver) error {
 	what := "index"
 	switch {
 	case w.Leg:
-		if what = "leg"; !b.waiveLeg(p, w.Index) {
+		if what = "leg"; !b.waiveDuty(p, w.Index) {
 			return fmt.Errorf("leg %d is not waiting for its Commit or Abort", w.Index)
 		}
 	case b.waivePending(p, w.Index):

@@ -59,6 +59,8 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
+	// RanOutside, if set, reports whether the run that has just returned could write to such state.
+	RanOutside func() bool
 	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.

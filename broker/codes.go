@@ -16,6 +16,7 @@ const (
 	codeResultTooLarge = "result_too_large"
 	codeWritesTooLarge = "writes_too_large"
 	codePanic          = "panic"
+	codeMissingHandler = "missing_handler"
 	codeSkipped        = "skipped"
 	// The Go runtime's own words for a panic may change with its version.
 	codeRuntimeError = "runtime_error"

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -122,7 +123,8 @@ func (b *Block) execute(
 	p *pair, call *route.Message, name string, handler func(contract.Context, contract.Call) ([]byte, error),
 ) ruling {
 	var result []byte
-	oversized := false
+	// unfit says that the broker, and not the handler, has failed the run.
+	unfit := false
 	h := b.open(p.name.To, true)
 	h.running = name
 	h.index, h.callBytes, h.mayDefer = call.Index, uint64(len(call.Body)), b.mayDefer(p, call)
@@ -132,8 +134,12 @@ func (b *Block) execute(
 			Deadline: time.UnixMilli(b.inBlockTime(call.DeadlineMs)).UTC(), Waited: b.waited(p), Long: call.Long,
 		})
 		if limit := p.routes.peer.Send.PayloadBytes; err == nil && uint64(len(result)) > limit {
-			oversized = true
+			unfit = true
 			return fmt.Errorf("%s: %d > %d", codeResultTooLarge, len(result), limit)
+		}
+		if err == nil && h.wouldStrand(call) {
+			unfit = true
+			return errors.New(codeMissingHandler)
 		}
 		return err
 	})
@@ -145,7 +151,7 @@ func (b *Block) execute(
 		return ruling{result: b.arena.clone(result)}
 	case failed.notReady:
 		return ruling{hold: ferryv1.Hold_HOLD_NOT_READY, result: []byte(failed.text)}
-	case failed.panicked || oversized:
+	case failed.panicked || unfit:
 		return ruling{reason: contract.Failed, result: []byte(failed.text)}
 	}
 	return ruling{reason: contract.Refused, result: []byte(failed.text)}

@@ -20,14 +20,18 @@ type deferred struct {
 	// number is its place in the roster.
 	number     uint64
 	deadlineMs int64
-	// appointment is that of its Abandon handler. A call that is overdue has none.
+	// appointment is that of its Abandon handler. A call that only a completion or a waiver can end has none.
 	appointment slot
 	// A call can be cancelled once. cancelDue says that the appointment is for that.
 	cancelled, cancelDue bool
 	overdue              bool
+	spared               spared
 	// deal is set for a leg, whose appointments are for wakeLeg.
 	deal route.Hash
 }
+
+// flags share a byte of the record, from its lowest bit up.
+func (d *deferred) flags() [3]*bool { return [...]*bool{&d.overdue, &d.spared.undo, &d.spared.commit} }
 
 func (d *deferred) isLeg() bool { return d.deal != route.Hash{} }
 
@@ -37,7 +41,12 @@ func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 		return d, false
 	}
 	r := codec.NewReader(stored)
-	d = deferred{r.Uint(), r.Int(), slot{r.Uint(), r.Uint()}, r.Bool(), r.Bool(), r.Bool(), route.Hash{}}
+	d.number, d.deadlineMs, d.appointment = r.Uint(), r.Int(), slot{r.Uint(), r.Uint()}
+	d.cancelled, d.cancelDue = r.Bool(), r.Bool()
+	flags := r.Byte()
+	for bit, flag := range d.flags() {
+		*flag = flags>>bit&1 == 1
+	}
 	copy(d.deal[:], r.Rest())
 	mustDecode("deferred call", r.Done())
 	return d, true
@@ -45,7 +54,13 @@ func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 
 func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
 	out := codec.AppendUints(b.value[:0], d.number, uint64(d.deadlineMs), d.appointment.second, d.appointment.position)
-	out = codec.AppendBool(codec.AppendBool(codec.AppendBool(out, d.cancelled), d.cancelDue), d.overdue)
+	var flags byte
+	for bit, flag := range d.flags() {
+		if *flag {
+			flags |= 1 << bit
+		}
+	}
+	out = append(codec.AppendBool(codec.AppendBool(out, d.cancelled), d.cancelDue), flags)
 	if d.isLeg() {
 		out = append(out, d.deal[:]...)
 	}
@@ -74,6 +89,9 @@ func (b *Block) mayDefer(p *pair, call *route.Message) bool {
 func (b *Block) keepDeferred(p *pair, call *route.Message, ruled *ruling) (deal []byte) {
 	// No honest source's deadline is as far off as a timer may be.
 	d := deferred{deadlineMs: min(call.DeadlineMs, b.clockMs+longestDelayMs)}
+	if service := b.service(p.name.To); b.settings.mended() && !service.isWorker() {
+		d.spared = service.spares(call.Leg)
+	}
 	d.number = b.enrol(p, call.Index, b.inBlockTime(d.deadlineMs))
 	b.noteForWorker(p)
 	b.editLongTally(p.routes.id, func(t *longTally) { t.deferred++ })
@@ -98,7 +116,7 @@ func (b *Block) noteForWorker(p *pair) {
 func (b *Block) cancelDeferred(p *pair, index uint64) {
 	if d, found := b.deferred(p, index); d.isLeg() {
 		b.takeAbort(b.leg(d.deal))
-	} else if found && !d.cancelled {
+	} else if found && !d.cancelled && (!d.overdue || !b.settings.mended()) {
 		b.dropAppointment(p, &d)
 		d.cancelled, d.cancelDue = true, true
 		b.abandonAt(p, index, &d, b.nowMs-b.nowMs%1000)
@@ -108,27 +126,40 @@ func (b *Block) cancelDeferred(p *pair, index uint64) {
 // abandon keeps a pending call's appointment. If the handler fails, the call stays pending.
 func (b *Block) abandon(index uint64, p *pair) {
 	d, _ := b.deferred(p, index)
-	reason, expired := contract.Expired, b.clockMs > d.deadlineMs
-	if d.cancelDue && !expired {
-		reason = contract.Cancelled
-	}
-	due := d.cancelDue || expired // Otherwise the clock has fallen (R24).
+	cancelDue, expired := d.cancelDue, b.clockMs > d.deadlineMs
 	d.appointment, d.cancelDue = slot{}, false
 	b.setDeferred(p, index, &d)
 	if d.isLeg() {
 		b.wakeLeg(p, index, &d)
 		return
 	}
-	agreed := due && b.runAbandon(p, index, reason)
+	failed := new(failure)
+	if cancelDue || expired { // Otherwise the clock has fallen (R24).
+		failed = b.runAbandon(p, index, &d)
+	}
 	switch _, open := b.deferred(p, index); {
 	case !open: // The handler has completed it.
-	case agreed:
-		b.endDeferred(&ending{p, index, reason, nil})
+	case failed == nil:
+		b.endDeferred(&ending{pair: p, index: index, reason: b.whyAbandoned(&d)})
+	case b.settings.mended() && failed == skipped: // It would hang again at the deadline.
+		b.markOverdue(p, index, &d)
+	case b.settings.mended() && (failed.notReady || failed.panicked): // Neither is a refusal.
+		if d.cancelDue = cancelDue; expired {
+			b.markOverdue(p, index, &d)
+		}
+		b.abandonAt(p, index, &d, b.nowMs+1)
 	case !expired:
 		b.abandonAt(p, index, &d, b.inBlockTime(d.deadlineMs)+1)
 	default:
 		b.markOverdue(p, index, &d)
 	}
+}
+
+func (b *Block) whyAbandoned(d *deferred) contract.Reason {
+	if d.cancelled && b.clockMs <= d.deadlineMs {
+		return contract.Cancelled
+	}
+	return contract.Expired
 }
 
 func (b *Block) markOverdue(p *pair, index uint64, d *deferred) {
@@ -139,15 +170,15 @@ func (b *Block) markOverdue(p *pair, index uint64, d *deferred) {
 	}
 }
 
-func (b *Block) runAbandon(p *pair, index uint64, reason contract.Reason) (agreed bool) {
+func (b *Block) runAbandon(p *pair, index uint64, d *deferred) *failure {
 	service := b.service(p.name.To)
 	if service == nil || service.handlers.Abandon == nil {
-		return true
+		return b.lacking(service, d.spared.undo)
 	}
 	h := b.openAside(Run{Service: service.Name, Handler: "Abandon", Pair: b.addresses(p), Index: index}, true)
 	h.asideParent = event.AppendParent(nil, p.place(index), true)
-	outcome := contract.Outcome{Pair: b.addresses(p), Index: index, Reason: reason}
-	return h.run(func() error { return service.handlers.Abandon(h, outcome) }) == nil
+	outcome := contract.Outcome{Pair: b.addresses(p), Index: index, Reason: b.whyAbandoned(d)}
+	return h.run(func() error { return service.handlers.Abandon(h, outcome) })
 }
 
 // ending is the last verdict on a pending call.
@@ -156,6 +187,8 @@ type ending struct {
 	index  uint64
 	reason contract.Reason
 	result []byte
+	// waived says that an admin has given up the handler that should have run.
+	waived bool
 }
 
 func (b *Block) endDeferred(e *ending) {
@@ -179,6 +212,9 @@ func (b *Block) endDeferred(e *ending) {
 	if b.service(p.name.To).isWorker() {
 		verdict.Payload, verdict.Result = payload, e.result
 		b.produced += len(payload)
+	}
+	if e.waived {
+		verdict.Result = []byte(event.WaivedResult)
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	message := route.Message{Kind: route.Ending, Pair: p.name, Index: e.index, Reason: e.reason, Body: e.result}
@@ -221,7 +257,7 @@ func (b *Block) endingOf(service string, c *contract.Completion) *ending {
 		return nil
 	}
 	p := b.pair(r, false, route.Pair{From: c.From.Service, To: service, Lane: c.Lane})
-	e := &ending{p, c.Index, contract.Executed, slices.Clone(c.Result)}
+	e := &ending{pair: p, index: c.Index, reason: contract.Executed, result: slices.Clone(c.Result)}
 	if c.Refuse {
 		e.reason = contract.Refused
 	}

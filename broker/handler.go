@@ -69,8 +69,8 @@ type write struct {
 
 // failure is how a handler failed.
 type failure struct {
-	text               string
-	notReady, panicked bool
+	text                           string
+	notReady, notPending, panicked bool
 }
 
 // open starts a run, which ends with commit or discard.
@@ -128,7 +128,10 @@ func guard(inBroker *bool, word func(string) string, handler func() error, panic
 		}
 	}()
 	if err := handler(); err != nil {
-		return &failure{text: word(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+		return &failure{
+			text: word(err.Error()), notReady: errors.Is(err, contract.ErrNotReady),
+			notPending: errors.Is(err, contract.ErrNotPending),
+		}
 	}
 	return nil
 }
@@ -175,7 +178,7 @@ func (h *handlerContext) commit() {
 		b.stats.Steps++
 	}
 	for i := range h.timers {
-		b.setTimer(h.service, &h.timers[i])
+		b.setTimer(h.service, &h.timers[i], h.timers[i].dueMs)
 	}
 }
 

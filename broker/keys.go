@@ -60,6 +60,7 @@ const (
 	tagLegPayload  = '6' // deal: that leg's payload
 	tagAdminLog    = '@' // see admin_log.go
 	tagAgreed      = '7' // pair, index: a settlement gave the call its outcome, until that is applied
+	tagFailedTimer = '8' // service: how many of its timers have failed; service, number: the slot of one
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

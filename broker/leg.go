@@ -229,8 +229,8 @@ func (b *Block) wakeLeg(p *pair, index uint64, d *deferred) {
 	l, expired := b.leg(d.deal), b.clockMs > d.deadlineMs
 	switch {
 	case !l.open():
-		if b.finishLeg(p, index, l) {
-			b.endDeferred(&ending{p, index, l.verdict, l.explanation()})
+		if failed := b.finishLeg(p, index, l, d.spared); failed == nil || failed == skipped {
+			b.endDeferred(&ending{p, index, l.verdict, l.explanation(), failed == skipped && b.settings.mended()})
 			// Two take one turn, so these may have half of a block. With less, a full ledger would prepare more legs
 			// than it ends.
 			b.schedule().legsEnded++
@@ -262,27 +262,37 @@ func (l *leg) explanation() []byte {
 	return nil
 }
 
-// finishLeg runs Commit or Abort, and reports whether the leg may end. Neither can decline, so a failure is retried.
-func (b *Block) finishLeg(p *pair, index uint64, l *leg) bool {
-	handlers := &b.service(p.name.To).handlers
-	handler, name := handlers.Abort, "Abort"
+// finishLeg runs Commit or Abort, unless that is waived. Neither can decline, so a failure is retried.
+func (b *Block) finishLeg(p *pair, index uint64, l *leg, lacked spared) (failed *failure) {
+	service := b.service(p.name.To)
+	handler, name, isSpared := service.handlers.Abort, "Abort", lacked.undo
 	if l.verdict == contract.Executed {
-		handler, name = handlers.Commit, "Commit"
+		handler, name, isSpared = service.handlers.Commit, "Commit", lacked.commit
 	}
-	if handler == nil || l.waived {
-		return true
+	switch {
+	case l.waived:
+		failed = skipped
+	case handler == nil:
+		failed = b.lacking(service, isSpared)
+	default:
+		failed = b.runForLeg(p, index, l, name, handler)
 	}
+	if failed != nil {
+		l.failure = name + ": " + failed.text
+	}
+	return failed
+}
+
+func (b *Block) runForLeg(
+	p *pair, index uint64, l *leg, name string, handler func(contract.Context, contract.Call) error,
+) *failure {
 	h := b.openAside(Run{Service: p.name.To, Handler: name, Pair: b.addresses(p), Index: index}, true)
 	h.asideParent = event.AppendParent(nil, p.place(index), true)
 	call := contract.Call{
 		Pair: b.addresses(p), Index: index, Payload: h.lend(b.store.Get(b.keys.plain(tagLegPayload, l.id[:]))),
 		Deadline: time.UnixMilli(b.inBlockTime(l.DeadlineMs)).UTC(), Long: true, Deal: l.Deal(),
 	}
-	failed := h.run(func() error { return handler(h, call) })
-	if failed != nil {
-		l.failure = name + ": " + failed.text
-	}
-	return failed == nil || failed == skipped
+	return h.run(func() error { return handler(h, call) })
 }
 
 // dropLeg forgets a leg that has ended, and returns its payload.
@@ -302,9 +312,8 @@ func (b *Block) dropLeg(p *pair, id route.Hash) []byte {
 }
 
 // waiveLeg reports whether a leg waits for its Commit or Abort, and if so waives that.
-func (b *Block) waiveLeg(p *pair, index uint64) bool {
-	l := b.legAt(p, index)
-	if l == nil || l.open() {
+func (b *Block) waiveLeg(l *leg) bool {
+	if l.open() {
 		return false
 	}
 	l.waived = true

@@ -33,3 +33,18 @@ func TestL1AnExecuteThatFindsNoLongPlaceGetsAnError(t *testing.T) {
 		f.equal(f.pair(f.b, 0).HoldDetail, "not ready: window_full")
 	}
 }
+
+func TestL3ARunThatMayHaveWrittenOutsideNeedsAbandonToDefer(t *testing.T) {
+	services := map[string]contract.Contract{"app": {
+		Execute: func(ctx contract.Context, _ contract.Call) ([]byte, error) { return nil, ctx.Defer() },
+	}}
+	both := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
+	f := &fixture{T: t, a: both[0], b: both[1]}
+	f.b.Env.RanOutside = func() bool { return true }
+	for range 2 { // The first attempt has the peer greeted.
+		f.a.Do(f.long(1)...)
+		f.roundTrip()
+	}
+	f.reasons(contract.Failed)
+}

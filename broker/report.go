@@ -21,11 +21,11 @@ func (b *Block) takeReport(op *txn.Op) event.Result {
 	return event.Result{Code: event.Done}
 }
 
-// Reports lists the services whose last report names a trouble.
+// Reports lists the services whose last report names a trouble, or whose timers fail.
 func (v *View) Reports() (reports []*ledgerv1.ServiceReport) {
 	for _, service := range v.settings.Services {
-		if text := v.reader.Get(v.keys.report(service.Name)); len(text) > 0 {
-			reports = append(reports, &ledgerv1.ServiceReport{Service: service.Name, Troubles: string(text)})
+		if text := v.timerTrouble(service.Name) + string(v.reader.Get(v.keys.report(service.Name))); text != "" {
+			reports = append(reports, &ledgerv1.ServiceReport{Service: service.Name, Troubles: text})
 		}
 	}
 	return reports

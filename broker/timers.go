@@ -55,30 +55,39 @@ func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 }
 
 // setTimer never has one fire in the same block, so a timer that sets another cannot fill that.
-func (b *Block) setTimer(service string, t *timer) {
+func (b *Block) setTimer(service string, t *timer, atMs int64) slot {
 	c, all := b.calendarOf(service), b.schedule()
 	if t.number == 0 {
 		all.lastTimer++
 		t.number = all.lastTimer
 	}
 	c.timers++
-	b.appoint(c, max(t.dueMs, b.nowMs+1), t.encode())
+	return b.appoint(c, max(atMs, b.nowMs+1), t.encode())
 }
 
 // fire runs a timer's handler. One that is not ready is asked again in the next second (L6).
 func (b *Block) fire(c *calendar, t *timer) {
 	c.timers--
+	b.forgetFailure(c.service, t.number)
+	switch failed := b.runTimer(c, t); {
+	case failed == nil || failed == skipped:
+	case failed.notReady && failed != missing:
+		b.setTimer(c.service, t, t.dueMs)
+	// A call that has ended is never pending again, so a timer that was to complete it has nothing left to do.
+	case b.settings.mended() && !failed.notPending:
+		b.retryTimer(c.service, t, failed)
+	}
+}
+
+func (b *Block) runTimer(c *calendar, t *timer) *failure {
 	service := b.service(c.service)
 	if service == nil || service.handlers.Timer == nil {
-		return
+		return missing
 	}
 	h := b.openAside(Run{Service: c.service, Handler: "Timer", Pair: b.ownPair(c.service), Index: t.number}, true)
-	failed := h.run(func() error {
+	return h.run(func() error {
 		return service.handlers.Timer(h, contract.Timer{Due: time.UnixMilli(t.dueMs).UTC(), Payload: h.lend(t.payload)})
 	})
-	if failed != nil && failed.notReady {
-		b.setTimer(c.service, t)
-	}
 }
 
 // appointmentParts gives appointments one part in so many of a block.

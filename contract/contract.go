@@ -28,7 +28,8 @@ type Contract struct {
 	// Rollback is Callback for a call that was rolled back. It is the place to refund escrow.
 	Rollback func(Context, Outcome) error
 	// Abandon runs on the destination when a call that Execute deferred is cancelled, or reaches its deadline. It must
-	// undo what Execute wrote. After any error the call stays pending. Without it the call is rolled back.
+	// undo what Execute wrote. After ErrNotReady or a panic it is asked again each second. Any other error declines,
+	// and the call stays pending. Without it, an Execute that defers a call and also writes or sends has failed.
 	Abandon func(Context, Outcome) error
 	// Propose runs in place of Send when an app makes a deal, and finds the legs in Call.Deal. A contract that has Send
 	// and no Propose refuses every deal. Callback or Rollback then runs once, for the whole deal.
@@ -37,10 +38,12 @@ type Contract struct {
 	// last chance to refuse. Without it every leg is refused.
 	Prepare func(Context, Call) error
 	// Commit or Abort follows each Prepare that succeeded, once, in no order. An error is retried each second.
+	// Without both, a Prepare that writes, sends or defers has failed.
 	Commit, Abort func(Context, Call) error
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error
-	// Timer runs once a timer is due. After ErrNotReady it is asked again. Any other error ends the timer too.
+	// Timer runs once a timer is due. After ErrNotReady it is asked again each second. ErrNotPending ends the timer.
+	// Any other error is reported, and retried until the handler succeeds or an admin waives the timer.
 	Timer func(Context, Timer) error
 	// Query answers a read of the service's finalized state, within a second.
 	Query func(state Reader, input []byte) (output []byte, err error)

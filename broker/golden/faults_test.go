@@ -4,4 +4,12 @@ package golden_test
 var faults = map[string]story{
 	"waitlist at a rotation":   {waitlistAtARotation, smallWindows},
 	"waitlist at a suspension": {waitlistAtASuspension, smallWindows},
+
+	"effects with no handler":   {play: effectsWithNoHandler},
+	"no effects and no handler": {play: noEffectsAndNoHandler},
+	"contract is away":          {play: contractIsAway},
+	"failing timers":            {play: failingTimers},
+	"abandon is not ready":      {play: abandonIsNotReady},
+	"cancel of an overdue call": {play: cancelOfAnOverdueCall},
+	"commits given up":          {play: commitsGivenUp},
 }

@@ -185,7 +185,7 @@ func (p *page) endedIn(block *ledgerv1.Block) iter.Seq2[event.Outcome, error] {
 	}
 	return func(yield func(event.Outcome, error) bool) {
 		for verdict, err := range event.Verdicts(block.Verdicts) {
-			if !yield(event.Outcome{Place: verdict.Place, Reason: verdict.Reason}, err) {
+			if !yield(event.Outcome{Place: verdict.Place, Reason: verdict.Reason, Waived: verdict.Waived()}, err) {
 				return
 			}
 		}

@@ -64,7 +64,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	block := ledger.Begin(store, broker.Env{
 		Height: height, Time: ctx.BlockTime(), Interval: interval(params),
 		Steps: int(params.BlockSteps), Bytes: int(params.BlockBytes), Proposal: proposal(s, q, height),
-		Allow: k.running.allow, AfterRun: k.running.finish,
+		Allow: k.running.allow, AfterRun: k.running.finish, RanOutside: func() bool { return k.running.keep != nil },
 		CheckRotation: func(broker.TrustRoot) error { return errRotate },
 	})
 	if rotated {

@@ -19,11 +19,13 @@ func (a *app) waiveCommand() *cobra.Command {
 		Long: `Skip the failing callback or rollback handler of one call, so that its pair's later outcomes apply.
 
 The verdict stands. The handler never runs for that call, so what it would have done, such as a
-refund, is yours to do.`,
+refund, is yours to do.
+
+To give up a timer that has failed, name its service as both FROM and TO, and its number as INDEX.`,
 		Args: Arguments(3, 3),
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
-	leg := cmd.Flags().Bool("leg", false, "waive the Commit or Abort handler of a deal's leg, on the ledger of TO")
+	leg := cmd.Flags().Bool("leg", false, "waive a leg's Commit or Abort, or an overdue Abandon, on TO's ledger")
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		source, from, err := findService(s.network, args[0])
 		if err != nil {

@@ -24,6 +24,8 @@ type verifiedVerdict struct {
 	Result  inspect.Data `json:"result,omitempty"`
 	// Deal is the ID of a leg's deal.
 	Deal string `json:"deal,omitempty"`
+	// Waived says that the destination's admin gave up the call's Commit, Abort or Abandon.
+	Waived bool `json:"waived,omitempty"`
 }
 
 func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *proof.Proof) error {
@@ -44,7 +46,7 @@ func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *pr
 	result := verifiedVerdict{
 		provenCall: provenCallOf(proven.Peer, untrusted.Ledger, proven.Pair, proven.Index, proven.Reason),
 		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
-		Deal: hex.EncodeToString(proven.Deal),
+		Deal: hex.EncodeToString(proven.Deal), Waived: proven.Waived(),
 	}
 	return Print(cmd, result, result.write)
 }
@@ -56,7 +58,9 @@ func (v verifiedVerdict) write(w io.Writer) {
 	if v.Deal != "" {
 		fmt.Fprintf(w, "deal\t%s\n", v.Deal)
 	}
-	if len(v.Payload)+len(v.Result) > 0 {
+	if v.Waived {
+		fmt.Fprintln(w, "handler\twaived")
+	} else if len(v.Payload)+len(v.Result) > 0 {
 		fmt.Fprintf(w, "payload\t%q\nresult\t%q\n", v.Payload, v.Result)
 	}
 }

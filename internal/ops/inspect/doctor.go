@@ -208,7 +208,7 @@ func (v *visit) route(r *Route) {
 	if r.Destination != nil && r.Destination.Overdue > 0 {
 		v.add(routeFinding(OverdueCalls, r,
 			fmt.Sprintf("still pending because Abandon, Commit or Abort failed: %d calls", r.Destination.Overdue),
-			"find them with `ferry pending`, and have their contract complete them; mend or waive a leg's handler"))
+			"find them with `ferry pending`, and have their contract complete them; mend or waive the handler"))
 	}
 	if r.Destination != nil && r.Destination.InDoubt > 0 {
 		v.add(inDoubt(r))

@@ -15,7 +15,7 @@ type EndedCall struct {
 	// Verdict is "executed" or "rolled back".
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason,omitempty"`
-	// Key, Waived, Agreed, Parent and Token are known on the source only.
+	// Key, Agreed, Parent and Token are known on the source only.
 	Key    string  `json:"key,omitempty"`
 	Waived bool    `json:"waived,omitempty"`
 	Agreed bool    `json:"agreed,omitempty"`
