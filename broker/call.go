@@ -15,6 +15,8 @@ type callRecord struct {
 	size, savedHeight     uint64
 	savedMs, deadlineMs   int64
 	cancelSent, long, leg bool
+	// placed says that a long call was given a place, as none is under rules 5.
+	placed bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64
 	// parent is as in event.Outcome, or else has a token: see splitOrigin.
@@ -38,10 +40,11 @@ const (
 	packedBits = iota
 )
 
-// These are added to the size of a long call, and of one that is a leg.
+// These are added to the size of a long call, of one that is a leg, and of one that is placed.
 const (
-	longBit = 4 * limit.PayloadBytes
-	legBit  = 2 * longBit
+	longBit   = 4 * limit.PayloadBytes
+	legBit    = 2 * longBit
+	placedBit = 2 * legBit
 )
 
 // storedCall is for decodeCall. It is nil for a call that is done, unless that settled under rules version 1.
@@ -71,7 +74,8 @@ func decodeCall(stored []byte) callRecord {
 	r := codec.NewReader(record)
 	c := callRecord{key: r.Text(), digest: r.Hash(), size: r.Uint(), savedHeight: r.Uint(), savedMs: r.Int()}
 	c.deadlineMs, c.position, c.followed = c.savedMs+r.Int(), position, len(rest) > 0
-	c.size, c.long, c.leg = c.size&^(longBit|legBit), c.size&longBit != 0, c.size&legBit != 0
+	c.long, c.leg, c.placed = c.size&longBit != 0, c.size&legBit != 0, c.size&placedBit != 0
+	c.size &^= longBit | legBit | placedBit
 	// Under rules version 1 this number was cancelSentBit alone.
 	packed := r.Uint()
 	c.ahead, c.cancelSent = packed>>packedBits, packed&cancelSentBit != 0
@@ -103,6 +107,9 @@ func (c *callRecord) append(out []byte) []byte {
 	}
 	if c.leg {
 		size |= legBit
+	}
+	if c.placed {
+		size |= placedBit
 	}
 	out = codec.AppendUints(out, size, c.savedHeight, uint64(c.savedMs), uint64(c.deadlineMs-c.savedMs))
 	packed := c.ahead << packedBits

@@ -225,11 +225,11 @@ func (b *Block) endDeal(d *deal, reason contract.Reason, result []byte) {
 }
 
 // dropDeal follows the outcome, which has settled the first leg.
-func (b *Block) dropDeal(d *deal) {
+func (b *Block) dropDeal(d *deal, placed bool) {
 	for i := 1; i < len(d.Legs); i++ {
 		p := b.legPair(d, i)
 		b.dropPending(p, d.Legs[i].Index)
-		b.closeLong(p)
+		b.closeLong(p, placed)
 	}
 	b.store.Delete(b.keys.plain(tagDeal, d.id[:]))
 }

@@ -321,6 +321,10 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		b.takeWord(r, message.body)
 		return
 	case route.Call:
+		// A leg whose deadline is cut short no longer matches its manifest, and fails (D2).
+		if b.settings.mended() {
+			message.deadlineMs = min(message.deadlineMs, b.clockMs+farthestDeadline.Milliseconds())
+		}
 		for _, window := range [2]*usage{&p.usage, &r.inbound} {
 			window.calls, window.bytes = window.calls+1, window.bytes+size
 		}
@@ -334,6 +338,9 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			b.notePending(message, &call)
 		}
 		b.noteReceipt(p, message.reason)
+		if call.placed && message.reason != contract.Pending {
+			b.freeLongPlace(p, message.index)
+		}
 		if call.leg && message.reason != contract.Pending {
 			b.takeLegsEnd(message)
 			message.reason = contract.Pending

@@ -61,6 +61,8 @@ const (
 	tagAdminLog    = '@' // see admin_log.go
 	tagAgreed      = '7' // pair, index: a settlement gave the call its outcome, until that is applied
 	tagFailedTimer = '8' // service: how many of its timers have failed; service, number: the slot of one
+	tagLongPlace   = '9' // pair, index: the bytes of a long call that its destination may still have open
+	tagGap         = '3' // service, second, position: the other end of a gap among its appointments
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )

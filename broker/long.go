@@ -10,8 +10,8 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// A long call has a place in a window of its own, from its saving to its outcome (L1). So a pending call takes no room
-// from others, and its ending needs none.
+// A long call has a place in a window of its own (L1). So a pending call takes no room from others, and its ending
+// needs none.
 const (
 	// One callee may have as many as the route's window has calls, and all of them so many times that.
 	routeLongWindows = 2
@@ -21,6 +21,8 @@ const (
 	askPatience = 15 * time.Second
 
 	longestDelayMs = int64(limit.TimerDelay / time.Millisecond)
+	// No call has a later deadline, unless its source's clock is further ahead than a wrong time zone would put it.
+	farthestDeadline = limit.Timeout + 15*time.Hour
 )
 
 // longTally counts the long calls of a route, of one of its callees, or of a source's pair.
@@ -39,12 +41,17 @@ type longTally struct {
 	legBytes, inDoubt uint64
 	// No deal with a leg on the peer is prepared here unless its deadline is later than disownedMs (D5).
 	disownedMs int64
+	places     longPlaces
 }
 
 func (s *state) longTally(owner []byte) (t longTally) {
 	if stored := s.reader.Get(s.keys.plain(tagLongTally, owner)); stored != nil {
 		r := codec.NewReader(stored)
-		t = longTally{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Int()}
+		t.open, t.pending, t.deferred, t.overdue, t.first = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+		t.askedMs, t.endedIn, t.legBytes, t.inDoubt, t.disownedMs = r.Int(), r.Uint(), r.Uint(), r.Uint(), r.Int()
+		if r.Len() > 0 {
+			t.places = longPlaces{r.Uint(), r.Uint(), r.Uint()}
+		}
 		mustDecode("long calls", r.Done())
 	}
 	return t
@@ -58,7 +65,11 @@ func (b *Block) editLongTally(owner []byte, edit func(*longTally)) {
 	} else {
 		out := codec.AppendUints(b.value[:0], t.open, t.pending, t.deferred, t.overdue)
 		out = codec.AppendUints(out, t.first, uint64(t.askedMs), t.endedIn)
-		b.set(key, codec.AppendUints(out, t.legBytes, t.inDoubt, uint64(t.disownedMs)))
+		out = codec.AppendUints(out, t.legBytes, t.inDoubt, uint64(t.disownedMs))
+		if t.places != (longPlaces{}) {
+			out = codec.AppendUints(out, t.places.counted, t.places.taken, t.places.bytes)
+		}
+		b.set(key, out)
 	}
 }
 
@@ -71,35 +82,25 @@ func (p *pair) longID() []byte {
 	return append(codec.AppendBytes(p.calleeID(), p.name.From), p.name.Lane)
 }
 
-func (b *Block) openLong(p *pair) {
-	for _, owner := range [...][]byte{p.routes.id, p.calleeID()} {
-		b.editLongTally(owner, func(t *longTally) { t.open++ })
-	}
-}
-
-func (b *Block) closeLong(p *pair) {
-	for _, owner := range [...][]byte{p.routes.id, p.calleeID()} {
-		b.editLongTally(owner, func(t *longTally) { t.open-- })
-	}
-}
-
-// refuseLong returns the refusal of a long call on a pair, if there is one. All of the run's calls count as long.
+// refuseLong returns the refusal of a long call on a pair, if there is one.
 func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) {
 	b, r := h.block, p.routes
 	needs, kind := route.ReadsLong, "long calls"
 	if op.Deal {
 		needs, kind = route.ReadsDeals, "deals"
 	}
-	most, unsaved := r.peer.Send.RouteCalls, uint64(len(h.sends))
 	switch {
 	case b.settings.versions.Rules < txn.LongRules:
 		return refuse(event.Unsupported, "%s need rules %d", kind, txn.LongRules)
 	case !b.knows(r, needs):
 		return b.refuseStranger(r, kind)
-	case b.longTally(p.calleeID()).open+unsaved >= most || b.longTally(r.id).open+unsaved >= routeLongWindows*most:
-		refusal = refuse(event.Full, "%s/%s is at its limit of %d open long calls, or the route at %d", r.peer.Name,
-			p.name.To, most, routeLongWindows*most)
-		refusal.RetryAfter = b.retryAfter()
+	}
+	whyFull := h.fullOfOpenCalls
+	if b.settings.mended() {
+		whyFull = h.fullLongWindow
+	}
+	if why := whyFull(p, op); why != "" {
+		refusal = event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
 	}
 	return refusal
 }

@@ -81,6 +81,9 @@ func (b *Block) addPending(p *pair, index uint64, c *pendingCall) {
 // takeEnding passes over one for a call that is not pending, since its first verdict stands.
 func (b *Block) takeEnding(message *arrival) {
 	p, index := message.pair, message.index
+	if index <= p.received {
+		b.freeLongPlace(p, index)
+	}
 	switch c, _ := b.pendingCall(p, index); {
 	case c.call.leg:
 		b.takeLegsEnd(message)
@@ -131,7 +134,7 @@ func (b *Block) settleLate(twin *pair) bool {
 		return false
 	}
 	if b.dropPending(p, index); d != nil {
-		b.dropDeal(d)
+		b.dropDeal(d, c.call.placed)
 	}
 	b.releaseKey(p, index, &c.call)
 	b.finish(twin, c.reason, false)

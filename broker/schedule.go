@@ -23,7 +23,7 @@ type schedule struct {
 
 type calendar struct {
 	service string
-	// seconds is the size of the heap, and first its least item. A second may be in it twice, or have no list.
+	// seconds is the size of the heap, and first its least item. Rules 5 may leave a second in it with no list.
 	seconds, first uint64
 	// timers counts the appointments that are timers.
 	timers uint64
@@ -33,7 +33,11 @@ type calendar struct {
 type slot struct{ second, position uint64 }
 
 // appointments is one second's list. It has gaps where some were removed.
-type appointments struct{ next, end, left uint64 }
+type appointments struct {
+	next, end, left uint64
+	// A tidy list has records of its gaps, and stays for as long as its second is in the heap. None of rules 5 is.
+	tidy bool
+}
 
 func (s *state) schedule() *schedule {
 	all := &s.scheduled
@@ -86,14 +90,18 @@ func (b *Block) calendarKey(tag byte, c *calendar, numbers ...uint64) []byte {
 
 func (b *Block) appointments(c *calendar, second uint64) appointments {
 	r := codec.NewReader(b.store.Get(b.calendarKey(tagSecondList, c, second)))
-	return appointments{r.Uint(), r.Uint(), r.Uint()}
+	return appointments{r.Uint(), r.Uint(), r.Uint(), r.Len() > 0}
 }
 
 func (b *Block) setAppointments(c *calendar, second uint64, list appointments) {
-	if key := b.calendarKey(tagSecondList, c, second); list.left == 0 {
+	key, out := b.calendarKey(tagSecondList, c, second), codec.AppendUints(b.value[:0], list.next, list.end, list.left)
+	switch {
+	case list.tidy:
+		b.set(key, codec.AppendBool(out, true))
+	case list.left == 0:
 		b.store.Delete(key)
-	} else {
-		b.set(key, codec.AppendUints(b.value[:0], list.next, list.end, list.left))
+	default:
+		b.set(key, out)
 	}
 }
 
@@ -101,17 +109,20 @@ func (b *Block) setAppointments(c *calendar, second uint64, list appointments) {
 func (b *Block) appoint(c *calendar, dueMs int64, item []byte) slot {
 	second := uint64(max(dueMs, 1)+999) / 1000
 	list := b.appointments(c, second)
-	if list.left == 0 {
+	if list.left == 0 && !list.tidy {
 		b.pushSecond(c, second)
+		list.tidy = b.settings.mended()
 	}
 	b.store.Set(b.calendarKey(tagAppointment, c, second, list.end), item)
-	b.setAppointments(c, second, appointments{list.next, list.end + 1, list.left + 1})
+	b.setAppointments(c, second, appointments{list.next, list.end + 1, list.left + 1, list.tidy})
 	return slot{second, list.end}
 }
 
 func (b *Block) unappoint(c *calendar, at slot) {
 	list := b.appointments(c, at.second)
-	list.left--
+	if list.left--; list.tidy {
+		b.vacate(c, at, &list)
+	}
 	b.store.Delete(b.calendarKey(tagAppointment, c, at.second, at.position))
 	b.setAppointments(c, at.second, list)
 }
@@ -123,17 +134,28 @@ func (b *Block) takeDue(c *calendar) (item []byte) {
 	b.schedule().dirty = true
 	list := b.appointments(c, c.first)
 	if list.left == 0 {
-		b.popSecond(c)
+		b.dropSecond(c)
 		return nil
 	}
 	key := b.calendarKey(tagAppointment, c, c.first, list.next)
-	if item = b.store.Get(key); item != nil {
+	if item = b.store.Get(key); list.tidy {
+		b.unappoint(c, slot{c.first, list.next})
+		return item
+	} else if item != nil {
 		b.store.Delete(key)
 		list.left--
 	}
 	list.next++
 	b.setAppointments(c, c.first, list)
 	return item
+}
+
+// dropSecond takes a calendar's first second off it, which has nothing left.
+func (b *Block) dropSecond(c *calendar) {
+	if b.settings.mended() {
+		b.setAppointments(c, c.first, appointments{})
+	}
+	b.popSecond(c)
 }
 
 // saveSchedule first drops some of the leading seconds that have nothing left, so that they need no blocks.
@@ -146,7 +168,7 @@ func (b *Block) saveSchedule() {
 	out := codec.AppendUints(nil, all.lastTimer)
 	for _, c := range all.calendars {
 		for i := 0; i < mostDropped && c.seconds > 0 && b.appointments(c, c.first).left == 0; i++ {
-			b.popSecond(c)
+			b.dropSecond(c)
 		}
 		if c.seconds > 0 {
 			out = codec.AppendUints(codec.AppendBytes(out, c.service), c.seconds, c.first, c.timers)

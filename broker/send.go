@@ -37,6 +37,8 @@ type target struct {
 	pair *pair
 	// deal is set while that is reserving a leg.
 	deal *deal
+	// refusedAsLong says that the call was refused before it came to the windows of all calls.
+	refusedAsLong bool
 }
 
 func (b *Block) targetOf(op *txn.Op) *target {
@@ -165,6 +167,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	if op.Long {
 		if refusal := h.refuseLong(p, op); refusal.Code.Refusal() {
+			t.refusedAsLong = true
 			return contract.Call{}, refusal
 		}
 	}
@@ -239,7 +242,7 @@ func (b *Block) save(s *send) {
 		b.endOldHold(p)
 	}
 	if record.long {
-		b.openLong(p)
+		b.openLong(p, &s.message, &record)
 	}
 	b.addCall(p, index, &record)
 	if record.leg {

@@ -70,7 +70,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 	b.settledChild = b.settledChild || parent != nil
 	b.produced += len(receipt.Body)
 	if record.long {
-		b.closeLong(p)
+		b.closeLong(p, record.placed)
 		b.timeLong()
 	}
 	b.stats.Applied++

@@ -115,6 +115,7 @@ func (b *Block) discard(r *peerRoutes) {
 // agree gives one call its outcome, unless it has a verdict.
 func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 	message := arrival{pair: p, kind: route.Ending, index: index, reason: outcome.Reason, body: outcome.Result}
+	b.freeLongPlace(p, index)
 	c, pending := b.pendingCall(p, index)
 	if index > p.received {
 		b.placeForReceipt(p, index)

@@ -87,6 +87,16 @@ func (h *handlerContext) mayWaitlist(p *pair, size uint64) bool {
 		caller.bytes+callee.bytes+2*size <= 2*windows.bytes*terms.RouteBytes
 }
 
+// waitsForList reports whether a call lacks room because of waitlisted ones. Pending calls may fill a long window
+// alone, and those wait for no handler here.
+func (b *Block) waitsForList(t *target) bool {
+	if !t.refusedAsLong || !b.settings.mended() {
+		return true
+	}
+	b.readShares(t.pair)
+	return t.pair.callee.movedMs > 0
+}
+
 // mustNotWait reports whether a run that found no room on a pair could be what its callee is waiting for. Only an
 // Execute holds a peer's places. A callee that gets on is not waiting, and nor is a silent peer or the ledger's disk.
 func (h *handlerContext) mustNotWait(p *pair) bool {

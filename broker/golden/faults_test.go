@@ -1,5 +1,7 @@
 package golden_test
 
+import "tidewater.example/ferry/internal/wire/registry"
+
 // faults has the stories about the faults of rules 5.
 var faults = map[string]story{
 	"waitlist at a rotation":   {waitlistAtARotation, smallWindows},
@@ -12,4 +14,14 @@ var faults = map[string]story{
 	"abandon is not ready":      {play: abandonIsNotReady},
 	"cancel of an overdue call": {play: cancelOfAnOverdueCall},
 	"commits given up":          {play: commitsGivenUp},
+
+	"callbacks make long calls":      {callbacksMakeLongCalls, smallWindows},
+	"legs that outlive their deals":  {legsThatOutliveTheirDeals, smallWindows},
+	"full long window is not busy":   {fullLongWindowIsNotBusy, smallWindows},
+	"gaps in a calendar":             {play: gapsInACalendar},
+	"a second that is often emptied": {play: aSecondThatIsOftenEmptied},
+	"far deadlines":                  {play: farDeadlines},
+	"large legs that wait": {largeLegsThatWait, func(t *registry.Terms) {
+		t.PairBytes, t.RouteBytes = 1<<20, 4<<20
+	}},
 }

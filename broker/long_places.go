@@ -1,0 +1,127 @@
+package broker
+
+import (
+	"fmt"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// A destination bounds the calls that one peer has pending, and the bytes of its legs. So a source gives each long call
+// a place until that call's own receipt or ending shows that the destination is done with it, and no honest destination
+// lacks room for what an honest source has saved (L1). See journal/long-places.md.
+
+// longPlaces is the part of a route's or a callee's tally that counts them.
+type longPlaces struct {
+	// counted are the open calls that were given a place. The others were saved under rules 5.
+	counted uint64
+	// taken places may be those of legs whose deals have had their outcomes. Only legs have bytes.
+	taken, bytes uint64
+}
+
+// longOwners name the two tallies in which a source's pair has its places.
+func (p *pair) longOwners() [2][]byte { return [...][]byte{p.routes.id, p.calleeID()} }
+
+func keptBytes(call *route.Message) uint64 {
+	if !call.Leg {
+		return 0
+	}
+	return uint64(len(call.Body))
+}
+
+func (b *Block) openLong(p *pair, call *route.Message, record *callRecord) {
+	if record.placed = b.settings.mended(); record.placed {
+		b.set(b.keys.numbered(tagLongPlace, p.id, call.Index), codec.AppendUints(b.value[:0], keptBytes(call)))
+	}
+	for _, owner := range p.longOwners() {
+		b.editLongTally(owner, func(t *longTally) {
+			if t.open++; record.placed {
+				t.places = longPlaces{t.places.counted + 1, t.places.taken + 1, t.places.bytes + keptBytes(call)}
+			}
+		})
+	}
+}
+
+// closeLong follows a call's outcome.
+func (b *Block) closeLong(p *pair, placed bool) {
+	for _, owner := range p.longOwners() {
+		b.editLongTally(owner, func(t *longTally) {
+			if t.open--; placed {
+				t.places.counted--
+			}
+		})
+	}
+}
+
+// freeLongPlace does nothing for a call that has none.
+func (b *Block) freeLongPlace(p *pair, index uint64) {
+	if !b.settings.mended() {
+		return
+	}
+	key := b.keys.numbered(tagLongPlace, p.id, index)
+	stored := codec.NewReader(b.store.Get(key))
+	if stored.Len() == 0 {
+		return
+	}
+	b.store.Delete(key)
+	size := stored.Uint()
+	for _, owner := range p.longOwners() {
+		b.editLongTally(owner, func(t *longTally) {
+			t.places.taken, t.places.bytes = t.places.taken-1, t.places.bytes-size
+		})
+	}
+}
+
+// fullLongWindow is fullWindow for the two windows that only long calls use.
+func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
+	terms, who := &p.routes.peer.Send, h.claimant()
+	limits := [2]usage{
+		{calls: routeLongWindows * terms.RouteCalls, bytes: terms.RouteBytes},
+		{calls: terms.RouteCalls, bytes: terms.RouteBytes / routeLongWindows},
+	}
+	names := [2]string{"the route", "the callee's half of the route"}
+	size, reserved := keptBytes(&route.Message{Leg: op.Deal, Body: op.Body}), h.reservedLong(p)
+	for i, owner := range p.longOwners() {
+		t := h.block.longTally(owner)
+		taken := t.places.taken + t.open - t.places.counted
+		window := usage{
+			calls: taken + reserved[i].calls, bytes: t.places.bytes + reserved[i].bytes,
+			outcomes: t.open - min(t.open, taken),
+		}
+		switch use := h.block.demand(p, &window, size, limits[i], who); {
+		case use.calls > limits[i].calls:
+			return fmt.Sprintf("%s to %s is at its limit of %d open long calls", names[i], p.routes.peer.Name,
+				limits[i].calls)
+		case op.Deal && use.bytes > limits[i].bytes:
+			return fmt.Sprintf("%s to %s is at its limit of %d bytes in open legs", names[i], p.routes.peer.Name,
+				limits[i].bytes)
+		}
+	}
+	return ""
+}
+
+// reservedLong is what the run's earlier calls will add to a pair's two tallies.
+func (h *handlerContext) reservedLong(p *pair) (reserved [2]usage) {
+	for i := range h.sends {
+		s := &h.sends[i]
+		for at, shares := range [...]bool{true, s.pair.name.To == p.name.To} {
+			if shares && s.message.Long && s.pair.routes == p.routes {
+				reserved[at].calls++
+				reserved[at].bytes += keptBytes(&s.message)
+			}
+		}
+	}
+	return reserved
+}
+
+// fullOfOpenCalls takes its place under rules 5, where a call counts until its outcome, and all of a run's as long.
+func (h *handlerContext) fullOfOpenCalls(p *pair, _ *txn.Op) string {
+	b, r := h.block, p.routes
+	most, unsaved := r.peer.Send.RouteCalls, uint64(len(h.sends))
+	if b.longTally(p.calleeID()).open+unsaved < most && b.longTally(r.id).open+unsaved < routeLongWindows*most {
+		return ""
+	}
+	return fmt.Sprintf("%s/%s is at its limit of %d open long calls, or the route at %d", r.peer.Name, p.name.To, most,
+		routeLongWindows*most)
+}
