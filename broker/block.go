@@ -109,6 +109,7 @@ type Block struct {
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	outboxes drain
 	// summonses are settled at the block's end.
 	summonses []summons
 
@@ -123,7 +124,7 @@ type Block struct {
 	// rehearsal means that the block has no time, and is never made.
 	rehearsal bool
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
-	// of the writes and logs of Send handlers.
+	// that operations made beside their own.
 	produced, sendsWrote int
 	// worked counts the steps of queued work that were taken before End.
 	worked int
@@ -285,7 +286,7 @@ func (b *Block) End() Output {
 		}
 	}
 	out := Output{Rotation: b.rotation}
-	b.agenda.sealing = nil
+	b.agenda.sealing, b.outboxes = nil, b.drainOf(maps.Values(b.routes), (*peerRoutes).drainsOutboxes)
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
 		b.surveyLag(r)

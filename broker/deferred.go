@@ -224,10 +224,13 @@ func (b *Block) endDeferred(e *ending) {
 }
 
 // takeCompletion ends a call, unless it prepares a leg.
-func (b *Block) takeCompletion(e *ending) {
+func (b *Block) takeCompletion(e *ending, queued bool) {
 	l := b.legAt(e.pair, e.index)
 	if l == nil || e.reason != contract.Executed {
-		b.endDeferred(e)
+		before := b.produced
+		if b.endDeferred(e); !queued && b.settings.mended() {
+			b.produced, b.sendsWrote = before, b.sendsWrote+b.produced-before
+		}
 		return
 	}
 	b.consent(l)
@@ -278,7 +281,10 @@ func (b *Block) complete(op *txn.Op) event.Result {
 	if refusal := b.mayEnd(e); refusal.Code.Refusal() {
 		return refusal
 	}
-	b.takeCompletion(e)
+	if b.settings.mended() && b.sendsWrote >= b.env.Bytes {
+		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: "this block is full"}
+	}
+	b.takeCompletion(e, false)
 	return event.Result{Code: event.Done}
 }
 

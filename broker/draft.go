@@ -17,6 +17,14 @@ type outgoing struct {
 	callBytes uint64
 }
 
+// decodeOutgoing reads an item of an outbox, which does not name its pair.
+func decodeOutgoing(item []byte) outgoing {
+	stored := codec.NewReader(item)
+	o := outgoing{callBytes: stored.Uint(), message: route.ReadMessage(&stored)}
+	mustDecode("outbox", stored.Done())
+	return o
+}
+
 // size bounds the message's share of a segment, and is within route.MaxMessageOverhead of its body.
 func (o *outgoing) size() uint64 {
 	const fixed = route.MaxMessageOverhead - 2*limit.NameBytes

@@ -53,6 +53,8 @@ type handlerContext struct {
 	sends   []send
 	endings []*ending
 	timers  []timer
+	// sentBytes leaves out the app's own call, which its transaction has paid for.
+	sentBytes int
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
 	logsFrom int
 	keysFrom uint64
@@ -77,7 +79,7 @@ type failure struct {
 func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
 	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
-	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
+	h.writes, h.sends, h.written, h.sentBytes = h.writes[:0], h.sends[:0], 0, 0
 	h.latest, h.endings, h.timers = nil, nil, nil
 	h.aside.Handler, h.mayDefer, h.defers = "", false, false
 	return h
@@ -159,7 +161,9 @@ func (h *handlerContext) commit() {
 	}
 	logged := len(b.events.Logs) - h.logsFrom
 	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
-		b.sendsWrote += size
+		if b.sendsWrote += size; b.settings.mended() {
+			b.sendsWrote += h.sentBytes
+		}
 	} else {
 		b.produced += size
 	}
@@ -174,7 +178,7 @@ func (h *handlerContext) commit() {
 		b.save(&h.sends[i])
 	}
 	for _, e := range h.endings {
-		b.takeCompletion(e)
+		b.takeCompletion(e, h.queued)
 		b.stats.Steps++
 	}
 	for i := range h.timers {
@@ -299,6 +303,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		return contract.Call{}, sendError(refusal)
 	}
 	b.brokerKeys++
+	h.sentBytes += len(op.Body)
 	call.Payload = request.Payload
 	return call, nil
 }

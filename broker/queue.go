@@ -22,6 +22,14 @@ func (q *queue) push(item []byte) {
 	q.fresh = append(q.fresh, item)
 }
 
+// peek returns the first item of a queue that is not empty.
+func (b *Block) peek(q *queue) []byte {
+	if q.head < q.tail {
+		return b.store.Get(b.keys.numbered(q.tag, q.owner, q.head))
+	}
+	return q.fresh[q.taken]
+}
+
 // pop takes the first item of a queue that is not empty.
 func (b *Block) pop(q *queue) []byte {
 	if q.head < q.tail {

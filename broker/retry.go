@@ -16,25 +16,35 @@ type retries struct {
 	stuck []*pair
 }
 
-// retriesLead picks one block in four. Multiples of the golden ratio keep that share among every nth height too, so a
-// service that runs in every fourth block does not get only one kind.
-func (b *Block) retriesLead() bool {
+// quarter deals blocks into four kinds. Multiples of the golden ratio keep those shares among every nth height too, so
+// a service that runs in every fourth block does not get only one kind.
+func (b *Block) quarter() uint64 {
 	const golden = 0x9e3779b97f4a7c15
-	return b.agenda.held > 0 && b.env.Height*golden>>62 == 0
+	return b.env.Height * golden >> 62
 }
 
-// workQueued does all the queued work that fits. The held pairs of a limited service get what its others leave,
-// unless they lead.
+func (b *Block) retriesLead() bool { return b.agenda.held > 0 && b.quarter() == 0 }
+
+// appointmentsLead picks the blocks in which those of limited services go before their pairs. With under half, a slow
+// service would prepare more legs than it ends.
+func (b *Block) appointmentsLead() bool { return !b.settings.mended() || b.quarter() >= 2 }
+
+// workQueued does all the queued work that fits. The appointments and held pairs of a limited service get what its
+// other pairs leave, unless they lead.
 func (b *Block) workQueued() {
 	b.placeWaitlisted()
 	b.retryHeld()
-	b.keepAppointments()
+	b.keepAppointments(b.appointmentsLead())
 	if b.retries.lead {
 		b.retryLimited()
 		b.retries.lead = false
 	}
 	b.workReady(b.env.turnBytes())
-	if moved := b.retryLimited(); moved {
+	before := b.stats.Steps
+	if !b.appointmentsLead() {
+		b.keepAppointments(true)
+	}
+	if b.retryLimited(); b.stats.Steps > before {
 		b.workReady(b.env.turnBytes())
 	}
 	b.agenda.expected = 2 * uint64(b.stats.Resumed)
@@ -77,9 +87,9 @@ func (b *Block) retryHeld() {
 	b.stats.Crowded = b.full()
 }
 
-// retryLimited asks the pairs that retryHeld left, as far as their allowances go. It reports whether any moved.
-func (b *Block) retryLimited() (moved bool) {
-	before, unasked := b.stats.Resumed, b.retries.limited[:0]
+// retryLimited asks the pairs that retryHeld left, as far as their allowances go.
+func (b *Block) retryLimited() {
+	unasked := b.retries.limited[:0]
 	for _, p := range b.retries.limited {
 		if b.full() || b.allowance(p.queuedWork()) == Spent {
 			unasked = append(unasked, p)
@@ -88,7 +98,6 @@ func (b *Block) retryLimited() (moved bool) {
 		}
 	}
 	b.retries.limited = unasked
-	return b.stats.Resumed > before
 }
 
 func (b *Block) retry(p *pair) {

@@ -87,15 +87,12 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 		}
 		return
 	}
-	r.unsealedMessages += d.messages
-	b.takeBack(r, func(o *outgoing) {
-		if o.pair.outbox.len() == 0 {
-			b.pushUnsealed(o.pair)
-		}
-		b.noteUnsealed(o)
-		o.pair.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
-	})
+	ownBytes, drains := d.size, r.drainsOutboxes()
+	b.takeBack(r, b.putInOutbox)
 	maxMessages, maxBytes := b.intakeOf(r, left)
+	if b.settings.mended() {
+		maxBytes = min(maxBytes, ownBytes+b.outboxes.part())
+	}
 	for d.messages < maxMessages && d.size < maxBytes {
 		p := b.nextUnsealed(r, d.load)
 		if p == nil {
@@ -106,16 +103,34 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 			r.dirty = true
 			continue
 		}
-		stored := codec.NewReader(b.pop(&p.outbox))
-		o := outgoing{pair: p, callBytes: stored.Uint(), message: route.ReadMessage(&stored)}
-		mustDecode("outbox", stored.Done())
+		o := decodeOutgoing(b.pop(&p.outbox))
+		o.pair, r.unsealedMessages = p, r.unsealedMessages-1
 		if p.outbox.len() > 0 {
 			b.pushUnsealed(p)
 		}
 		b.noteSealed(&o)
 		b.emit(&o)
+		b.sealCancelOf(&o)
 	}
-	r.unsealedMessages -= d.messages
+	if drains {
+		b.outboxes.spend(d.size - min(d.size, ownBytes))
+	}
+}
+
+func (b *Block) putInOutbox(o *outgoing) {
+	p := o.pair
+	if o.message.Kind == route.Cancel && b.settings.mended() {
+		if p = b.outboxOfCancel(p, o.message.Index); p == nil {
+			return
+		}
+		b.touch(p)
+	}
+	if p.outbox.len() == 0 {
+		b.pushUnsealed(p)
+	}
+	b.noteUnsealed(o)
+	p.outbox.push(o.message.AppendTo(codec.AppendUints(make([]byte, 0, o.size()), o.callBytes)))
+	p.routes.unsealedMessages++
 }
 
 // segmentRecord is what is kept of a segment, beside its body, until it is acked.

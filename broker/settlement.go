@@ -227,10 +227,7 @@ func (v *View) Unacked(peer string, pairs []route.Pair) iter.Seq[route.Message] 
 		for _, name := range append(slices.Clip(pairs), route.Pair{}) {
 			p := v.pair(r, false, name)
 			for position := p.outbox.head; position < p.outbox.tail; position++ {
-				stored := codec.NewReader(v.reader.Get(v.keys.numbered(tagOutbox, p.id, position)))
-				stored.Uint() // the size of the call that it answers
-				message := route.ReadMessage(&stored)
-				if mustDecode("outbox", stored.Done()); !yield(message) {
+				if !yield(decodeOutgoing(v.reader.Get(v.keys.numbered(tagOutbox, p.id, position))).message) {
 					return
 				}
 			}

@@ -102,11 +102,15 @@ func (b *Block) appointmentsClaim() uint64 {
 }
 
 // keepAppointments has the services take turns. One that has had a turn goes behind those that have not.
-func (b *Block) keepAppointments() {
+func (b *Block) keepAppointments(ofLimited bool) {
 	all, mostBytes := b.schedule(), b.produced+b.env.Bytes/appointmentParts
 	for b.appointmentTurns > 0 && !b.full() && b.produced <= mostBytes {
 		at := slices.IndexFunc(all.calendars, func(c *calendar) bool {
-			return b.isDue(c) && b.allowance(Work{Service: c.service}) != Spent
+			if !b.isDue(c) {
+				return false
+			}
+			allowance := b.allowance(Work{Service: c.service})
+			return allowance == Unlimited || allowance == Limited && ofLimited
 		})
 		if at < 0 {
 			return

@@ -142,9 +142,13 @@ func (b *Block) addToWaitlist(s *send) {
 
 // placeWaitlisted gives them the room that receipts have freed, before any handler can take it.
 func (b *Block) placeWaitlisted() {
+	lists := b.drainOf(slices.Values(b.agenda.sealing), (*peerRoutes).hasWaitlist)
 	for _, r := range b.agenda.sealing {
 		w := &r.waitlist
 		maxTurns, maxBytes := b.intakeOf(r, b.env.Interval)
+		if b.settings.mended() {
+			maxBytes = min(maxBytes, lists.part())
+		}
 		var refused uint64
 		for ; refused < w.pairs.len() && w.tried < maxTurns && w.placedBytes < maxBytes; w.tried++ {
 			p := b.pairByID(b.pop(&w.pairs))

@@ -64,7 +64,7 @@ func (b *Block) Work(steps, bytes int) {
 	b.placeWaitlisted()
 	whole, before := b.env, b.stats.Steps
 	b.env.Steps, b.env.Bytes = min(whole.Steps, before+steps-b.worked), min(whole.Bytes, bytes)
-	b.keepAppointments()
+	b.keepAppointments(b.appointmentsLead())
 	b.workReady(whole.turnBytes())
 	b.holdStuck()
 	b.env, b.worked = whole, b.worked+b.stats.Steps-before

@@ -24,4 +24,11 @@ var faults = map[string]story{
 	"large legs that wait": {largeLegsThatWait, func(t *registry.Terms) {
 		t.PairBytes, t.RouteBytes = 1<<20, 4<<20
 	}},
+
+	"timers beside calls":               {play: timersBesideCalls},
+	"cancels behind a backlog":          {play: cancelsBehindABacklog},
+	"small operations make large calls": {play: smallOperationsMakeLargeCalls},
+	"refusals of large legs":            {play: refusalsOfLargeLegs},
+	"outboxes of a hub":                 {backlogsOfAHub, func(t *registry.Terms) { t.IntakeMessages = 1 }},
+	"waitlists of a hub":                {backlogsOfAHub, func(t *registry.Terms) { t.PairCalls = 1 }},
 }
