@@ -38,6 +38,8 @@ type Env struct {
 	Clock time.Time
 	// Interval is the usual time between blocks, which turns rates into amounts.
 	Interval time.Duration
+	// Finality is how long a block waits before apps and workers are shown it.
+	Finality time.Duration
 	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
 	// itself bounds the bytes of its transactions.
 	Steps, Bytes int
@@ -153,6 +155,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptVersions()
 	block.adoptPace()
 	block.readClock()
+	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
 	block.agenda = block.readAgenda()
@@ -313,6 +316,7 @@ func (b *Block) End() Output {
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}
+	b.saveStallClock()
 	out.Due = b.agenda.due()
 	if out.Due {
 		b.set(agendaKey, b.agenda.append(b.value[:0]))

@@ -19,6 +19,14 @@ const (
 	longestDelay = 5 * time.Second
 )
 
+// countedMs is how much of the time between two blocks counts.
+func countedMs(elapsedMs int64, interval time.Duration) int64 {
+	if elapsedMs > (interval + longestDelay).Milliseconds() {
+		return interval.Milliseconds()
+	}
+	return elapsedMs
+}
+
 // lastClockMs is the clock of the last block, if that block's time was ahead of it.
 func (s *state) lastClockMs() (clockMs int64, ahead bool) {
 	stored := s.reader.Get(clockKey)
@@ -34,10 +42,7 @@ func (s *state) lastClockMs() (clockMs int64, ahead bool) {
 // BlockTime is the Env.Time of the next block, given its Clock and Interval and the least time that it may have.
 func (v *View) BlockTime(leastMs int64, clock time.Time, interval time.Duration) time.Time {
 	if lastMs, ahead := v.lastClockMs(); ahead {
-		elapsedMs := max(0, clock.UnixMilli()-lastMs)
-		if elapsedMs > (interval + longestDelay).Milliseconds() {
-			elapsedMs = interval.Milliseconds()
-		}
+		elapsedMs := countedMs(max(0, clock.UnixMilli()-lastMs), interval)
 		leastMs += elapsedMs - elapsedMs/slowingParts
 	}
 	return time.UnixMilli(max(leastMs, clock.UnixMilli()))

@@ -90,9 +90,9 @@ func (p *pair) awaitsAck() bool {
 func (b *Block) waited(p *pair) time.Duration {
 	switch p.hold {
 	case ferryv1.Hold_HOLD_NOT_READY:
-		return time.Duration(b.nowMs-p.heldSinceMs) * time.Millisecond
+		return time.Duration(b.stall().nowMs-p.heldSinceMs) * time.Millisecond
 	case ferryv1.Hold_HOLD_WORKER:
-		return time.Duration(b.nowMs-b.awaitedSinceMs(p)) * time.Millisecond
+		return time.Duration(b.stall().nowMs-b.awaitedSinceMs(p)) * time.Millisecond
 	default:
 		return 0
 	}

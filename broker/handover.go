@@ -9,7 +9,7 @@ import (
 // that long (W6). A gateway says which calls are in hand, and the ledger keeps the time, so a call that crashes its
 // worker ends as surely as one that hangs. See journal/paced-workers.md.
 
-// handOver notes that the pair's calls up to an index have been in a worker's hands since a time.
+// handOver notes that the pair's calls up to an index have been in a worker's hands since a time of the stall clock.
 func (b *Block) handOver(p *pair, index uint64, sinceMs int64) {
 	if index <= max(p.handed, p.done) || index > p.received {
 		return
@@ -28,12 +28,16 @@ func (b *Block) awaitedSinceMs(p *pair) int64 {
 	if p.handedOver() {
 		return max(p.heldSinceMs, p.handedMs)
 	}
-	return max(p.heldSinceMs, b.worker(p.name.To).attendedMs)
+	sinceMs := max(p.heldSinceMs, b.worker(p.name.To).attendedMs)
+	if b.settings.mended() {
+		sinceMs += b.env.Finality.Milliseconds() // No worker is offered a call before that.
+	}
+	return sinceMs
 }
 
 func (b *Block) attend(w *workerRecord) {
-	if w.attendedMs != b.nowMs {
-		w.attendedMs = b.nowMs
+	if nowMs := b.stall().nowMs; w.attendedMs != nowMs {
+		w.attendedMs = nowMs
 		b.saveWorker(w)
 	}
 }
@@ -41,7 +45,8 @@ func (b *Block) attend(w *workerRecord) {
 // takeSign goes by the shift's name, so that a sign counts though its pair has just begun a new round.
 func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	holds := w.holder(p).Name() == txn.NameOf(op.Round)
-	if holds {
+	// A standby may bid only on the pair that a lone holder's sign names, so one with no call would shut it out.
+	if holds && (p.done < p.received || len(w.Crew) > 0 || !b.settings.mended()) {
 		b.showSign(p, op.Round)
 	}
 	if op.Accept && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {

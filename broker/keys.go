@@ -73,6 +73,7 @@ var (
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
 	clockKey        = []byte("C")
+	stallKey        = []byte("2")
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")
 	ownKeyKey       = []byte("E")

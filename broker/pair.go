@@ -30,7 +30,7 @@ type pair struct {
 	// remarks counts the pair's remark records, so that most calls need not look for one.
 	remarks     uint64
 	hold        ferryv1.Hold
-	heldSinceMs int64
+	heldSinceMs int64 // by the stall clock
 	holdDetail  string
 	outbox      queue
 	// number names a source's pair in the records of keys. Its calls up to lastPlain were saved before it had one.
@@ -253,7 +253,7 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 		b.agenda.held++
 	}
 	if p.hold != hold {
-		p.heldSinceMs = b.nowMs
+		p.heldSinceMs = b.stall().nowMs
 	}
 	p.hold, p.holdDetail = hold, detail
 	b.touch(p)

@@ -198,7 +198,7 @@ func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.Cal
 // lateStatus is that of a twin's pair, with the twin's hold.
 func (v *View) lateStatus(twin *pair) *ferryv1.PairStatus {
 	status, head := v.pairStatus(twin.early), v.inbox(twin, twin.done+1)
-	status.Hold, status.HeldSinceUnixMs, status.HoldDetail = twin.hold, twin.heldSinceMs, twin.holdDetail
+	status.Hold, status.HeldSinceUnixMs, status.HoldDetail = twin.hold, v.heldSinceUnixMs(twin), twin.holdDetail
 	status.HeldIndex = indexIn(&head)
 	return status
 }

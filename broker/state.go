@@ -19,6 +19,7 @@ type state struct {
 	id         []byte
 	remembered memory
 	scheduled  schedule
+	stalls     *stallClock
 }
 
 func (b *Broker) newState(reader kv.Reader, decoded *cache) state {

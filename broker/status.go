@@ -153,7 +153,7 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	}
 	status := &ferryv1.PairStatus{
 		Pair: v.pairName(p), Source: p.source, Outbound: p.outbound, Rollback: p.rollback, Received: p.received,
-		Unsealed: p.outbox.len() + p.waitlisted(), Hold: p.hold, HeldSinceUnixMs: p.heldSinceMs,
+		Unsealed: p.outbox.len() + p.waitlisted(), Hold: p.hold, HeldSinceUnixMs: v.heldSinceUnixMs(p),
 		HoldDetail: p.holdDetail, Round: p.round,
 	}
 	terms := &p.routes.peer.Send

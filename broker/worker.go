@@ -94,7 +94,7 @@ func (b *Block) takeBallot(w *workerRecord, p *pair, op *txn.Op) (result event.R
 	for _, cast := range op.Votes {
 		if result = b.vote(w, p, op.Round, cast); result.Code == event.Done && cast.Answer != txn.Passes {
 			b.attend(w)
-			b.handOver(p, cast.Index, b.nowMs)
+			b.handOver(p, cast.Index, b.stall().nowMs)
 		}
 	}
 	return result

@@ -31,4 +31,9 @@ var faults = map[string]story{
 	"refusals of large legs":            {play: refusalsOfLargeLegs},
 	"outboxes of a hub":                 {backlogsOfAHub, func(t *registry.Terms) { t.IntakeMessages = 1 }},
 	"waitlists of a hub":                {backlogsOfAHub, func(t *registry.Terms) { t.PairCalls = 1 }},
+
+	"outages":                    {play: outages},
+	"hand-over across an outage": {play: handOverAcrossAnOutage},
+	"slow finality":              {play: slowFinality},
+	"sign for a decided call":    {play: signForADecidedCall},
 }

@@ -1,0 +1,64 @@
+package broker
+
+import (
+	"time"
+
+	"tidewater.example/ferry/internal/wire/codec"
+)
+
+// Stall limits go by a clock that counts only time in which the ledger could have taken a vote or run a handler. So an
+// outage of the ledger changes no verdict, unless a deadline passes (R5, W6). See journal/stall-clock.md.
+
+// stallClock is stored while any inbox has a message. Without one nothing waits, and it is block time again.
+type stallClock struct {
+	// lostMs is how far nowMs is behind block time, and resumedMs what it read after the last outage.
+	nowMs, lostMs, resumedMs int64
+}
+
+// stall returns the clock as the last block left it, until a block has advanced it. It is zero if none is stored.
+func (s *state) stall() *stallClock {
+	if s.stalls != nil {
+		return s.stalls
+	}
+	if s.stalls = new(stallClock); s.settings.mended() {
+		r := codec.NewReader(s.reader.Get(stallKey))
+		*s.stalls = stallClock{r.Int(), r.Int(), r.Int()}
+	}
+	return s.stalls
+}
+
+func (b *Block) advanceStallClock() {
+	c := b.stall()
+	if c.nowMs == 0 {
+		c.nowMs = b.nowMs
+		return
+	}
+	elapsedMs := b.nowMs - c.lostMs - c.nowMs
+	counted := countedMs(elapsedMs, b.env.Interval)
+	if c.nowMs += counted; counted < elapsedMs {
+		c.lostMs, c.resumedMs = b.nowMs-c.nowMs, c.nowMs
+	}
+}
+
+func (b *Block) saveStallClock() {
+	switch c := b.stall(); {
+	case !b.settings.mended():
+	case b.agenda.backlog > 0:
+		b.set(stallKey, codec.AppendUints(b.value[:0], uint64(c.nowMs), uint64(c.lostMs), uint64(c.resumedMs)))
+	case b.store.Get(stallKey) != nil:
+		b.store.Delete(stallKey)
+	}
+}
+
+// agoMs is what the clock read so long ago by a gateway's, or after the last outage if that is later.
+func (c *stallClock) agoMs(span time.Duration) int64 {
+	return max(c.nowMs-span.Milliseconds(), c.resumedMs)
+}
+
+// heldSinceUnixMs moves a hold's start on by the outages since, so that its age is the one that the limit goes by.
+func (s *state) heldSinceUnixMs(p *pair) int64 {
+	if !p.held() {
+		return 0
+	}
+	return p.heldSinceMs + s.stall().lostMs
+}
