@@ -136,16 +136,25 @@ func (b *Block) meetDeadline(id route.Hash) {
 	}
 }
 
+// isTooLateFor reports whether a deal's deadline has passed, though its appointment may have yet to be kept.
+func (b *Block) isTooLateFor(m *route.Manifest) bool {
+	return b.settings.mended() && b.clockMs > m.DeadlineMs
+}
+
 // takePrepared counts a leg's vote, and has them all commit once it is the last (D3).
 func (b *Block) takePrepared(r *peerRoutes, id route.Hash) {
 	d := b.deal(id)
 	if d == nil || d.committing || d.ended || d.Find(r.peer.Name) < 0 {
 		return
 	}
+	if b.isTooLateFor(&d.Manifest) {
+		b.endDeal(d, contract.Expired, nil)
+		return
+	}
 	d.Prepared.Add(d.Find(r.peer.Name))
 	if d.committing = d.Prepared == d.All(); d.committing {
 		for _, leg := range d.Legs {
-			b.say(leg.To.Ledger, &route.DealWord{Stance: route.SaysCommit, ID: id})
+			b.say(leg.To.Ledger, &d.Manifest, &route.DealWord{Stance: route.SaysCommit, ID: id})
 		}
 	}
 	b.setDeal(d)
@@ -225,11 +234,11 @@ func (b *Block) endDeal(d *deal, reason contract.Reason, result []byte) {
 }
 
 // dropDeal follows the outcome, which has settled the first leg.
-func (b *Block) dropDeal(d *deal, placed bool) {
+func (b *Block) dropDeal(d *deal, first *pendingCall) {
 	for i := 1; i < len(d.Legs); i++ {
 		p := b.legPair(d, i)
-		b.dropPending(p, d.Legs[i].Index)
-		b.closeLong(p, placed)
+		b.dropPending(p, d.Legs[i].Index, first.reason)
+		b.closeLong(p, first.call.placed)
 	}
 	b.store.Delete(b.keys.plain(tagDeal, d.id[:]))
 }

@@ -63,8 +63,8 @@ func (f *fixture) dealer() contract.Contract {
 
 func appOf(ledger string) contract.Address { return contract.Address{Ledger: ledger, Service: "app"} }
 
-// strangers have exchanged nothing. The last of them starts under the given rules.
-func strangers(t *testing.T, terms registry.Terms, legs int, lastRules uint32) *dealing {
+// strangers have exchanged nothing. The last of them start under the given rules.
+func strangers(t *testing.T, terms registry.Terms, legs int, lastRules ...uint32) *dealing {
 	f := &dealing{fixture: &fixture{T: t}}
 	vetting := contract.Contract{Send: func(contract.Context, contract.Call) error { return nil }}
 	var specs []brokertest.Spec
@@ -73,15 +73,17 @@ func strangers(t *testing.T, terms registry.Terms, legs int, lastRules uint32) *
 			Name: string(name), Services: map[string]contract.Contract{"app": f.dealer(), "vetting": vetting},
 		})
 	}
-	specs[legs].Rules = lastRules
+	for i, rules := range lastRules {
+		specs[len(specs)-len(lastRules)+i].Rules = rules
+	}
 	f.all = brokertest.New(t, terms, specs...)
 	f.source, f.legs = f.all[0], f.all[1:]
 	return f
 }
 
 // newDealing has had every ledger greet every other.
-func newDealing(t *testing.T, terms registry.Terms, legs int) *dealing {
-	f := strangers(t, terms, legs, 0)
+func newDealing(t *testing.T, terms registry.Terms, legs int, lastRules ...uint32) *dealing {
+	f := strangers(t, terms, legs, lastRules...)
 	for _, l := range f.all {
 		for _, peer := range f.without(l) {
 			l.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "hello", Peer: appOf(peer.Name), Long: true})
@@ -192,7 +194,7 @@ func TestD1ADealIsSavedWholeOrNotAtAll(t *testing.T) {
 	f.rounds(3, f.all...)
 	f.wait(20 * time.Second)
 	refusal := f.source.Do(f.deal("x", "x", "x"))[0]
-	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, refusal.Detail[:1]}, []any{event.Unsupported, false, "c"})
+	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, refusal.Detail[:1]}, []any{event.Unsupported, true, "c"})
 
 	vetted, toItself := f.deal("x", "x"), f.deal("x", "x")
 	vetted.Service = "vetting"
@@ -408,7 +410,8 @@ func TestD6ALegThatOutlastsTheOutcomeStillCountsAgainstRetiring(t *testing.T) {
 func TestD2WordsThatAreNotAckedAreBounded(t *testing.T) {
 	terms := brokertest.Terms()
 	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = 1024, 2048, 4096
-	f := newDealing(t, terms, 2)
+	// A source under later rules would stop making deals whose legs do not end.
+	f := newDealing(t, terms, 2, registry.MendedRules-1, broker.NewestRules, broker.NewestRules)
 	a, b := f.legs[0], f.legs[1]
 	for range 150 {
 		f.source.Do(f.deal("x", "x"))

@@ -197,6 +197,7 @@ func (b *Block) endDeferred(e *ending) {
 	b.dropAppointment(p, &d)
 	b.store.Delete(b.keys.numbered(tagDeferred, p.id, e.index))
 	b.strike(p.name.To, d.number)
+	b.countLateRollback(p, e.index, e.reason)
 	b.noteForWorker(p)
 	b.editLongTally(p.routes.id, func(t *longTally) {
 		if t.deferred--; d.overdue {
@@ -241,7 +242,7 @@ func (b *Block) takeCompletion(e *ending, queued bool) {
 func (b *Block) mayEnd(e *ending) (refusal event.Result) {
 	r, l := e.pair.routes, b.legAt(e.pair, e.index)
 	switch _, found := b.deferred(e.pair, e.index); {
-	case !found || l != nil && (l.stage != deferring || !l.open()):
+	case !found || l != nil && (l.stage != deferring || !l.open() || b.isTooLateFor(&l.Manifest)):
 		return refuse(event.TooLate, "call %d is not pending", e.index)
 	case uint64(len(e.result)) > r.peer.Send.PayloadBytes:
 		return refuse(event.TooLarge, "the result is %d bytes, and %s takes %d at most", len(e.result), r.peer.Name,

@@ -34,6 +34,9 @@ type intake struct {
 	queues     statedQueues
 	// room is what the segment in hand offers.
 	room uint64
+	// rotation is that of the segment in hand, and rotationBytes the size of all so far.
+	rotation      *route.TrustRoot
+	rotationBytes uint64
 }
 
 // arrival is a message of one of the block's deliveries.
@@ -101,6 +104,7 @@ func (b *Block) deliver(tx *txn.Tx) error {
 			return ErrPardoned // the relay hears this, so it must not say what the contradiction is (R18)
 		}
 		b.freeze(r, tx.Raw, err)
+		b.noteLead(r, checked.AttestedMs)
 		b.freezes = append(b.freezes,
 			route.Freeze{Peer: r.peer.Name, Seal: sha256.Sum256(delivery.Proof.Statement), Taken: receiver.Cursor})
 		return nil
@@ -141,9 +145,14 @@ func (b *Block) vet(r *peerRoutes, ack route.Cursor, bodies [][]byte) error {
 	}
 	for i, body := range bodies {
 		b.hearGreeting(body)
+		b.intake.rotation = nil
 		if err := b.vetSegment(r, route.Unsalted(body)); err != nil {
 			return fmt.Errorf("segment %d: %w", r.cursor.Segment+uint64(i)+1, err)
 		}
+	}
+	// Only a rotation that ends the delivery can be followed, and a root's keys are slow to check.
+	if last := b.intake.rotation; last != nil {
+		return b.broker.config.Verifier.CheckRoot(*last)
 	}
 	return nil
 }
@@ -233,7 +242,11 @@ func (b *Block) vetRotation(r *peerRoutes, encoded []byte, last bool) error {
 	if root.Kind != r.peer.Root.Kind {
 		return errors.New("a rotation changes the kind of trust root")
 	}
-	return b.broker.config.Verifier.CheckRoot(root)
+	if !b.settings.mended() {
+		return b.broker.config.Verifier.CheckRoot(root)
+	}
+	b.intake.rotation, b.intake.rotationBytes = &root, b.intake.rotationBytes+uint64(len(encoded))
+	return nil
 }
 
 func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {

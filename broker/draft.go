@@ -48,6 +48,8 @@ type draft struct {
 type openSegment struct {
 	body     []byte
 	receipts []pairRelease
+	// words has the pair in whose outbox each would wait.
+	words []*pair
 	// The tree has the messages in the first so many bytes of the body.
 	tree   merkle.Builder
 	hashed int
@@ -90,7 +92,10 @@ func (d *draft) add(o *outgoing) {
 		s.calls, s.load, d.load = s.calls+1, s.load+load, d.load+load
 	case route.Receipt:
 		s.receipts = append(s.receipts, pairRelease{o.pair, release{1, o.callBytes, uint64(len(o.message.Body))}})
-	case route.Ending, route.Word:
+	case route.Word:
+		s.words = append(s.words, o.pair)
+		fallthrough
+	case route.Ending:
 		s.endedBytes, s.ends = s.endedBytes+uint64(len(o.message.Body)), true
 	case route.Rotation:
 		s.rotation = true
@@ -129,13 +134,17 @@ func (b *Block) takeBack(r *peerRoutes, take func(*outgoing)) {
 	var o outgoing
 	for i := range segments {
 		body, receipts := codec.NewReader(segments[i].body[route.SaltMessageBytes:]), segments[i].receipts
-		for body.Len() > 0 {
+		for words := segments[i].words; body.Len() > 0; {
 			o = outgoing{message: route.ReadMessage(&body)}
 			if o.message.Kind == route.Receipt {
 				o.callBytes, receipts = receipts[0].bytes, receipts[1:]
 			}
 			mustDecode("segment", body.Err())
-			o.pair = b.pair(r, o.message.Kind == route.Call || o.message.Kind == route.Cancel, o.message.Pair)
+			if o.message.Kind == route.Word {
+				o.pair, words = words[0], words[1:]
+			} else {
+				o.pair = b.pair(r, o.message.Kind == route.Call || o.message.Kind == route.Cancel, o.message.Pair)
+			}
 			take(&o)
 		}
 	}

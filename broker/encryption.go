@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"fmt"
+
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -109,9 +111,17 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 	}
 	receiver := b.receiver(r)
 	receiver.Key, receiver.NowMs = b.peerKey(r), b.clockMs
-	key, err := receiver.CheckKey(b.broker.config.Verifier, tx.Announcement)
+	key, err := b.checkKey(receiver, tx.Announcement)
 	if err == nil {
 		b.setPeerKey(r, key)
 	}
 	return err
+}
+
+// checkKey follows no rotation to another kind of root, since validators' builds may differ in their verifiers.
+func (s *state) checkKey(receiver route.Receiver, untrusted *route.Announcement) (route.HeldKey, error) {
+	if s.settings.mended() && untrusted.Leaves(receiver.Root.Kind) {
+		return route.HeldKey{}, fmt.Errorf("%w: a rotation changes the kind of trust root", route.ErrProof)
+	}
+	return receiver.CheckKey(s.broker.config.Verifier, untrusted)
 }

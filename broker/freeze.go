@@ -62,16 +62,34 @@ func (b *Block) setPardon(r *peerRoutes, p pardon) {
 	b.set(b.keys.plain(tagPardon, r.id), codec.AppendUints(b.value[:0], uint64(p.untilMs), p.head))
 }
 
+// noteLead keeps how far a frozen peer's clock was ahead. Its admin may be unable to read this block by the thaw.
+func (b *Block) noteLead(r *peerRoutes, attestedMs int64) {
+	if b.settings.mended() {
+		b.set(b.keys.plain(tagEvidence, r.id), codec.AppendUints(b.value[:0], uint64(max(0, attestedMs-b.nowMs))))
+	}
+}
+
+func (b *Block) leadMs(r *peerRoutes) uint64 {
+	if !b.settings.mended() {
+		return 0
+	}
+	stored := codec.NewReader(b.store.Get(b.keys.plain(tagEvidence, r.id)))
+	return stored.Uint()
+}
+
 func (b *Block) grantPardon(thaw *registry.Thaw) {
 	r := b.routesWith(thaw.Peer)
 	earlier, _ := b.pardon(r)
-	untilMs := b.nowMs + int64(min(thaw.AheadMs, uint64(math.MaxInt64-b.nowMs)))
+	untilMs := b.nowMs + int64(min(max(thaw.AheadMs, b.leadMs(r)), uint64(math.MaxInt64-b.nowMs)))
 	b.setPardon(r, pardon{max(earlier.untilMs, untilMs), r.head.Segment})
 }
 
 // endPardon keeps a peer's new validators from inheriting an allowance for the clock of the old ones.
 func (b *Block) endPardon(peer string) {
 	r := b.routesWith(peer)
+	if r != nil && r.frozenFrom > 0 {
+		b.noteLead(r, 0)
+	}
 	if p, granted := b.pardon(r); granted {
 		b.setPardon(r, pardon{min(p.untilMs, b.nowMs), p.head})
 	}

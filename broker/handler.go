@@ -20,6 +20,8 @@ const (
 	MaxSends = limit.HandlerSends
 	// MaxWrittenBytes bounds its keys, values and logs together.
 	MaxWrittenBytes = limit.HandlerBytes
+	// maxOneLogBytes leaves room for the rest of a response, which gRPC bounds at 4 MiB.
+	maxOneLogBytes = MaxWrittenBytes - 1<<10
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
 	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
@@ -252,6 +254,9 @@ func (h *handlerContext) Set(key string, value []byte) {
 func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
 
 func (h *handlerContext) Log(data []byte) {
+	if len(data) > maxOneLogBytes && h.block.settings.mended() {
+		panic(codeWritesTooLarge)
+	}
 	h.charge(len(data))
 	log := event.Log{Service: h.service, Data: data}
 	h.block.events.Logs = log.AppendTo(h.block.events.Logs)
@@ -278,13 +283,13 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		}
 		op.SetLegs(request.Legs)
 	}
-	if len(op.Body) > limit.PayloadBytes {
+	b := h.block
+	if op.PayloadBytes() > limit.PayloadBytes || !b.settings.mended() && len(op.Body) > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
 	}
 	if op.Validate() != nil {
 		return contract.Call{}, errors.New(codeInvalidRequest)
 	}
-	b := h.block
 	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
 	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
 

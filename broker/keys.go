@@ -15,7 +15,7 @@ const (
 	tagBody        = 'b' // peer, segment: its messages, until acked
 	tagCall        = 'c' // pair, index: the source's records of a run of open calls
 	tagDebt        = 'd' // peer: the time that its last segments still cost at the intake rate
-	tagEvidence    = 'e' // peer, height: the delivery that froze the peer
+	tagEvidence    = 'e' // peer, height: the delivery that froze the peer; peer: its clock's lead then
 	tagPardon      = 'f' // peer: what its last thaw forgave
 	tagWaitingPair = 'g' // peer, position: a pair with waitlisted calls
 	tagHeld        = 'h' // peer, position: a pair whose head cannot move

@@ -177,15 +177,15 @@ func (b *Block) consent(l *leg) {
 	b.tryVote(l)
 }
 
-// tryVote has a willing leg vote, if it can speak to all the others.
+// tryVote has a willing leg vote, if it can speak to the source and all the others.
 func (b *Block) tryVote(l *leg) {
-	strangers := false
+	strangers := b.settings.mended() && !b.knows(b.routesWith(l.Source.Ledger), route.ReadsDeals)
 	for i, other := range l.Legs {
 		strangers = i != l.own && !b.knows(b.routesWith(other.To.Ledger), route.ReadsDeals) || strangers
 	}
 	if !strangers {
 		l.stage = prepared
-		b.say(l.Source.Ledger, &route.DealWord{Stance: route.SaysPrepared, ID: l.id})
+		b.say(l.Source.Ledger, &l.Manifest, &route.DealWord{Stance: route.SaysPrepared, ID: l.id})
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 const (
 	// One callee may have as many as the route's window has calls, and all of them so many times that.
 	routeLongWindows = 2
-	// A peer that has not named the feature is greeted at most once in askEvery. Its callers are told to try again for
-	// askPatience after that.
+	// A peer that has not named the feature is greeted at most once in askEvery. Rules 5 tell its callers to try
+	// again only for askPatience after that, though it may just be out of reach.
 	askEvery    = time.Minute
 	askPatience = 15 * time.Second
 
@@ -121,6 +121,10 @@ func (b *Block) refuseStranger(r *peerRoutes, kind string) event.Result {
 		refusal.RetryAfter = b.retryAfter()
 		return refusal
 	}
-	return refuse(event.Unsupported, "%s has not said that it takes %s: it is out of reach, or needs rules %d",
+	refusal := refuse(event.Unsupported, "%s has not said that it takes %s: it is out of reach, or needs rules %d",
 		r.peer.Name, kind, txn.LongRules)
+	if b.settings.mended() && r.told.reads == 0 {
+		refusal.RetryAfter = b.retryAfter()
+	}
+	return refusal
 }

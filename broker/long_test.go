@@ -91,8 +91,8 @@ func TestL1APeerUnderOlderRulesGetsNoLongCall(t *testing.T) {
 	f := deferring(t, brokertest.Terms(), broker.OldestRules)
 	f.advance(20 * time.Second)
 	refusal := f.a.Do(f.long(1)...)[0]
-	f.equal([]any{refusal.Code, refusal.RetryAfter, f.pair(f.a, 0).Outbound},
-		[]any{event.Unsupported, time.Duration(0), uint64(0)})
+	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, f.pair(f.a, 0).Outbound},
+		[]any{event.Unsupported, true, uint64(0)})
 	f.upgrade(f.b)
 	f.advance(time.Minute)
 	f.equal(f.a.Do(f.long(1)...)[0].RetryAfter > 0, true)

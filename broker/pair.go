@@ -231,7 +231,7 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 		p.remarks--
 	}
 	if reason != contract.Executed && reason != contract.Pending {
-		p.rollback = p.done
+		p.rollback = max(p.rollback, p.done)
 	}
 	if p.held() {
 		b.agenda.blocked -= p.received - p.done
@@ -241,6 +241,14 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 	b.agenda.backlog--
 	b.stats.Steps++
 	b.touch(p)
+}
+
+// countLateRollback follows the end of a call that was pending (R1).
+func (b *Block) countLateRollback(p *pair, index uint64, reason contract.Reason) {
+	if reason != contract.Executed && b.settings.mended() {
+		p.rollback = max(p.rollback, index)
+		b.touch(p)
+	}
 }
 
 // holdUp records why the head cannot move. The time held counts from the first hold of this kind.

@@ -133,15 +133,16 @@ func (b *Block) settleLate(twin *pair) bool {
 	if !b.apply(twin, &route.Message{Index: index, Reason: c.reason, Body: c.result}, &c.call, c.waived, heard) {
 		return false
 	}
-	if b.dropPending(p, index); d != nil {
-		b.dropDeal(d, c.call.placed)
+	if b.dropPending(p, index, c.reason); d != nil {
+		b.dropDeal(d, &c)
 	}
 	b.releaseKey(p, index, &c.call)
 	b.finish(twin, c.reason, false)
 	return true
 }
 
-func (b *Block) dropPending(p *pair, index uint64) {
+func (b *Block) dropPending(p *pair, index uint64, reason contract.Reason) {
+	b.countLateRollback(p, index, reason)
 	b.store.Delete(b.keys.numbered(tagPending, p.id, index))
 	b.logLate(p, index)
 }

@@ -17,16 +17,21 @@ const (
 	rateSlack = 5 * time.Second
 	// maxRateCredit bounds the burst.
 	maxRateCredit = time.Hour
+	// rotationCost is charged for a rotation whose keys are checked. It is many times what the largest root takes.
+	rotationCost = 500 * time.Millisecond
 )
 
 func (b *Block) overRate(r *peerRoutes) bool { return !b.rehearsal && r.paidUntilUs > b.nowMs*1000 }
 
 func (b *Block) chargeRate(r *peerRoutes, taken []arrival, attestedMs int64) {
-	var size uint64
+	size := b.intake.rotationBytes
 	for i := range taken {
 		size += uint64(len(taken[i].body))
 	}
 	costUs := intakeCost(&r.peer.Accept, uint64(len(taken)), size).Microseconds()
+	if b.intake.rotation != nil {
+		costUs += rotationCost.Microseconds()
+	}
 	sealedMs := max(min(attestedMs, b.nowMs), b.nowMs-maxRateCredit.Milliseconds())
 	r.paidUntilUs = max(0, r.paidUntilUs+costUs, sealedMs*1000-rateSlack.Microseconds())
 }

@@ -224,7 +224,7 @@ func (v *View) Unacked(peer string, pairs []route.Pair) iter.Seq[route.Message] 
 				}
 			}
 		}
-		for _, name := range append(slices.Clip(pairs), route.Pair{}) {
+		for _, name := range slices.Concat(pairs, v.wordsPairs()) {
 			p := v.pair(r, false, name)
 			for position := p.outbox.head; position < p.outbox.tail; position++ {
 				if !yield(decodeOutgoing(v.reader.Get(v.keys.numbered(tagOutbox, p.id, position))).message) {

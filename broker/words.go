@@ -9,15 +9,14 @@ import (
 // source lies, every leg is honest and will answer. If a leg lies, the source has told all the same. Whoever is alone
 // in lying can therefore split no two others (D4, D5). spec/deal.pml is the model. See journal/deals.md.
 
-// say sends a word. A route's words share the outbox of a pair with no name, which keeps them in order. Until they are
-// acked they count as results, which bounds them (R8).
-func (b *Block) say(ledger string, word *route.DealWord) {
+// say sends a word. Until it is acked it counts as a result, which bounds words (R8).
+func (b *Block) say(ledger string, about *route.Manifest, word *route.DealWord) {
 	r := b.routesWith(ledger)
 	if !r.told.reads.Has(route.ReadsDeals) {
 		return // A leg votes only once all can hear it.
 	}
-	body := word.Encode()
-	b.emit(&outgoing{pair: b.pair(r, false, route.Pair{}), message: route.Message{Kind: route.Word, Body: body}})
+	body, outbox := word.Encode(), b.outboxOfWords(r, about.Source.Ledger)
+	b.emit(&outgoing{pair: outbox, message: route.Message{Kind: route.Word, Body: body}})
 	r.inbound.resultBytes += uint64(len(body))
 }
 
@@ -43,16 +42,17 @@ func (l *leg) stance() (stance route.Stance) {
 func (b *Block) tellOthers(l *leg, stance route.Stance) {
 	for i, other := range l.Legs {
 		if i != l.own {
-			b.say(other.To.Ledger, &route.DealWord{Stance: stance, ID: l.id})
+			b.say(other.To.Ledger, &l.Manifest, &route.DealWord{Stance: stance, ID: l.id})
 		}
 	}
 }
 
 // askOthers is repeated, so a question or an answer may be left out.
 func (b *Block) askOthers(l *leg) {
+	question := &route.DealWord{Stance: l.stance() | route.Asks, Manifest: l.Manifest}
 	for i, other := range l.Legs {
-		if i != l.own && !(l.sures | l.nevers).Has(i) && !b.routesWith(other.To.Ledger).owesResults() {
-			b.say(other.To.Ledger, &route.DealWord{Stance: l.stance() | route.Asks, Manifest: l.Manifest})
+		if i != l.own && !(l.sures | l.nevers).Has(i) && b.mayAsk(b.routesWith(other.To.Ledger), question) {
+			b.say(other.To.Ledger, &l.Manifest, question)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (b *Block) takeWord(r *peerRoutes, body []byte) {
 	case l.Find(r.peer.Name) >= 0:
 		b.hearLeg(l, l.Find(r.peer.Name), word.Stance)
 		if answers && l.stance() != 0 {
-			b.say(r.peer.Name, &route.DealWord{Stance: l.stance(), ID: l.id})
+			b.say(r.peer.Name, &l.Manifest, &route.DealWord{Stance: l.stance(), ID: l.id})
 		}
 	}
 }
@@ -148,5 +148,5 @@ func (b *Block) disown(asker *peerRoutes, word *route.DealWord) {
 		// The leg may yet come, and the clock may have fallen by then (R24).
 		b.editLongTally(asker.id, func(t *longTally) { t.disownedMs = max(t.disownedMs, m.DeadlineMs) })
 	}
-	b.say(asker.peer.Name, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
+	b.say(asker.peer.Name, m, &route.DealWord{Stance: route.SaysNever, ID: word.ID})
 }

@@ -28,6 +28,7 @@ var faults = map[string]story{
 	"timers beside calls":               {play: timersBesideCalls},
 	"cancels behind a backlog":          {play: cancelsBehindABacklog},
 	"small operations make large calls": {play: smallOperationsMakeLargeCalls},
+	"largest logs":                      {play: largestLogs},
 	"refusals of large legs":            {play: refusalsOfLargeLegs},
 	"outboxes of a hub":                 {backlogsOfAHub, func(t *registry.Terms) { t.IntakeMessages = 1 }},
 	"waitlists of a hub":                {backlogsOfAHub, func(t *registry.Terms) { t.PairCalls = 1 }},
@@ -36,4 +37,16 @@ var faults = map[string]story{
 	"hand-over across an outage": {play: handOverAcrossAnOutage},
 	"slow finality":              {play: slowFinality},
 	"sign for a decided call":    {play: signForADecidedCall},
+
+	"first deal":                 {play: firstDeal},
+	"prepared too late":          {play: preparedTooLate},
+	"largest deals":              {play: largestDeals},
+	"counters of pending calls":  {play: countersOfPendingCalls},
+	"silent stranger":            {play: silentStranger},
+	"flood of rotations":         {play: floodOfRotations},
+	"room on a low disk":         {play: roomOnALowDisk},
+	"stray legs on a slow route": {questionsBeforeAVote, func(t *registry.Terms) { t.IntakeMessages = 10 }},
+	"stray legs in a small window": {questionsBeforeAReceipt, func(t *registry.Terms) {
+		t.PayloadBytes, t.PairBytes, t.RouteBytes = 1<<10, 8<<10, 16<<10
+	}},
 }

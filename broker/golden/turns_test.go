@@ -119,3 +119,11 @@ func backlogsOfAHub(w *world) {
 		s.is(r.Unsealed, 0)
 	}
 }
+
+func largestLogs(w *world) {
+	s := w.stage("ab", contract.Contract{Invoke: func(ctx contract.Context, in contract.Invocation) error {
+		ctx.Log(make([]byte, 4<<20-1<<10+len(in.Payload)))
+		return nil
+	}})
+	s.mends(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 2, 1)
+}

@@ -78,7 +78,10 @@ var mutants = []mutant{
 		"window.calls, window.bytes = window.calls-1, window.bytes-uint64(len(s.message.Body))", "_ = window", "",
 	},
 	{"pending call is abandoned early", "broker/deferred.go", "b.clockMs+longestDelayMs", "b.clockMs+500", "deadline"},
-	{"cancel of a pending call executes it", "broker/deferred.go", "= contract.Cancelled", "= contract.Executed", ""},
+	{
+		"cancel of a pending call executes it", "broker/deferred.go", "return contract.Cancelled",
+		"return contract.Executed", "",
+	},
 	{"ending is applied as executed", "broker/pending.go", "= message.reason, message.body", "= 0, message.body", ""},
 	{"timer fires early", "broker/schedule.go", "max(dueMs, 1)+999", "max(dueMs, 1)", "its timer"},
 	{"withdrawal bars nothing", "broker/send.go", "b.store.Set(b.keys.whole(id.bytes[:]), barredKey)", "_ = b", ""},

@@ -4,3 +4,5 @@ An independent tester, a model, found it with an outage and with a lost object. 
 
 It now reads just that block's time. If the archive cannot give it, the allowance is the least that pardons the evidence. That may let another old seal freeze the peer once more, and that freeze is recent enough to read.
 See `TestAThawDoesNotNeedTheArchive`.
+
+Rules 6 end that second freeze. The block that freezes a peer stores its clock's lead, in a few bytes, and a thaw allows for at least that. See `TestR15AThawAllowsForTheEvidencesClockThoughItsAdminCouldNot`.

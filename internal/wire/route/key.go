@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -104,13 +105,27 @@ func DecodeAnnouncement(encoded []byte) (*Announcement, error) {
 // Since encodes the announcement without the rotations that led to a root, which its holder has no use for.
 func (a *Announcement) Since(root TrustRoot) []byte {
 	first := 0
-	for i, encoded := range a.rotations {
-		r := codec.NewReader(encoded)
-		if claim, _ := DecodeClaim(RotationTopic, ReadProof(&r).Statement); bytes.Equal(claim.Value, root.Encode()) {
+	for i, rotation := range a.rotations {
+		if bytes.Equal(rootIn(rotation), root.Encode()) {
 			first = i + 1
 		}
 	}
 	return EncodeAnnouncement(a.rotations[first:], a.proof)
+}
+
+// rootIn returns the encoded root that a rotation's proof claims.
+func rootIn(rotation []byte) []byte {
+	r := codec.NewReader(rotation)
+	claim, _ := DecodeClaim(RotationTopic, ReadProof(&r).Statement)
+	return claim.Value
+}
+
+// Leaves reports whether any of its rotations is to another kind of root, as no ledger's is (R14).
+func (a *Announcement) Leaves(kind string) bool {
+	return slices.ContainsFunc(a.rotations, func(rotation []byte) bool {
+		root, err := DecodeTrustRoot(rootIn(rotation))
+		return err == nil && root.Kind != kind
+	})
 }
 
 // Place returns ErrReplay unless the announced key is later than the one that is held.

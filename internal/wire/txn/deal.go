@@ -46,6 +46,21 @@ func DecodeLegs(body []byte) (legs []contract.Leg, err error) {
 	return legs, r.Err()
 }
 
+// PayloadBytes is the size of the Body, without what a deal adds to its legs' payloads.
+func (op *Op) PayloadBytes() (size int) {
+	if !op.Deal || op.Kind != Send {
+		return len(op.Body)
+	}
+	legs, err := DecodeLegs(op.Body)
+	if err != nil {
+		return len(op.Body)
+	}
+	for _, leg := range legs {
+		size += len(leg.Payload)
+	}
+	return size
+}
+
 func (op *Op) checkLegs() error {
 	legs, err := DecodeLegs(op.Body)
 	if err == nil && (legs[0].To != op.Peer || legs[0].Lane != op.Lane) {

@@ -90,8 +90,8 @@ type Op struct {
 
 // Validate makes every check that needs no state. One invalid operation spoils its whole batch.
 func (op *Op) Validate() error {
-	if len(op.Body) > limit.PayloadBytes {
-		return fmt.Errorf("%d bytes is over the limit of %d for a payload or result", len(op.Body), limit.PayloadBytes)
+	if size := op.PayloadBytes(); size > limit.PayloadBytes {
+		return fmt.Errorf("%d bytes is over the limit of %d for a payload or result", size, limit.PayloadBytes)
 	}
 	switch op.Kind {
 	case Admin:

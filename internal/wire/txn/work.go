@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -26,6 +27,9 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
+	if op.Deal && len(op.Body) > limit.PayloadBytes {
+		return registry.MendedRules
+	}
 	if op.Long || op.Kind >= Complete {
 		return LongRules
 	}
