@@ -36,9 +36,9 @@ func (j *pairJudge) judgeSource(end *record.End, outcomes []uint32) {
 		executed := s.outcome.Reason == contract.Executed
 		if s.outcome.Height <= end.CountersHeight && s.deferral == nil {
 			want.Callback = max(want.Callback, index)
-			if !executed {
-				want.Rollback = index
-			}
+		}
+		if s.countsAsRollback(s.outcome, end, j.source) {
+			want.Rollback = max(want.Rollback, index)
 		}
 		// A waived handler never runs, so its call's escrow stays locked.
 		if s.outcome.Height <= end.AccountHeight && !s.outcome.Waived {
@@ -71,9 +71,9 @@ func (j *pairJudge) judgeDestination(end *record.End, verdicts []uint32) {
 		s, index := &j.slots[i], uint64(i+1)
 		if turn := s.turn(); turn != nil && turn.Height <= end.CountersHeight {
 			want.Inbound = index
-			if turn.Reason != contract.Executed && s.deferral == nil {
-				want.Rollback = index
-			}
+		}
+		if s.countsAsRollback(s.verdict, end, j.destination) {
+			want.Rollback = index
 		}
 	}
 	last := func(s *slot) *record.Verdict { return s.verdict }
@@ -90,6 +90,12 @@ func (j *pairJudge) judgeDestination(end *record.End, verdicts []uint32) {
 	if end.Account != want.Account {
 		j.violate(WrongAccount, 0, "the destination has %+v; its verdicts give %+v", end.Account, want.Account)
 	}
+}
+
+// countsAsRollback takes the call's last verdict or its outcome, whichever the end has.
+func (s *slot) countsAsRollback(last *record.Verdict, end *record.End, ledger *record.Ledger) bool {
+	return last != nil && last.Reason != contract.Executed && last.Height <= end.CountersHeight &&
+		(s.deferral == nil || last.Height > ledger.LastUnmended)
 }
 
 // inOrderOf yields the slots in the order of their verdicts or outcomes. Calls that were deferred leave index order.

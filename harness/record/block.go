@@ -3,11 +3,13 @@ package record
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // addBlock appends the ledger's next block to its history.
@@ -35,6 +37,15 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 				Pair: pair, Index: narrow(verdict.Index), Height: height, Reason: verdict.Reason,
 				Long: verdict.WasPending,
 			})
+		}
+	}
+	for notice, err := range event.Notices(block.GetNotices()) {
+		if err != nil {
+			return fmt.Errorf("notices of block %d: %w", height, err)
+		}
+		mended := registry.Versions{Rules: registry.MendedRules}
+		if notice.Kind == event.Upgraded && strings.HasPrefix(notice.Text, mended.String()) {
+			ledger.LastUnmended = height - 1
 		}
 	}
 	for offer, err := range event.Offers(block.GetOffers()) {

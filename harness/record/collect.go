@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Source reads one ledger's finalized blocks and state, as one of its members. *ledger.Client is one.
@@ -20,6 +22,7 @@ type Source interface {
 	Pairs(context.Context, *ledgerv1.PairsRequest) (*ledgerv1.PairsResponse, error)
 	Query(context.Context, *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error)
 	Routes(context.Context, *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error)
+	Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error)
 }
 
 // pairsPerRead is within the number of items that a ledger answers in one request.
@@ -114,7 +117,23 @@ func (r *Record) readRest(ctx context.Context, ledger *Ledger, source Source) er
 			ledger.Frozen[route.GetPeer()] = route.GetFrozen()
 		}
 	}
+	if err := readRules(ctx, ledger, source); err != nil {
+		return err
+	}
 	return r.readBlocks(ctx, ledger, source)
+}
+
+// readRules comes before the last blocks are read, one of which may raise the rules.
+func readRules(ctx context.Context, ledger *Ledger, source Source) error {
+	response, err := source.Registry(ctx, &ledgerv1.RegistryRequest{OwnOnly: true})
+	if err != nil {
+		return err
+	}
+	registered, err := registry.Decode(response.GetRegistry())
+	if err == nil && registered.InForce().Rules < registry.MendedRules {
+		ledger.LastUnmended = math.MaxUint32
+	}
+	return err
 }
 
 // readBlocks extends the ledger's history to the last block that is final now.
@@ -131,7 +150,7 @@ func (r *Record) readBlocks(ctx context.Context, ledger *Ledger, source Source) 
 	}
 	request := &ledgerv1.FollowRequest{From: from, To: info.GetHeight(), Sections: []ledgerv1.Section{
 		ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS, ledgerv1.Section_SECTION_LOGS,
-		ledgerv1.Section_SECTION_OFFERS,
+		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
 	}}
 	return source.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		return r.addBlock(ledger, response.GetBlock())

@@ -17,6 +17,8 @@ type Ledger struct {
 	Deliveries          uint64 `json:"deliveries"`
 	DuplicateDeliveries uint64 `json:"duplicate_deliveries"`
 	InvalidDeliveries   uint64 `json:"invalid_deliveries"`
+	// LastUnmended is the last block under rules whose counters leave out the rollback of a pending call.
+	LastUnmended uint32 `json:"last_unmended,omitempty"`
 	// Frozen names the peers that the ledger holds frozen, each with the reason.
 	Frozen map[string]string `json:"frozen,omitempty"`
 	// Workers has the lowest Store.Due of each service that a worker serves.

@@ -14,7 +14,9 @@ import (
 )
 
 // RunDeals is Run for a world that has deals beside its calls. Package deal judges those.
-func RunDeals(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, new(deal.Judge)) }
+func RunDeals(seed uint64, trace io.Writer) (Result, error) {
+	return run(seed, trace, func(w *world) { w.dealJudge = new(deal.Judge) })
+}
 
 func (w *world) deals() bool { return w.dealJudge != nil }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ func (w *world) unfinished(absent *ledger) (left []string) {
 	counts := func(name string) bool { l := w.ledger(name); return l != absent && !w.excused(l) }
 	// A deal with a third ledger that does not count may stay open.
 	left, mayPend := w.openDeals(absent), w.deals() && w.excusedFromDeals(absent) != nil
+	if len(w.links) > 0 {
+		left = append(left, slices.Min(slices.Collect(maps.Keys(w.links)))+" has not ended")
+	}
 	for _, c := range w.traffic.calls {
 		if counts(c.source.name) && counts(c.op.Peer.Ledger) && !c.resolved() {
 			left = append(left, fmt.Sprint("call ", c, " is open"))
@@ -126,6 +130,10 @@ func (s source) Routes(context.Context, *ledgerv1.RoutesRequest) (*ledgerv1.Rout
 		return s.l.excused(s.l.ledger(status.GetPeer()))
 	})
 	return &ledgerv1.RoutesResponse{Routes: routes}, nil
+}
+
+func (s source) Registry(context.Context, *ledgerv1.RegistryRequest) (*ledgerv1.RegistryResponse, error) {
+	return &ledgerv1.RegistryResponse{Registry: s.l.finalized().Registry().Encode()}, nil
 }
 
 func parsePair(pair *ferryv1.Pair) contract.Pair {

@@ -70,7 +70,9 @@ func (l *ledger) finalized() *broker.View { return l.chain[l.final].view }
 func (l *ledger) target() txn.Target { return txn.Target{Network: networkName, Ledger: l.name} }
 
 func (l *ledger) newBroker() *broker.Broker {
-	contracts := map[string]contract.Contract{app.Name: app.Contract(), deal.Name: deal.Contract()}
+	contracts := map[string]contract.Contract{
+		app.Name: app.Contract(), deal.Name: deal.Contract(), chainService: l.chainContract(),
+	}
 	return broker.New(broker.Config{Network: networkName, Ledger: l.name, Contracts: contracts, Verifier: l.verifiers})
 }
 
@@ -176,6 +178,7 @@ func (l *ledger) cut() {
 		return mempool.Failed
 	}))
 	b.Output, b.view = draft.End(), l.broker.View(b.state)
+	l.must(draft.Audit(b.state))
 	if turnedDown || l.chance(0.05) {
 		l.replay(parent, b)
 	}

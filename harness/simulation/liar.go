@@ -45,6 +45,9 @@ func (w *world) drawLiar() {
 		ledger: oneOf(w, w.ledgers...),
 		lie:    oneOf(w, honest, honest, honest, honest, nonsense, nonsense, restored, inventive),
 	}
+	if w.chains() {
+		w.liar.lie = honest
+	}
 	tell := map[lie]func(){
 		nonsense: w.liar.talkNonsense, restored: w.liar.restore, inventive: w.liar.invent,
 	}[w.liar.lie]

@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/harness/deal"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -78,17 +79,22 @@ func (m *monitor) finalized(l *ledger, b *block) {
 		m.finalizedDeals(l, b)
 		allowed = maxLedgers // A deal takes a step for each leg.
 	}
+	if m.chains() {
+		m.noteLongWindows(b)
+		allowed = 6 + l.blockSteps // A Send handler's two deals may take the steps of the rest of its batch.
+	}
 	if b.Stats.Steps-l.blockSteps > allowed {
 		m.fail("block %d of %s takes %d steps, and holds %d", b.env.Height, l, b.Stats.Steps, l.blockSteps)
 	}
 	m.results(l, b)
+	m.excuseOutage(l, b)
 	for verdict, err := range event.Verdicts(b.Events.Verdicts) {
-		if m.must(err); verdict.Pair.To != deal.Name {
+		if m.must(err); watches(verdict.Pair.To) {
 			m.verdict(l, b, verdict)
 		}
 	}
 	for outcome, err := range event.Outcomes(b.Events.Outcomes) {
-		if m.must(err); outcome.Pair.From != deal.Name {
+		if m.must(err); watches(outcome.Pair.From) {
 			m.outcome(l, outcome)
 		}
 	}
@@ -99,9 +105,15 @@ func (m *monitor) finalized(l *ledger, b *block) {
 	m.stalls(l, b)
 }
 
+// watches is false for the services that have judges of their own.
+func watches(service string) bool { return service != deal.Name && service != chainService }
+
 func (m *monitor) logs(l *ledger, b *block) {
 	for log, err := range event.Logs(b.Events.Logs) {
-		if m.must(err); log.Service == deal.Name {
+		if m.must(err); log.Service == chainService {
+			m.chainLogged(string(log.Data))
+		}
+		if !watches(log.Service) {
 			continue
 		}
 		entry, err := app.ParseEntry(log.Data)
@@ -145,7 +157,7 @@ var codeNames = map[event.Code]string{
 
 var opNames = [...]string{
 	txn.Send: "send", txn.Withdraw: "withdraw", txn.Cancel: "cancel", txn.Vote: "vote", txn.Admin: "admin",
-	txn.Join: "join", txn.Leave: "leave",
+	txn.Join: "join", txn.Leave: "leave", txn.Invoke: "invoke",
 }
 
 func (m *monitor) result(l *ledger, op *txn.Op, result event.Result) {
@@ -188,8 +200,8 @@ func (m *monitor) saved(l *ledger, op *txn.Op, index uint64) {
 	}
 	p := m.pair(contract.Pair{From: contract.Address{Ledger: l.name, Service: op.Service}, To: op.Peer, Lane: op.Lane})
 	p.long[index] = op.Long
-	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit && !op.Deal &&
-		!m.excused(m.ledger(op.Peer.Ledger)) {
+	if limit := l.peer(op.Peer.Ledger).Send.PairCalls; index > uint64(len(p.verdicts))+limit &&
+		watches(op.Service) && !m.excused(m.ledger(op.Peer.Ledger)) {
 		m.fail("R8: %s saved index %d with %d decided and a window of %d", l, index, len(p.verdicts), limit)
 	}
 }
@@ -285,6 +297,22 @@ func (m *monitor) notice(l *ledger, b *block, notice event.Notice) {
 		m.note("thaw", l, notice.Peer)
 	case event.Rotated:
 		m.note("rotation", l, notice.Peer)
+	}
+}
+
+// excuseOutage takes all but one interval of a gap before a block off the waits of the calls that are held (R5).
+func (m *monitor) excuseOutage(l *ledger, b *block) {
+	parent := l.chain[b.env.Height-1]
+	lostMs := b.env.Time.UnixMilli() - parent.env.Time.UnixMilli() - l.interval.Milliseconds()
+	if lostMs <= 5000 || b.view.Registry().InForce().Rules < registry.MendedRules {
+		return
+	}
+	held, _ := parent.view.Held("", 1000)
+	for _, status := range held {
+		if !status.GetSource() {
+			m.seen["outage is excused"]++
+			m.pair(parsePair(status.GetPair())).stalledMs += lostMs
+		}
 	}
 }
 

@@ -47,7 +47,7 @@ func publicKey(key ed25519.PrivateKey) registry.Key { return registry.Key(key[ed
 // build draws the network. Most limits are tiny, so that a few dozen calls reach them.
 func (w *world) build() {
 	genesis := make([]registry.Genesis, oneOf(w, 2, 3, 3, 3, maxLedgers))
-	if w.deals() {
+	if w.deals() || w.chains() {
 		genesis = make([]registry.Genesis, oneOf(w, 3, maxLedgers, maxLedgers))
 	}
 	accepts := make([]registry.Terms, len(genesis))
@@ -77,6 +77,10 @@ func (w *world) build() {
 			if w.chance(0.95) {
 				genesis[i].Versions.Rules = broker.NewestRules
 			}
+		}
+		if w.chains() {
+			genesis[i].Services = append(genesis[i].Services, l.service(chainService, chainService))
+			genesis[i].Versions.Rules = broker.NewestRules
 		}
 		for _, name := range appServices {
 			genesis[i].Services = append(genesis[i].Services, l.service(name, app.Name))
@@ -112,6 +116,8 @@ func (w *world) build() {
 	w.drawLiar()
 	if w.drawTraffic(); w.deals() {
 		w.drawDeals()
+	} else if w.chains() {
+		w.drawChains()
 	}
 }
 

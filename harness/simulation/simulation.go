@@ -43,13 +43,12 @@ type Result struct {
 
 // Run plays one seed. It returns an error if a promise broke or calls did not settle. It writes what
 // happens to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, nil) }
+func Run(seed uint64, trace io.Writer) (Result, error) { return run(seed, trace, func(*world) {}) }
 
-func run(seed uint64, trace io.Writer, dealJudge *deal.Judge) (result Result, err error) {
+func run(seed uint64, trace io.Writer, choose func(*world)) (result Result, err error) {
 	w := &world{
 		Rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, seen: map[string]int{}, digest: sha256.New(),
-		dealJudge: dealJudge,
-		seed:      seed, verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
+		seed: seed, verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 	}
 	defer func() {
 		switch cause := recover().(type) {
@@ -62,10 +61,15 @@ func run(seed uint64, trace io.Writer, dealJudge *deal.Judge) (result Result, er
 		result.Seen = w.seen
 		w.digest.Sum(result.Digest[:0])
 	}()
+	choose(w)
 	w.build()
 	w.storm()
 	if absent := w.heal(); absent != nil {
-		w.settle(absent)
+		if w.chains() { // Those touch every ledger.
+			w.runUntil(w.now + stormLength)
+		} else {
+			w.settle(absent)
+		}
 		absent.start()
 	}
 	w.settle(nil)
@@ -91,6 +95,8 @@ type world struct {
 	monitor   monitor
 	// dealJudge is nil in a world that has no deals.
 	dealJudge *deal.Judge
+	// links has what the chain service has begun and not ended. It is nil in a world that has no such service.
+	links map[string]int
 
 	trace  io.Writer
 	seen   map[string]int
