@@ -6,10 +6,14 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
+	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // b has a verifier for a second kind of root, as one of its validators' builds might.
@@ -48,4 +52,18 @@ func TestR15AThawAllowsForTheEvidencesClockThoughItsAdminCouldNot(t *testing.T) 
 		_, frozen, _ := f.b.View().Receiver("a")
 		f.equal(frozen, frozenAgain)
 	}
+}
+
+func TestR17ABatchThatNeedsLaterRulesIsNeitherAdmittedNorRun(t *testing.T) {
+	f, half := newFixtureUnder(t, brokertest.Terms(), registry.MendedRules-1), make([]byte, limit.PayloadBytes/2)
+	deal := f.long(1)[0]
+	deal.SetLegs([]contract.Leg{{To: appOf("a"), Payload: half}, {To: appOf("c"), Payload: half}})
+	raw := f.b.Sign("gateway", deal)
+	f.equal(f.pool().Admit(raw).Admission, mempool.Gap)
+	tx, err := txn.Parse(txn.Target{Network: brokertest.Network, Ledger: "b"}, raw)
+	f.equal(err, nil)
+	f.equal(f.b.View().Admit(kv.Memory{}, tx, f.b.Env.Time), txn.ErrLaterRules)
+	f.unchanged(f.b, raw, txn.ErrLaterRules)
+	f.upgrade(f.b)
+	f.equal(f.pool().Admit(raw).Admission, mempool.Accepted)
 }
