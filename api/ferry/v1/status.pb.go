@@ -860,19 +860,20 @@ type PairStatus struct {
 	Source bool `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Source: the last index given.
 	Outbound uint64 `protobuf:"varint,3,opt,name=outbound,proto3" json:"outbound,omitempty"`
-	// Source: the last index whose outcome was applied.
+	// Source: the last index whose outcome was applied, or that was passed over as pending.
 	Callback uint64 `protobuf:"varint,4,opt,name=callback,proto3" json:"callback,omitempty"`
 	// Destination: the last index decided.
 	Inbound uint64 `protobuf:"varint,5,opt,name=inbound,proto3" json:"inbound,omitempty"`
-	// The last index rolled back at this end.
+	// The highest index rolled back at this end.
 	Rollback uint64 `protobuf:"varint,6,opt,name=rollback,proto3" json:"rollback,omitempty"`
 	// The last receipt (source) or call (destination) that arrived.
 	Received uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
 	// Messages that wait to be sealed.
-	Unsealed        uint64  `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
-	Window          *Window `protobuf:"bytes,9,opt,name=window,proto3" json:"window,omitempty"`
-	Hold            Hold    `protobuf:"varint,10,opt,name=hold,proto3,enum=ferry.v1.Hold" json:"hold,omitempty"`
-	HeldSinceUnixMs int64   `protobuf:"varint,11,opt,name=held_since_unix_ms,json=heldSinceUnixMs,proto3" json:"held_since_unix_ms,omitempty"`
+	Unsealed uint64  `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Window   *Window `protobuf:"bytes,9,opt,name=window,proto3" json:"window,omitempty"`
+	Hold     Hold    `protobuf:"varint,10,opt,name=hold,proto3,enum=ferry.v1.Hold" json:"hold,omitempty"`
+	// An outage of the ledger moves this on by its length.
+	HeldSinceUnixMs int64 `protobuf:"varint,11,opt,name=held_since_unix_ms,json=heldSinceUnixMs,proto3" json:"held_since_unix_ms,omitempty"`
 	// The handler's last error.
 	HoldDetail string `protobuf:"bytes,12,opt,name=hold_detail,json=holdDetail,proto3" json:"hold_detail,omitempty"`
 	// Destination: how often a worker's votes on the pair have become void.
