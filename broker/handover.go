@@ -51,7 +51,7 @@ func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	}
 	if op.Accept && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {
 		b.attend(w)
-		b.handOver(p, op.Index, max(b.nowMs-op.Timeout.Milliseconds(), 0))
+		b.handOver(p, op.Index, b.stall().agoMs(op.Timeout))
 	}
 	return event.Result{Code: event.Done}
 }

@@ -12,9 +12,9 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-func (f *fixture) upgrade(l *brokertest.Ledger) brokertest.Block {
+func (f *fixture) upgrade(l *brokertest.Ledger) {
 	f.admin(l, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}})
-	return l.Step()
+	l.Step()
 }
 
 const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals

@@ -22,9 +22,9 @@ func install(l *brokertest.Ledger, handlers contract.Contract) {
 	})
 }
 
-// waives reports whether the ledger takes the waiver.
-func (s *stage) waives(l *brokertest.Ledger, peer string, index uint64, leg bool) bool {
-	s.change(l, registry.Change{Waive: &registry.Waiver{From: "app", Peer: peer, To: "app", Index: index, Leg: leg}})
+// waives reports whether the ledger takes a waiver for a call from a, or for a timer of a.
+func (s *stage) waives(l *brokertest.Ledger, index uint64, leg bool) bool {
+	s.change(l, registry.Change{Waive: &registry.Waiver{From: "app", Peer: "a", To: "app", Index: index, Leg: leg}})
 	return last(l).Results[0].Code == event.Done
 }
 
@@ -36,9 +36,10 @@ func orderSkip(l *brokertest.Ledger, handler string) {
 	l.Env.Orders = skip.Encode(order.Sign(target, brokertest.Key("admin")))
 }
 
-func lastVerdict(l *brokertest.Ledger) (found event.Verdict) {
+func (s *stage) lastVerdict(l *brokertest.Ledger) (found event.Verdict) {
 	for _, block := range l.Blocks {
-		for verdict := range event.Verdicts(block.Events.Verdicts) {
+		for verdict, err := range event.Verdicts(block.Events.Verdicts) {
+			s.is(err, nil)
 			found = verdict
 		}
 	}
@@ -108,8 +109,8 @@ func failingTimers(w *world) {
 	s.rounds(3)
 	report := fmt.Sprint(s.a.View().Reports())
 	s.mends(strings.Contains(report, "closed; `ferry admin waive a/app a/app 3`"), false, true)
-	s.mends(s.waives(s.a, "a", 3, false), false, true)
-	s.is(s.waives(s.a, "a", 3, false), false)
+	s.mends(s.waives(s.a, 3, false), false, true)
+	s.is(s.waives(s.a, 3, false), false)
 	s.jump(time.Hour)
 	s.rounds(1)
 	s.mends(s.a.View().AlarmMs(), 0, s.a.Env.Time.Add(time.Minute).UnixMilli())
@@ -150,7 +151,7 @@ func abandonIsNotReady(w *world) {
 func cancelOfAnOverdueCall(w *world) {
 	for _, skipped := range []bool{false, true} {
 		s, cancel := abandoning(w, 2*time.Second, errors.New("shipped"))
-		s.is(s.waives(s.b, "a", 1, true), false)
+		s.is(s.waives(s.b, 1, true), false)
 		if skipped {
 			orderSkip(s.b, "Abandon")
 		}
@@ -160,10 +161,10 @@ func cancelOfAnOverdueCall(w *world) {
 		s.do(s.a, cancel)
 		s.rounds(3)
 		s.mends(s.ran(s.b, "Abandon"), 1, 0)
-		s.mends(s.waives(s.b, "a", 1, true), false, true)
+		s.mends(s.waives(s.b, 1, true), false, true)
 		s.rounds(1)
 		s.is(reasons(s.a), "[expired]")
-		s.mends(string(lastVerdict(s.b).Result), "", "waived")
+		s.mends(string(s.lastVerdict(s.b).Result), "", "waived")
 	}
 }
 
@@ -175,10 +176,10 @@ func commitsGivenUp(w *world) {
 	orderSkip(s.all[2], "Commit")
 	s.do(s.a, s.deal("", time.Minute, "b/app", "c/app", "d/app"))
 	s.rounds(4)
-	s.is(s.waives(s.b, "a", 1, true), true)
+	s.is(s.waives(s.b, 1, true), true)
 	s.rounds(2)
 	for i, mark := range []string{"waived", "waived", ""} {
-		verdict := lastVerdict(s.all[1+i])
+		verdict := s.lastVerdict(s.all[1+i])
 		s.is(verdict.Reason, contract.Executed)
 		s.mends(string(verdict.Result), "", mark)
 	}

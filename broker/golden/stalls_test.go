@@ -12,7 +12,7 @@ func (s *stage) waitsBeforeStalling() (blocks int) {
 	for before := routeOf(s.b, s.a).Decided; routeOf(s.b, s.a).Decided == before && blocks < 100; blocks++ {
 		s.step(s.b)
 	}
-	s.is(lastVerdict(s.b).Reason, contract.Stalled)
+	s.is(s.lastVerdict(s.b).Reason, contract.Stalled)
 	return blocks
 }
 
@@ -46,18 +46,20 @@ func outages(w *world) {
 	s.is(last(s.b).Written, "[]")
 }
 
-// A call has queued for a busy worker for over the stall limit, and is handed over just before an outage.
+// A call has queued for a busy worker for over the stall limit, and is handed over just before or after an outage.
 func handOverAcrossAnOutage(w *world) {
-	s := w.stage("ab", clerk())
-	s.do(s.a, s.call("b/worker", ""))
-	s.rounds(1)
-	for range 40 {
-		s.do(s.b, sign(0, 0))
-	}
-	s.jump(time.Minute)
-	s.do(s.b, sign(1, time.Minute))
-	if s.mends(routeOf(s.b, s.a).Undecided, 0, 1); s.mended() {
-		s.is(s.waitsBeforeStalling(), 30)
+	for _, inHand := range []time.Duration{time.Minute, 0} {
+		s := w.stage("ab", clerk())
+		s.do(s.a, s.call("b/worker", ""))
+		s.rounds(1)
+		for range 40 {
+			s.do(s.b, sign(0, 0))
+		}
+		s.jump(time.Minute)
+		s.do(s.b, sign(1, inHand))
+		if s.mends(routeOf(s.b, s.a).Undecided, 0, 1); s.mended() {
+			s.is(s.waitsBeforeStalling(), 30)
+		}
 	}
 }
 
