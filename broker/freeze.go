@@ -64,8 +64,8 @@ func (b *Block) setPardon(r *peerRoutes, p pardon) {
 
 // noteLead keeps how far a frozen peer's clock was ahead. Its admin may be unable to read this block by the thaw.
 func (b *Block) noteLead(r *peerRoutes, attestedMs int64) {
-	if b.settings.mended() {
-		b.set(b.keys.plain(tagEvidence, r.id), codec.AppendUints(b.value[:0], uint64(max(0, attestedMs-b.nowMs))))
+	if leadMs := uint64(max(0, attestedMs-b.nowMs)); b.settings.mended() && leadMs != b.leadMs(r) {
+		b.set(b.keys.plain(tagEvidence, r.id), codec.AppendUints(b.value[:0], leadMs))
 	}
 }
 
@@ -87,7 +87,7 @@ func (b *Block) grantPardon(thaw *registry.Thaw) {
 // endPardon keeps a peer's new validators from inheriting an allowance for the clock of the old ones.
 func (b *Block) endPardon(peer string) {
 	r := b.routesWith(peer)
-	if r != nil && r.frozenFrom > 0 {
+	if r != nil {
 		b.noteLead(r, 0)
 	}
 	if p, granted := b.pardon(r); granted {

@@ -112,6 +112,8 @@ func (b *Block) knows(r *peerRoutes, feature route.Features) bool {
 		r.told.greeted, r.told.hasNews, r.dirty = false, true, true
 		b.editLongTally(r.id, func(t *longTally) { t.askedMs = b.nowMs })
 	}
+	// A rotation or a suspension may have put the last greeting off.
+	r.dirty = r.dirty || b.settings.mended() && b.owesGreeting(r)
 	return r.told.reads.Has(feature)
 }
 

@@ -38,14 +38,15 @@ var faults = map[string]story{
 	"slow finality":              {play: slowFinality},
 	"sign for a decided call":    {play: signForADecidedCall},
 
-	"first deal":                 {play: firstDeal},
-	"prepared too late":          {play: preparedTooLate},
-	"largest deals":              {play: largestDeals},
-	"counters of pending calls":  {play: countersOfPendingCalls},
-	"silent stranger":            {play: silentStranger},
-	"flood of rotations":         {play: floodOfRotations},
-	"room on a low disk":         {play: roomOnALowDisk},
-	"stray legs on a slow route": {questionsBeforeAVote, func(t *registry.Terms) { t.IntakeMessages = 10 }},
+	"first deal":                  {play: firstDeal},
+	"prepared too late":           {play: preparedTooLate},
+	"largest deals":               {play: largestDeals},
+	"counters of pending calls":   {play: countersOfPendingCalls},
+	"silent stranger":             {play: silentStranger},
+	"stranger that was suspended": {play: strangerThatWasSuspended},
+	"flood of rotations":          {play: floodOfRotations},
+	"room on a low disk":          {play: roomOnALowDisk},
+	"stray legs on a slow route":  {questionsBeforeAVote, func(t *registry.Terms) { t.IntakeMessages = 10 }},
 	"stray legs in a small window": {questionsBeforeAReceipt, func(t *registry.Terms) {
 		t.PayloadBytes, t.PairBytes, t.RouteBytes = 1<<10, 8<<10, 16<<10
 	}},

@@ -86,6 +86,18 @@ func silentStranger(w *world) {
 	s.mends(last(s.a).Results[0].RetryAfter > 0, false, true)
 }
 
+// The first attempt comes while a leg's ledger is suspended, so that one is not greeted.
+func strangerThatWasSuspended(w *world) {
+	s := w.stage("abc", clerk())
+	peer := *s.a.View().Registry().Peer("b")
+	for _, peer.Suspended = range []bool{true, false} {
+		s.change(s.a, registry.Change{SetPeer: &peer})
+		s.is(s.try(s.a, s.deal("", time.Minute, "b/app", "c/app")), 0)
+		s.rounds(2)
+	}
+	s.mends(s.try(s.a, s.deal("", time.Minute, "b/app", "c/app")), 0, 1)
+}
+
 // strayLegs has d give b 300 legs that name c, and fall silent until b asks c about them.
 func strayLegs(w *world) (s *stage, c *brokertest.Ledger) {
 	s = w.stage("abcd", clerk()).acquainted()

@@ -87,6 +87,11 @@ func gapsInACalendar(w *world) {
 	s.jump(time.Minute)
 	s.rounds(1)
 	s.mends([]any{s.ran(s.b, "Abandon") == 3, s.b.View().AlarmMs() == 0}, "[false false]", "[true true]")
+	for key := range s.b.State {
+		if isOfCalendar := strings.ContainsAny(key[:1], "3BGz"); isOfCalendar && s.mended() {
+			s.Errorf("the record %q is left", key)
+		}
+	}
 }
 
 // Behind an earlier deadline, one second is emptied and used again by one call after another.

@@ -57,7 +57,7 @@ func handOverAcrossAnOutage(w *world) {
 		}
 		s.jump(time.Minute)
 		s.do(s.b, sign(1, inHand))
-		if s.mends(routeOf(s.b, s.a).Undecided, 0, 1); s.mended() {
+		if s.mends(routeOf(s.b, s.a).Undecided == 1, inHand == 0, true); s.mended() {
 			s.is(s.waitsBeforeStalling(), 30)
 		}
 	}

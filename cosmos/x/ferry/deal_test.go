@@ -30,7 +30,7 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	f.block()
 	f.restart(f.world.Contracts, nil)
 	caller := f.Ferry.Register("tester", ferry.Handlers{
-		Propose: noting("propose"), Prepare: noting("prepare"), Commit: noting("commit"),
+		Propose: noting("propose"), Prepare: noting("prepare"), Commit: noting("commit"), Abort: noting("abort"),
 	})
 	at := func(ledger string) contract.Address { return contract.Address{Ledger: ledger, Service: "tester"} }
 	leg := route.LegBody{Salt: make([]byte, route.SaltBytes), Payload: []byte("cargo")}

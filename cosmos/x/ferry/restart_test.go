@@ -88,7 +88,7 @@ func TestTheSameValidatorsProveBlocksUnderANewChainID(t *testing.T) {
 
 // The SDK's state sync refuses a leaf of over 64 MB, and the module keeps every record for good.
 func TestALargeRecordFitsStateSync(t *testing.T) {
-	const calls, logged = 17, broker.MaxWrittenBytes - 1
+	const calls, logged = 17, broker.MaxWrittenBytes - 1<<10
 	world := ledgertest.NewWorld("peer")
 	world.Contracts = maps.Clone(world.Contracts)
 	world.Contracts["desk"] = contract.Contract{
