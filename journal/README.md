@@ -44,6 +44,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
+- [deals' legs](deals-legs.md): order, listings and shares on the pairs of a deal's later legs.
 - [rations](rations.md): why a worker that is behind gets only a second's work at a time.
 - [faltering-workers](faltering-workers.md): why a worker's short pause was taken for an overload, and the three failures at full size.
 - [approvals](approvals.md): the ledger collects approvals, and a call's token goes where its parent would.
@@ -101,6 +102,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
+- [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
 
 ## Relays and links
@@ -135,6 +137,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
+- [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 
 ## Operating
 
