@@ -168,6 +168,23 @@ func cancelOfAnOverdueCall(w *world) {
 	}
 }
 
+func abandonSkippedAtACancel(w *world) {
+	s, cancel := abandoning(w, time.Minute, nil)
+	orderSkip(s.b, "Abandon")
+	s.do(s.a, cancel)
+	s.rounds(2)
+	s.b.Env.Orders = nil
+	s.jump(time.Minute)
+	s.rounds(2)
+	s.mends(reasons(s.a), "[expired]", "[]")
+
+	s, _ = abandoning(w, time.Second, errors.New("shipped"))
+	s.rounds(3)
+	s.mends(s.waives(s.b, 1, true), false, true)
+	s.is(s.waives(s.a, 1, false), false)
+	s.mends(last(s.a).Results[0].Detail, `"a" is not a peer`, `"app" has no timer 1 that has failed`)
+}
+
 // The Commit of b is waived, that of c is skipped, and that of d succeeds.
 func commitsGivenUp(w *world) {
 	s, jammed := w.stage("abcd", clerk()).acquainted(), clerk()
