@@ -182,7 +182,7 @@ func (b *Block) takeLegsEnd(message *arrival) {
 		alike = &d.Committed
 	}
 	switch alike.Add(position); {
-	case d.committing && alike.Len() < b.witnessesOf(d):
+	case d.committing && !b.convince(d, *alike):
 		b.setDeal(d)
 	case reason == contract.Executed:
 		b.endDeal(d, reason, nil)

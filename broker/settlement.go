@@ -127,7 +127,7 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 	var committing *deal
 	if !c.call.leg {
 		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
-	} else if d := b.deal(c.deal); d.committing && !d.ended && !outcome.Attested {
+	} else if d := b.deal(c.deal); d.committing && !d.ended && !b.isNews(d, p, outcome) {
 		committing, message.reason, message.body = d, contract.Pending, nil
 	} else if !d.committing && message.reason == contract.Executed {
 		message.reason, message.body = contract.Failed, nil
@@ -139,6 +139,12 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 	if committing != nil {
 		b.endWithoutGoneLegs(committing, outcome)
 	}
+}
+
+// isNews reports whether a settlement has a leg's attested ending, which the source has yet to take.
+func (b *Block) isNews(d *deal, p *pair, outcome *registry.Agreed) bool {
+	heard := (d.Committed | d.RolledBack).Has(d.Find(p.routes.peer.Name))
+	return outcome.Attested && (!heard || !b.settings.mended())
 }
 
 // placeForReceipt gives a waitlisted call the place that its receipt frees.
@@ -179,15 +185,27 @@ func (b *Block) witnessesOf(d *deal) (count int) {
 	return min(count, witnesses)
 }
 
+// convince reports whether some legs that have ended alike decide a committing deal. All that remain do, whatever one
+// that is gone said before, since they may never have heard that.
+func (b *Block) convince(d *deal, alike route.LegSet) bool {
+	var remaining route.LegSet
+	for i, leg := range d.Legs {
+		if b.settings.mended() && !b.routesWith(leg.To.Ledger).gone() {
+			remaining.Add(i)
+		}
+	}
+	return alike.Len() >= b.witnessesOf(d) || remaining != 0 && alike&remaining == remaining
+}
+
 // endWithoutGoneLegs ends a committing deal if it has heard all that it still can. If every leg is gone and has said
 // nothing, the admins' outcome is the deal's.
 func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
-	switch needed := b.witnessesOf(d); {
-	case needed == 0:
+	switch {
+	case b.witnessesOf(d) == 0:
 		b.endDeal(d, agreed.Reason, nil)
-	case d.Committed.Len() >= needed:
+	case b.convince(d, d.Committed):
 		b.endDeal(d, contract.Executed, nil)
-	case d.RolledBack.Len() >= needed:
+	case b.convince(d, d.RolledBack):
 		b.endDeal(d, contract.Failed, []byte(codeDisowned))
 	}
 }

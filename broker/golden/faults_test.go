@@ -45,6 +45,7 @@ var faults = map[string]story{
 	"counters of pending calls":   {play: countersOfPendingCalls},
 	"silent stranger":             {play: silentStranger},
 	"stranger that was suspended": {play: strangerThatWasSuspended},
+	"gone leg disagrees":          {play: goneLegDisagrees},
 	"flood of rotations":          {play: floodOfRotations},
 	"room on a low disk":          {play: roomOnALowDisk},
 	"stray legs on a slow route":  {questionsBeforeAVote, func(t *registry.Terms) { t.IntakeMessages = 10 }},

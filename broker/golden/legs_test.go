@@ -151,3 +151,32 @@ func roomOnALowDisk(w *world) {
 	}
 	s.mends(routeOf(s.b, s.a).Undecided, 12, 3)
 }
+
+// The ledger c commits its leg, tells only the source, and is lost. The source settles with it before or after b has
+// done so, and has aborted.
+func goneLegDisagrees(w *world) {
+	for _, sourceFirst := range []bool{true, false} {
+		s := w.stage("abc", clerk()).acquainted()
+		s.do(s.a, s.deal("", time.Minute, "b/app", "c/app"))
+		s.rounds(2)
+		s.step(s.a, s.all[2].Pending(s.a)...)
+		settle := func(l *brokertest.Ledger, calls ...registry.Agreed) {
+			peer := *l.View().Registry().Peer("c")
+			peer.Suspended = true
+			heard, _, _ := l.View().Receiver("c")
+			settlement := registry.Settlement{Peer: "c", Heard: heard.Cursor.Link, Calls: calls}
+			settlement.Sign(brokertest.Network, l.Name, brokertest.Key("the admin of c"))
+			s.change(l, registry.Change{SetPeer: &peer}, registry.Change{Settle: &settlement})
+		}
+		committed := registry.Agreed{From: "app", To: "app", First: 1, Count: 1, Attested: true}
+		if settle(s.b); sourceFirst {
+			settle(s.a, committed)
+		}
+		s.jump(2 * time.Minute)
+		if s.rounds(3, s.a, s.b); !sourceFirst {
+			settle(s.a, committed)
+		}
+		s.is([]int{s.ran(s.b, "Abort"), s.ran(s.all[2], "Commit")}, []int{1, 1})
+		s.mends(reasons(s.a), "[]", "[failed]")
+	}
+}
