@@ -92,8 +92,8 @@ func TestL1APeerThatHasNamedNoFeaturesGetsNoLongCall(t *testing.T) {
 	f.codes(f.a.Do(f.long(1)...), event.Unsupported)
 	f.advance(20 * time.Second)
 	refusal := f.a.Do(f.long(1)...)[0]
-	f.equal([]any{refusal.Code, refusal.RetryAfter, f.pair(f.a, 0).Outbound},
-		[]any{event.Unsupported, time.Duration(0), uint64(0)})
+	f.equal([]any{refusal.Code, refusal.RetryAfter > 0, f.pair(f.a, 0).Outbound},
+		[]any{event.Unsupported, true, uint64(0)})
 	f.advance(time.Minute)
 	f.equal(f.a.Do(f.long(1)...)[0].RetryAfter > 0, true)
 	f.roundTrip()
