@@ -172,3 +172,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [earlier-figures](earlier-figures.md): earlier releases' figures that have not been measured again.
 - [trimming](trimming.md): what was deleted, what was kept, and why.
 - [expiry-test-under-load](expiry-test-under-load.md): why the Cosmos expiry test can fail on a starved machine.
+- [owed-handlers](owed-handlers.md): what happens to a timer, call or leg whose handler is missing or fails.
+- [long-places](long-places.md): how a source counts what its destination holds of long calls.
+- [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
