@@ -38,6 +38,8 @@ type Env struct {
 	Clock time.Time
 	// Interval is the usual time between blocks, which turns rates into amounts.
 	Interval time.Duration
+	// Finality is how long a block waits before apps and workers are shown it.
+	Finality time.Duration
 	// Steps, at least 2, is the block's capacity. Bytes bounds what its handlers produce; the engine
 	// itself bounds the bytes of its transactions.
 	Steps, Bytes int
@@ -59,6 +61,8 @@ type Env struct {
 	// AfterRun, if set, hears whether each run of a handler takes effect. It is for handlers that write to
 	// state which is not the broker's.
 	AfterRun func(kept bool)
+	// RanOutside, if set, reports whether the run that has just returned could write to such state.
+	RanOutside func() bool
 	// Effects, if set, is filled in by the time that End returns.
 	Effects Effects
 	// AfterHandlers, if set, hears when the block will run no more handlers.
@@ -107,6 +111,7 @@ type Block struct {
 	skipping skipping
 	retries  retries
 	backlogs backlogs
+	outboxes drain
 	// summonses are settled at the block's end.
 	summonses []summons
 
@@ -121,7 +126,7 @@ type Block struct {
 	// rehearsal means that the block has no time, and is never made.
 	rehearsal bool
 	// produced counts the bytes of the results, payloads, writes and logs that queued work made, and sendsWrote those
-	// of the writes and logs of Send handlers.
+	// that operations made beside their own.
 	produced, sendsWrote int
 	// worked counts the steps of queued work that were taken before End.
 	worked int
@@ -150,6 +155,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 	block.adoptVersions()
 	block.adoptPace()
 	block.readClock()
+	block.advanceStallClock()
 	block.quotas = quotasOf(env.Limits, len(block.settings.Services))
 	block.readOrders()
 	block.agenda = block.readAgenda()
@@ -283,7 +289,7 @@ func (b *Block) End() Output {
 		}
 	}
 	out := Output{Rotation: b.rotation}
-	b.agenda.sealing = nil
+	b.agenda.sealing, b.outboxes = nil, b.drainOf(maps.Values(b.routes), (*peerRoutes).drainsOutboxes)
 	for _, peer := range slices.Sorted(maps.Keys(b.routes)) {
 		r := b.routes[peer]
 		b.surveyLag(r)
@@ -310,6 +316,7 @@ func (b *Block) End() Output {
 	for _, s := range b.dirtyShares {
 		b.saveShare(s)
 	}
+	b.saveStallClock()
 	out.Due = b.agenda.due()
 	if out.Due {
 		b.set(agendaKey, b.agenda.append(b.value[:0]))
