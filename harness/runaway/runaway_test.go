@@ -16,7 +16,6 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/ops/launch"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -110,19 +109,24 @@ const culprit = "Execute of service desk, for index 2 of port/echo -> customs/de
 func TestAHandlerThatHangsIsNamedAndTheLedgerResumes(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {
 		send(o, "hang")
-		o.Eventually("doctor", "stuck handler: customs", culprit)
-		_, stuck := awaitStuck(o, culprit)
-		for _, node := range stuck {
-			until(o, "its readiness", func() string {
-				return readiness(o, node)
+		// Each node is stopped as soon as it is stuck, since it would soon start afresh. A quorum must run a block.
+		for stopped, all := 0, nodes(o); 3*stopped < len(all); stopped++ {
+			var stuck *launch.Process
+			until(o, "a node's readiness", func() (said string) {
+				for _, stuck = range all {
+					if stuck.State() == nil {
+						if said = readiness(o, stuck); strings.Contains(said, culprit) {
+							break
+						}
+					}
+				}
+				return said
 			}, "503 not ready: a handler has not returned: "+culprit)
-			until(o, "its log", func() string { return logOf(o, node) },
-				`makes no block until it does" process=`+node.Name+` handler="`+culprit)
-		}
-		for _, node := range stuck {
-			o.Must(node.Signal(syscall.SIGTERM))
-			until(o, "its log", func() string { return logOf(o, node) }, "stopped without waiting for "+culprit)
-			<-node.Done()
+			until(o, "its log", func() string { return logOf(o, stuck) },
+				`makes no block until it does" process=`+stuck.Name+` handler="`+culprit)
+			o.Must(stuck.Signal(syscall.SIGTERM))
+			until(o, "its log", func() string { return logOf(o, stuck) }, "stopped without waiting for "+culprit)
+			<-stuck.Done()
 		}
 		resume(o, "hang")
 	})
@@ -159,8 +163,8 @@ func TestACallbackThatHangsRunsOnACorrectedBuild(t *testing.T) {
 
 func send(o *testnet.Operator, order string) {
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
-	o.Expect("call port/echo customs/desk "+order+" --key culprit --detach", 0, "saved")
-	o.Expect("call port/echo customs/desk behave --key behind --detach", 0, "saved")
+	o.Expect("call port/echo customs/desk "+order+" --key culprit --timeout 10m --detach", 0, "saved")
+	o.Expect("call port/echo customs/desk behave --key behind --timeout 10m --detach", 0, "saved")
 }
 
 // resume follows the runbook.
@@ -214,16 +218,4 @@ func until(o *testnet.Operator, what string, read func() string, want string) {
 			o.Fatalf("%s never said %q", what, want)
 		}
 	}
-}
-
-func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {
-	o := running(t, "sim")
-	send(o, "hang")
-	o.Eventually("doctor", culprit)
-	var wrong error
-	if _, stderr, code := o.Try("call", "port/echo", "customs/echo", "x", "--wait", "3s"); code != 0 {
-		wrong = fmt.Errorf("a call to another service: %s", stderr)
-	}
-	obey(o, "Execute port/echo customs/desk 2")
-	openbug.Shows(t, "A handler that hangs stops its whole ledger", wrong)
 }

@@ -209,6 +209,7 @@ func TestASkipThatComesAfterItsHandlerFails(t *testing.T) {
 	t.Cleanup(o.LogOnFailure)
 	gate := filepath.Join(o.TempDir(), "gate")
 	o.OK("call", "customs/desk", "port/echo", "await "+gate, "--key", "paid", "--detach")
+	holdStill(o)
 	o.Eventually("doctor", "Callback customs/desk port/echo 1`")
 	report, _, _ := o.Try("doctor")
 	o.Must(os.WriteFile(gate, nil, 0o600))
@@ -238,6 +239,7 @@ func TestTheCommandSaysNoOnlyOfAnOrderThatNoValidatorCanUse(t *testing.T) {
 func TestASkipOfAnotherCallIsNotReportedAsDone(t *testing.T) {
 	o := running(t, "sim")
 	send(o, "hang")
+	holdStill(o)
 	o.Eventually("doctor", "Execute port/echo customs/desk 2`")
 	report, _, _ := o.Try("doctor")
 	command := printedOrder.FindStringSubmatch(report)[1]

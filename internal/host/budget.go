@@ -50,6 +50,7 @@ func (h *Host) StartSlowly() {
 // Took reports how long a block took to execute, and notes that in its record.
 func (h *Host) Took(record *ledgerv1.Block, took time.Duration) {
 	h.handlers.Ran(record.GetHeight())
+	h.endRests(record)
 	record.BusyUs = took.Microseconds()
 	record.StepsPerS = uint64(h.budget.learn(h.interval(), record.GetSteps(), took))
 }

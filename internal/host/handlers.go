@@ -3,10 +3,14 @@ package host
 import (
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/handlers"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/host/query"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/skip"
 )
 
 // Stuck is what a node's process offers against a handler that hangs or ends it.
@@ -53,3 +57,20 @@ func (h *Host) Attempting(attempt *Attempt) { h.handlers.Attempting(attempt) }
 
 // Orders is [handlers.Watcher.Orders].
 func (h *Host) Orders(height uint64) []byte { return h.handlers.Orders(height) }
+
+// endRests forgets the suspects that a block has skipped, and those whose handlers can no longer run.
+func (h *Host) endRests(record *ledgerv1.Block) {
+	h.handlers.Acquit(func(call skip.Call) (spared bool) {
+		for notice, err := range event.Notices(record.GetNotices()) {
+			if err == nil && notice.Kind == event.Waived && notice.Text == call.String() {
+				return true
+			}
+		}
+		if latest := h.chain.latest.Load(); latest != nil {
+			h.intake.with(func(*mempool.Pool) {
+				spared = h.config.Broker.View(h.intake.tip).Spares(call, latest.clockMs)
+			})
+		}
+		return spared
+	})
+}

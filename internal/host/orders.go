@@ -49,10 +49,12 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 	return &memberv1.SkipResponse{}, nil
 }
 
-// stuckRun names the run that has not returned, if there is one, and the order that would skip it, if any would.
+// stuckRun names a run that has not returned or whose service rests, and the order that would skip it, if any would.
 func (h *Host) stuckRun() (name string, order []byte) {
 	run, stuck := h.handlers.StuckRun()
-	if !stuck {
+	if suspect, rests := h.handlers.Suspect(); rests && !stuck {
+		return suspect.String(), skip.Encode(suspect)
+	} else if !stuck {
 		return "", nil
 	}
 	if h.takesOrders() == nil {

@@ -131,6 +131,7 @@ func (h *Watcher) slowTime(work broker.Work) *time.Duration {
 // Allow gives the Env.Allow of the block at this height, for an engine whose one node makes each block once.
 func (h *Watcher) Allow(height uint64) func(broker.Work) broker.Allowance {
 	current, _ := h.latest()
+	h.acquitOrdered(height)
 	return func(work broker.Work) broker.Allowance {
 		allowance := h.allow(height, work)
 		if allowance != broker.Unlimited && current != nil && neverSlow(current.Service(work.Service)) {
@@ -149,6 +150,8 @@ func (h *Watcher) allow(height uint64, work broker.Work) broker.Allowance {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch t := h.timings[work]; {
+	case h.rests(work):
+		return broker.Spent
 	case t == nil || !t.slow() || h.share == 0:
 		return broker.Unlimited
 	case work.Send && t.runsIn(height) >= h.turnsIn(height).runs(t, h.inShare(t)):
@@ -166,6 +169,7 @@ func (h *Watcher) Limits() []broker.Limit {
 	if current == nil {
 		return nil
 	}
+	h.acquitOrdered(published + 1)
 	return h.limits(current, published)
 }
 
@@ -190,6 +194,8 @@ func (h *Watcher) limits(r *registry.Registry, height uint64) []broker.Limit {
 		service := services[i%len(services)]
 		work := broker.Work{Service: service.Name, Send: i >= len(services)}
 		switch t := h.timings[work]; {
+		case h.rests(work):
+			most[i] = broker.Limit{Cost: 1}
 		case neverSlow(&service) || h.share == 0:
 		case t == nil && !work.Send:
 			most[i] = limit(trialRuns, broker.Untimed, trialRuns)

@@ -119,13 +119,14 @@ func (o *orders) inForce(height uint64, wanted func(skip.Order) bool) (found []s
 	return found
 }
 
-func (o *orders) against(run broker.Run) bool {
-	return len(o.inForce(run.Height, func(order skip.Order) bool { return order.Call == run.Call() })) > 0
+func (o *orders) against(call skip.Call, height uint64) bool {
+	return len(o.inForce(height, func(order skip.Order) bool { return order.Call == call })) > 0
 }
 
 // add returns once the order is on the disk, or with a refusal. The order takes the place of its signer's for the same
 // call. If there are too many, it takes that of its signer's oldest, so that no key can push out the others' orders.
-func (o *orders) add(order skip.Order, signer registry.Key, signed uint64) error {
+// A call that is suspected still waits, although the ledger has gone on past its block.
+func (o *orders) add(order skip.Order, signer registry.Key, signed uint64, suspected bool) error {
 	_, published := o.latest()
 	o.passOver(published)
 	o.changing.Lock()
@@ -137,9 +138,9 @@ func (o *orders) add(order skip.Order, signer registry.Key, signed uint64) error
 	switch {
 	case slices.Contains(kept, order) && order.Reaches(signed+1):
 		return nil
-	case order.Height <= signed:
+	case order.Height <= signed && !suspected:
 		return connect.Errorf(connect.CodeFailedPrecondition, "block %d is already signed", order.Height)
-	case slices.Contains(o.lapsed, order):
+	case slices.Contains(o.lapsed, order) && !suspected:
 		return connect.NewError(connect.CodeFailedPrecondition, "the handler has returned")
 	case !order.Reaches(signed + 1):
 		return connect.Errorf(connect.CodeOutOfRange, "block %d is far off: the last is %d", order.Height, signed)
@@ -173,5 +174,8 @@ func (h *Watcher) Orders(height uint64) []byte {
 
 // AddOrder records an admin's order, or refuses it. The node has signed the blocks up to the height signed.
 func (h *Watcher) AddOrder(order skip.Order, signer registry.Key, signed uint64) error {
-	return h.orders.add(order, signer, signed)
+	h.mu.Lock()
+	suspected := names(h.suspects, order.Call)
+	h.mu.Unlock()
+	return h.orders.add(order, signer, signed, suspected)
 }

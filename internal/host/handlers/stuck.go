@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,8 @@ import (
 type Stuck struct {
 	// Tell gets the name of a run that has not returned, and "" if it does after all.
 	Tell func(run string)
-	// Restart ends the process and starts it again, since nothing else stops a run.
+	// Restart ends the process and starts it again, since nothing else stops a run. The next one gets
+	// BlockFrame as its Crash.
 	Restart func(run string)
 	// Dir keeps the admin's orders, and the name of a long run. A node that has none takes no orders.
 	Dir string
@@ -30,14 +30,14 @@ type Stuck struct {
 const (
 	// longRunFile names a run from the watchdog's warning until it returns, so a quick one costs nothing.
 	longRunFile = "long-run"
-	// blockFrame is on the stack of each handler that runs in a block.
-	blockFrame = "broker.(*handlerContext).watched"
+	// BlockFrame is on the stack of each handler that runs in a block.
+	BlockFrame = "broker.(*handlerContext).watched"
 	// waryFor is how long every run is named before it starts, after one that ended the process within the warning.
 	waryFor = time.Minute
 )
 
-// ErrOrdered ends a refusable attempt which has reached a call that the admin has ordered skipped.
-var ErrOrdered = errors.New("the block lacks the admin's order to skip a call")
+// ErrOrdered ends a refusable attempt which has reached a suspect, or a call that the admin has ordered skipped.
+var ErrOrdered = errors.New("the block runs a call that it should skip or leave waiting")
 
 // Attempt is the execution of a block that is not decided, so that a handler which hangs in it can be left behind.
 type Attempt struct {
@@ -61,28 +61,13 @@ func (h *Watcher) Attempting(attempt *Attempt) {
 // optional reports whether the block in hand may yet be replaced.
 func (h *Watcher) optional() bool { return h.attempt != nil && !h.attempt.Needed.Load() }
 
-// recallCrash finds the call, if any, in which the last process died.
-func (h *Watcher) recallCrash() {
-	noted, _ := os.ReadFile(filepath.Join(h.process.Dir, longRunFile)) // usually there is none
-	h.eraseNote()
-	if !strings.Contains(h.process.Crash, blockFrame) {
-		return
-	}
-	if runs := skip.Decode(noted); len(runs) == 1 {
-		h.fatal = &runs[0].Call
-		h.logger.Error("a handler ended this node's last process", "handler", h.fatal.String())
-	} else {
-		h.waryUntil = waryFor
-	}
-}
-
 // note names the run in hand in a file. That need not be synced, since it is to outlast only the process.
 func (h *Watcher) note() {
 	if h.noted || h.process.Dir == "" {
 		return
 	}
-	h.noted = true
-	if err := os.WriteFile(filepath.Join(h.process.Dir, longRunFile), skip.Encode(h.run.Order()), 0o600); err != nil {
+	err := os.WriteFile(filepath.Join(h.process.Dir, longRunFile), skip.Encode(h.run.Order()), 0o600)
+	if h.noted = err == nil; !h.noted {
 		h.logger.Warn("cannot record which handler is running", "error", err)
 	}
 }
@@ -92,24 +77,23 @@ func (h *Watcher) eraseNote() {
 	_ = os.Remove(filepath.Join(h.process.Dir, longRunFile)) // the next note replaces one that stays
 }
 
-// vet stops a run that must not begin. It reports whether the run is the fatal one, which is to hang in place of
-// ending the process again. The node then stays up to name it and to take the order.
-func (h *Watcher) vet(run *broker.Run) (fatal bool) {
+// vet stops a run that must not begin. It reports whether the run is a suspect's in a block that cannot be refused.
+// That one is to hang in place of ending the process again, so the node stays up to name it and to take the order.
+func (h *Watcher) vet(run *broker.Run) (park bool) {
 	if !h.optional() {
 		return false
 	}
-	if h.attempt.Refusable && h.orders.against(*run) {
+	suspected := names(h.suspects, run.Call())
+	if h.attempt.Refusable && (suspected || h.orders.against(run.Call(), run.Height)) {
 		panic(kv.Failure{Err: ErrOrdered})
 	}
-	return h.fatal != nil && *h.fatal == run.Call()
+	return suspected
 }
 
 // worthLeaving reports whether the node gains by ending its process, to be rid of the run that is stuck.
 func (h *Watcher) worthLeaving() bool {
 	// The node cannot run the decided block before this one has ended.
 	dropped := h.attempt != nil && h.attempt.Dropped.Load()
-	ordered := h.optional() && h.orders.against(h.run)
-	// Others have run it to its end, so it was not what ended the last process.
-	acquitted := h.parked && !h.optional()
-	return dropped || ordered || acquitted
+	ordered := h.optional() && h.orders.against(h.run.Call(), h.run.Height)
+	return dropped || ordered || h.hasHung()
 }

@@ -1,5 +1,5 @@
-// Package handlers watches contracts' handlers as they run in blocks. It times them, limits the slow ones, names one
-// that hangs or ends the process, and keeps the admins' orders to skip such a call.
+// Package handlers watches contracts' handlers as they run in blocks. It times them, limits the slow ones, rests the
+// service of one that hangs or ends the process, and keeps the admins' orders to skip such a call.
 package handlers
 
 import (
@@ -53,8 +53,9 @@ type Watcher struct {
 
 	// attempt is nil unless the block in hand is undecided.
 	attempt *Attempt
-	// fatal is the call that ended the last process, and parked says that the run in hand is that one.
-	fatal  *skip.Call
+	// suspects have the heights at which they hung, and reprieved are those that this process's start released.
+	suspects, reprieved []skip.Order
+	// parked says that the run in hand is a suspect's, and was never begun.
 	parked bool
 	// noted says that a file names the run in hand, as it does every run until waryUntil.
 	noted     bool
@@ -91,7 +92,7 @@ func New(config Config) (*Watcher, error) {
 	if config.Process.Dir == "" {
 		return h, nil
 	}
-	h.recallCrash()
+	h.recallSuspects()
 	return h, h.orders.load(config.Process.Signed)
 }
 
@@ -156,6 +157,7 @@ func (h *Watcher) Ended() {
 	}
 	if !h.optional() {
 		h.orders.returned(&h.run)
+		h.acquit(func(call skip.Call) bool { return call == h.run.Call() })
 	}
 	took := t.waits.own(min(lasted, h.share), min(computed, h.share))
 	if h.seenLong() {

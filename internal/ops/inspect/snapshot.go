@@ -323,7 +323,9 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		})
 	}
 	err := requests.Wait()
-	r.noteStuck(answers)
+	if client := in.admins[r.Name]; client != nil {
+		r.noteStuck(answers, client.KnownSeats(ctx, stuckNodes(answers)...), r.routes.GetHeight())
+	}
 	r.noteRecent(answers)
 	r.noteOldGateways(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/host/handlers"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/wake"
 )
@@ -25,10 +26,11 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		return err
 	}
 	dir := p.Layout.NodeState(p.Name)
-	crash, err := keepCrashes(filepath.Join(dir, "crash"), program)
+	crash, report, err := keepCrashes(filepath.Join(dir, "crash"), program)
 	if err != nil {
 		return afterLedger(err)
 	}
+	defer report.Close()
 	var stuck atomic.Value
 	changed, restart, tell := make(chan struct{}, 1), make(chan string, 1), p.Stuck.Tell
 	p.Stuck = host.Stuck{
@@ -51,6 +53,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		case run := <-restart:
 			if ctx.Err() == nil {
 				p.Logger.Warn("starting afresh, to be rid of a handler", "handler", run)
+				fmt.Fprint(report, stackHeading, handlers.BlockFrame)
 				return hint.Next(fmt.Errorf("start afresh: %w", syscall.Exec(program, os.Args, os.Environ())),
 					"start the node again")
 			}
@@ -62,27 +65,29 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 	}
 }
 
-// keepCrashes has the runtime write a fatal error to a file. It returns the stack of the goroutine that caused the
-// one which was there, unless another program wrote it: that may be the one with the corrected contract.
-func keepCrashes(path, program string) (stack string, err error) {
+// stackHeading comes before each goroutine's stack in the report of a crash.
+const stackHeading = "\ngoroutine "
+
+// keepCrashes opens a file, and has the runtime write a fatal error to it. It returns the stack of the goroutine that
+// caused the one which was there, unless another program wrote it: that may be the one with the corrected contract.
+func keepCrashes(path, program string) (stack string, file *os.File, err error) {
 	built, err := os.Stat(program)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	heading := fmt.Sprintln(program, built.Size(), built.ModTime().UnixNano())
 	last, _ := os.ReadFile(path) // a new node has none
 	if report, same := strings.CutPrefix(string(last), heading); same {
-		_, stack, _ = strings.Cut(report, "\ngoroutine ")
+		_, stack, _ = strings.Cut(report, stackHeading)
 		stack, _, _ = strings.Cut(stack, "\n\n")
 	}
 	// The report then has each goroutine's labels, by which the host knows a fatal Query.
 	if err := os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",tracebacklabels=1"); err != nil {
-		return "", err
+		return "", nil, err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return "", err
+	if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+		return "", nil, err
 	}
 	_, err = file.WriteString(heading)
-	return stack, errors.Join(err, debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
+	return stack, file, errors.Join(err, debug.SetCrashOutput(file, debug.CrashOptions{}))
 }

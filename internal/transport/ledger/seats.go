@@ -70,6 +70,15 @@ func (c *Client) Seats(ctx context.Context, counted ...string) (light.Set, error
 	return set, c.wrap(connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err))
 }
 
+// KnownSeats returns the latest set that the client knows, once some nodes have had a chance to prove their seats. It
+// needs no quorum, so the set may have left office.
+func (c *Client) KnownSeats(ctx context.Context, counted ...string) light.Set {
+	if c.trust.Set().Count(counted...) < len(counted) {
+		_, _ = c.Seats(ctx, counted...) // What it has learnt is in the set.
+	}
+	return c.trust.Set()
+}
+
 // AreEnough reports whether some nodes hold so many of the present seats that one of them is sound.
 func (c *Client) AreEnough(ctx context.Context, names []string) bool {
 	if len(names) < c.Witnesses() {

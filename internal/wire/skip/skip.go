@@ -42,11 +42,16 @@ func (c Call) ByKey() bool {
 }
 
 // Ledger is the one on which the handler runs.
-func (c Call) Ledger() string {
+func (c Call) Ledger() string { return c.end().Ledger }
+
+// Service is the one whose handler it is.
+func (c Call) Service() string { return c.end().Service }
+
+func (c Call) end() contract.Address {
 	if slices.Contains([]string{"Execute", "Abandon", "Prepare", "Commit", "Abort"}, c.Handler) {
-		return c.Pair.To.Ledger
+		return c.Pair.To
 	}
-	return c.Pair.From.Ledger
+	return c.Pair.From
 }
 
 func (c Call) String() string {

@@ -1,0 +1,40 @@
+package runaway_test
+
+import (
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+const rests = "the node rests its service"
+
+// holdStill leaves a simulated ledger in a handler that hangs, for longer than a test takes.
+func holdStill(o *testnet.Operator) {
+	node := nodes(o)[0]
+	until(o, "its log", func() string { return logOf(o, node) }, rests)
+	node.Kill()
+	o.Start(node.Name)
+}
+
+// R23
+func TestAHandlerThatHangsHoldsUpOnlyItsServiceUntilItIsSkipped(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator) {
+		send(o, "hang")
+		o.Eventually("doctor", "stuck handler: customs", culprit)
+		o.Expect("call port/echo customs/echo x --wait 80s --timeout 10m", 0, "executed")
+		o.Expect("call customs/desk port/echo x --detach", 0, "saved")
+		obey(o, "Execute port/echo customs/desk 2")
+		o.Eventually("trace behind", "executed")
+		o.Expect("trace culprit", 0, "failed", "skipped")
+	})
+}
+
+// R23
+func TestARestEndsAtItsCallsDeadline(t *testing.T) {
+	o := running(t, "sim")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
+	o.Expect("call port/echo customs/desk hang --key culprit --timeout 15s --detach", 0, "saved")
+	o.Expect("call port/echo customs/desk behave --wait 80s --timeout 10m", 0, "executed", "index 3")
+	o.Expect("trace culprit", 0, "expired")
+	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, rests)
+}

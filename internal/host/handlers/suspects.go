@@ -1,0 +1,120 @@
+package handlers
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/skip"
+)
+
+// A suspect is a call whose handler has hung in an undecided block, or has ended the process. Its kind of work rests:
+// this node proposes no run of it, and votes against a block that reaches the call. So the other services go on, and
+// no verdict changes. No rest ends on a timer, which would bring the halt back. See journal/resting.md.
+
+const (
+	suspectsFile = "suspects"
+	// restAfter is how long a run may hold up an undecided block.
+	restAfter = 10 * time.Second
+	// reprieve takes its place for a suspect that the operator's restart has released, which may be only slow.
+	reprieve = 2 * time.Minute
+)
+
+// recallSuspects keeps them for as long as each process ends in a crash, and adds the call in which the last one did.
+// Another program, or the operator's restart, releases them.
+func (h *Watcher) recallSuspects() {
+	read := func(name string) []skip.Order {
+		encoded, _ := os.ReadFile(filepath.Join(h.process.Dir, name)) // usually there is none
+		return skip.Decode(encoded)
+	}
+	h.suspects = read(suspectsFile)
+	switch noted := read(longRunFile); {
+	case h.process.Crash == "":
+		h.reprieved = slices.Clone(h.suspects)
+		h.acquit(func(skip.Call) bool { return true })
+	case !strings.Contains(h.process.Crash, BlockFrame):
+	case len(noted) != 1:
+		h.waryUntil = waryFor
+	case !names(h.suspects, noted[0].Call):
+		h.suspects = append(h.suspects[max(0, len(h.suspects)+1-limit.BlockOrders):], noted[0])
+		h.writeSuspects()
+	}
+	h.eraseNote()
+	for _, suspect := range h.suspects {
+		h.logger.Error("a handler has hung or ended this node's process, so the node rests its service",
+			"handler", suspect.String())
+	}
+}
+
+// writeSuspects need not sync, since they are to outlast only the process.
+func (h *Watcher) writeSuspects() {
+	if err := os.WriteFile(filepath.Join(h.process.Dir, suspectsFile), skip.Encode(h.suspects...), 0o600); err != nil {
+		h.logger.Warn("cannot record which services rest", "error", err)
+	}
+}
+
+func names(orders []skip.Order, call skip.Call) bool {
+	return slices.ContainsFunc(orders, func(order skip.Order) bool { return order.Call == call })
+}
+
+// acquit needs the lock.
+func (h *Watcher) acquit(harmless func(skip.Call) bool) {
+	before := len(h.suspects)
+	h.suspects = slices.DeleteFunc(h.suspects, func(suspect skip.Order) bool {
+		if !harmless(suspect.Call) {
+			return false
+		}
+		h.logger.Info("the node no longer rests a service on this call's account", "handler", suspect.String())
+		return true
+	})
+	if len(h.suspects) < before {
+		h.writeSuspects()
+	}
+}
+
+// Acquit forgets the suspects that the ledger has got past.
+func (h *Watcher) Acquit(past func(skip.Call) bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.acquit(past)
+}
+
+// acquitOrdered lets the block at a height reach the suspects that it will skip.
+func (h *Watcher) acquitOrdered(height uint64) {
+	h.Acquit(func(call skip.Call) bool { return h.orders.against(call, height) })
+}
+
+// rests needs the lock.
+func (h *Watcher) rests(work broker.Work) bool {
+	return slices.ContainsFunc(h.suspects, func(suspect skip.Order) bool {
+		return work == broker.Work{Service: suspect.Service(), Send: suspect.ByKey()}
+	})
+}
+
+// hasHung reports whether the run in hand should become a suspect. It needs the lock.
+func (h *Watcher) hasHung() bool {
+	patience := restAfter
+	if names(h.reprieved, h.run.Call()) {
+		patience = reprieve
+	}
+	return h.optional() && h.noted && !h.parked && h.seen() >= patience
+}
+
+// Suspect returns the unsigned order that would end the oldest rest, if there is one.
+func (h *Watcher) Suspect() (skip.Order, bool) {
+	_, published := h.latest()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.suspects) == 0 {
+		return skip.Order{}, false
+	}
+	// An order reaches only so far. Its height follows the ledger's in long strides, so that the nodes name the same.
+	const stride = skip.Reach / 4
+	order := h.suspects[0]
+	order.Height = max(order.Height, published-published%stride)
+	return order, true
+}
