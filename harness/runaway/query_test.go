@@ -32,7 +32,7 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {
 		for range 3 {
-			o.Expect("query customs/desk hang", 1, "the Query handler of desk has not returned")
+			o.RunsOut("query customs/desk hang --wait 3s", "the Query handler of desk has not returned")
 		}
 		o.Expect("query customs/desk behave", 0, "answered")
 		for _, node := range nodes(o) {
@@ -108,4 +108,12 @@ func TestEndlessQueriesLeaveTheirServiceItsOthers(t *testing.T) {
 		}
 	}
 	openbug.Shows(t, "Two endless queries stop their service's others", wrong)
+}
+
+func TestOneQueryDoesNotHaltALedger(t *testing.T) {
+	o := running(t, "comet")
+	o.Expect("query customs/desk behave", 0, "answered")
+	o.RunsOut("query customs/desk overflow-late --wait 3s", "this input may end node")
+	o.Expect("query customs/desk behave", 0, "answered")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
 }

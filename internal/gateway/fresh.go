@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -58,6 +60,9 @@ func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
 				res.GetHeight(), minHeight))
 		case ledger.Refusal(err):
 			return res, readRefusal(err)
+		case errors.As(err, new(*ledger.WithheldError)):
+			// An app that turned to another gateway would take the input to another node.
+			return res, cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, time.Second, err.Error())
 		}
 		wake.Sleep(ctx, pause)
 	}

@@ -28,7 +28,8 @@ type Feed struct {
 	mu sync.Mutex
 	// timeMs is that of the last block.
 	timeMs int64
-	// timeSeen is when that was the ledger's time, by this machine's clock.
+	// timeSeen is when that was the ledger's time, by this machine's clock. A block may come long after its time, so
+	// only Confirm puts the ledger's clock back.
 	timeSeen time.Time
 	// levelUntil is when the feed will be in doubt, if no block comes. A block puts that off by the ledger's time since
 	// the one before, so that delays add up, and to at most gap from now. It ends no doubt.
@@ -102,9 +103,8 @@ func (f *Feed) Confirm(info *ledgerv1.InfoResponse, asked time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.levelUntil = asked.Add(f.gap)
-	if f.Height() == info.Height {
-		f.timeSeen = time.Now().Add(-time.Duration(info.AgeMs) * time.Millisecond)
-	}
+	ageMs := max(0, info.TimeUnixMs+info.AgeMs-f.timeMs)
+	f.timeSeen = time.Now().Add(-time.Duration(ageMs) * time.Millisecond)
 }
 
 // IsLevel reports whether blocks have kept pace with their ledger since the feed was last confirmed.
@@ -182,9 +182,10 @@ func (f *Feed) Publish(block *ledgerv1.Block) {
 	}
 	f.last.Store(block.Height)
 	passed := time.Duration(block.TimeUnixMs-f.timeMs) * time.Millisecond
-	f.timeMs, f.timeSeen = block.TimeUnixMs, time.Now()
-	if left := f.levelUntil.Sub(f.timeSeen); left > 0 {
-		f.levelUntil = f.timeSeen.Add(left + min(passed, f.gap-left))
+	now := time.Now()
+	f.timeMs, f.timeSeen = block.TimeUnixMs, now.Add(-max(0, now.Sub(f.timeSeen)-passed))
+	if left := f.levelUntil.Sub(now); left > 0 {
+		f.levelUntil = now.Add(left + min(passed, f.gap-left))
 	}
 	close(f.grown)
 	f.grown = make(chan struct{})

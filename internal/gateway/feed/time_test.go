@@ -2,6 +2,7 @@ package feed
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -27,4 +28,19 @@ func TestABusyFeedKeepsOnlyTheLastSeconds(t *testing.T) {
 	if want := int(longestKept/time.Second) + 1; len(f.blocks) != want {
 		t.Errorf("it keeps %d blocks, want %d", len(f.blocks), want)
 	}
+}
+
+func TestA5ABlockThatWasLongInBeingDecidedDoesNotPutTheClockBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := New(time.Second, time.Minute)
+		f.Start(&ledgerv1.InfoResponse{Height: 1, TimeUnixMs: 1000}, time.Now())
+		time.Sleep(6 * time.Second)
+		if f.Publish(&ledgerv1.Block{Height: 2, TimeUnixMs: 2000}); f.LedgerTimeMs() != 7000 {
+			t.Errorf("after a late block the time is %d", f.LedgerTimeMs())
+		}
+		f.Confirm(&ledgerv1.InfoResponse{Height: 1, TimeUnixMs: 1000, AgeMs: 3000}, time.Now())
+		if f.LedgerTimeMs() != 4000 {
+			t.Errorf("after the nodes' word the time is %d", f.LedgerTimeMs())
+		}
+	})
 }

@@ -23,6 +23,8 @@ import (
 const (
 	// offerAgain is the pause before the nodes are asked again.
 	offerAgain = 200 * time.Millisecond
+	// heightWait lets the order be offered again while nodes are starting afresh.
+	heightWait = 5 * time.Second
 	// voidWait is short, since the ledger may be stuck in the call that the order was meant for.
 	voidWait = 10 * time.Second
 	// unfinalSlack is more blocks than a simulated ledger cuts beyond those that its finality explains.
@@ -153,13 +155,19 @@ type skipWatch struct {
 	doubtsHeight bool
 	// skippedIn is the block that skipped the handler, and passedIn one that took the call past it without that.
 	skippedIn, passedIn uint64
+	// skips are the blocks that skipped it, by the admins' log up to entry logged.
+	skips  []uint64
+	logged uint64
 }
 
-// look reads up to the latest block that any node has.
+// look reads up to the latest block that the nodes agree on.
 func (w *skipWatch) look(ctx context.Context) error {
-	highest := max(w.least, w.Highest(ctx))
+	asking, cancel := context.WithTimeout(ctx, heightWait)
+	defer cancel()
+	info, err := w.Info(asking, &ledgerv1.InfoRequest{})
+	highest := max(w.least, info.GetHeight())
 	if highest == 0 {
-		return errors.New("no node tells its height")
+		return fmt.Errorf("the nodes tell no height: %v", err) //nolint:errorlint // It is no refusal of a block.
 	}
 	// A callback's fate is in its call's status, and reading the latest block keeps that from being any older.
 	from, to, sections := highest, highest, []ledgerv1.Section{ledgerv1.Section_SECTION_NOTICES}
@@ -171,7 +179,8 @@ func (w *skipWatch) look(ctx context.Context) error {
 		sections = append(sections, ledgerv1.Section_SECTION_VERDICTS)
 	}
 	if from <= to {
-		err := w.Follow(ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections}, w.read)
+		err := w.Follow(ctx, &ledgerv1.FollowRequest{From: from, To: to, Sections: sections},
+			func(response *ledgerv1.FollowResponse) error { return w.read(ctx, response.GetBlock()) })
 		if w.skippedIn > 0 || w.passedIn > 0 || err != nil {
 			return err
 		}
@@ -196,41 +205,53 @@ func (w *skipWatch) lookEarly(ctx context.Context, highest uint64) error {
 	}
 	return w.Follow(ctx, request, func(response *ledgerv1.FollowResponse) error {
 		block := response.GetBlock()
-		w.nextEarly = block.GetHeight() + 1
-		skips, err := skipsIn(block)
-		if slices.Contains(skips, w.order.String()) {
+		skipped, err := w.skippedBy(ctx, block)
+		if err != nil {
+			return err
+		}
+		if w.nextEarly = block.GetHeight() + 1; skipped {
 			w.skippedIn = block.GetHeight()
 			return errFound
 		}
-		return err
+		return nil
 	})
 }
 
-// skipsIn returns the sentences that name the calls which a block skipped.
-func skipsIn(block *ledgerv1.Block) (calls []string, err error) {
+// skippedBy reports whether a block skipped the handler. A notice's sentence is one node's word, so this goes by the
+// admins' log, which is state.
+func (w *skipWatch) skippedBy(ctx context.Context, block *ledgerv1.Block) (bool, error) {
+	skips := false
 	for notice, err := range event.Notices(block.GetNotices()) {
 		if err != nil {
-			return nil, err
+			return false, err
 		}
-		if notice.Kind == event.Waived && notice.Peer == "" {
-			calls = append(calls, notice.Text)
-		}
+		skips = skips || notice.Kind == event.Waived && notice.Peer == ""
 	}
-	return calls, nil
+	for skips {
+		entries, last, err := w.AdminLog(ctx, w.logged+1, 0)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			if w.logged = entry.Number; entry.Skip == w.order.String() {
+				w.skips = append(w.skips, entry.Height)
+			}
+		}
+		skips = w.logged < last
+	}
+	return slices.Contains(w.skips, block.GetHeight()), nil
 }
 
-func (w *skipWatch) read(response *ledgerv1.FollowResponse) error {
-	block, pair := response.GetBlock(), w.order.Pair
-	w.next = block.GetHeight() + 1
-	skips, err := skipsIn(block)
+func (w *skipWatch) read(ctx context.Context, block *ledgerv1.Block) error {
+	skipped, err := w.skippedBy(ctx, block)
 	if err != nil {
 		return err
 	}
-	// Only the notice's sentence names a refused call, or tells a skipped one from one that panicked.
-	if slices.Contains(skips, w.order.String()) {
+	if w.next = block.GetHeight() + 1; skipped {
 		w.skippedIn = block.GetHeight()
 		return errFound
 	}
+	pair := w.order.Pair
 	place := event.Place{
 		Peer: pair.From.Ledger, Index: w.order.Index,
 		Pair: route.Pair{From: pair.From.Service, To: pair.To.Service, Lane: pair.Lane},

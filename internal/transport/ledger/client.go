@@ -107,6 +107,9 @@ type Client struct {
 	seen      atomic.Uint64
 	verifiers *route.Verifiers
 	pulse     pulse
+	tastings  tastings
+	// crawl is the last sign that all nodes are slow to take batches.
+	crawl atomic.Pointer[crawl]
 	// shunned has the last nodes that the client caught at fault, no more than may be faulty.
 	shunned atomic.Pointer[[]int]
 
@@ -128,6 +131,8 @@ type node struct {
 	service ledgerv1connect.LedgerServiceClient
 	// left is when the client last moved away from it, if it has, and doubted when Doubt last did so.
 	left, doubted *atomic.Pointer[time.Time]
+	// choked is when it last failed as a taster.
+	choked *atomic.Pointer[time.Time]
 }
 
 // faultShunnedFor bounds how often one faulty node can cost a client a block.
@@ -162,11 +167,14 @@ func Dial(config Config) (*Client, error) {
 		c.nodes = append(c.nodes, node{
 			Node: n, link: link, service: ledgerv1connect.NewLedgerServiceClient(link.Client),
 			left: new(atomic.Pointer[time.Time]), doubted: new(atomic.Pointer[time.Time]),
+			choked: new(atomic.Pointer[time.Time]),
 		})
 		c.sources = append(c.sources, c.sourceOf(c.nodes[len(c.nodes)-1]))
 	}
 	c.prompt.Store(new(rand.Perm(min(c.Witnesses(), len(c.nodes)))))
 	c.shunned.Store(new([]int))
+	c.crawl.Store(new(crawl))
+	c.tastings.open = map[route.Hash]tasting{}
 	c.pulse.beats = make([]beat, len(c.nodes))
 	c.life, c.close = context.WithCancel(context.Background())
 	c.stay.Store(c.newStay(0))

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
@@ -153,7 +155,8 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 		func() { c.shun(from, from.index+1, "it withholds a block") })
 	response, err := f.fromNodeInUse(ctx, everySection)
 	arrived()
-	if err != nil && !Refusal(err) {
+	large := errors.Is(err, errLarge)
+	if err != nil && !Refusal(err) && !large {
 		return committed{}, err
 	}
 	given := committed{response, route.Commit(response.GetBlock().GetStatements()).Root()}
@@ -162,7 +165,8 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 		return given, nil
 	}
 	agreed, err := f.agreed(ctx, everySection)
-	if err == nil && c.proves(*f.root, *f.previous, agreed) {
+	excused := large && proto.Size(agreed.FollowResponse) > loneBytes/2
+	if err == nil && !excused && c.proves(*f.root, *f.previous, agreed) {
 		c.config.Logger.Warn("a node did not give a block as its validators attested it", "ledger", c.config.Name,
 			"node", c.nodes[from.index].Name, "height", f.from)
 		c.shun(from, from.index+1, "it gave a false block")
@@ -172,8 +176,10 @@ func (f *follower) proved(ctx context.Context) (committed, error) {
 
 func (f *follower) fromNodeInUse(ctx context.Context, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
 	lease := f.leased(ctx)
-	response, err := f.read(lease.ctx, lease.stay.index, sections)
-	if err != nil {
+	response, err := f.read(lease.ctx, lease.stay.index, sections, f.client.alone)
+	if errors.Is(err, errLarge) {
+		return nil, err
+	} else if err != nil {
 		defer f.closeTaps(0)
 		return nil, lease.failed(err)
 	}
@@ -222,9 +228,10 @@ func (f *follower) witnessed(ctx context.Context, sections []ledgerv1.Section) (
 		f.closeTaps(0)
 	}
 	defer f.closeTaps(f.from + 1)
+	together := f.client.newLockstep()
 	return agree(ctx, f.client, question[digested]{
 		ask: func(ctx context.Context, node int) (digested, error) {
-			response, err := f.read(ctx, node, sections)
+			response, err := f.read(ctx, node, sections, together.gauge(ctx, node))
 			if err != nil {
 				return digested{}, err
 			}
@@ -259,7 +266,9 @@ type tap struct {
 }
 
 // read returns one node's word on the next block. It may be called for several nodes at once.
-func (f *follower) read(ctx context.Context, node int, sections []ledgerv1.Section) (*ledgerv1.FollowResponse, error) {
+func (f *follower) read(
+	ctx context.Context, node int, sections []ledgerv1.Section, room gauge,
+) (*ledgerv1.FollowResponse, error) {
 	t := f.taps[node]
 	if t == nil || t.next != f.from || !slices.Equal(t.sections, sections) {
 		t.close()
@@ -272,7 +281,7 @@ func (f *follower) read(ctx context.Context, node int, sections []ledgerv1.Secti
 		life, t.cancel = context.WithCancel(life)
 	}
 	untie := context.AfterFunc(ctx, t.cancel)
-	response, err := f.receive(life, node, t)
+	response, err := f.receive(life, node, t, room)
 	t.next = 0
 	if untie() && err == nil {
 		t.next = f.from + 1
@@ -280,7 +289,7 @@ func (f *follower) read(ctx context.Context, node int, sections []ledgerv1.Secti
 	return response, err
 }
 
-func (f *follower) receive(life context.Context, node int, t *tap) (*ledgerv1.FollowResponse, error) {
+func (f *follower) receive(life context.Context, node int, t *tap, room gauge) (*ledgerv1.FollowResponse, error) {
 	if t.stream == nil {
 		stream, err := f.client.nodes[node].service.Follow(life, &ledgerv1.FollowRequest{
 			From: f.from, To: f.to, Sections: t.sections, PreviousTimeUnixMs: f.previousMs,
@@ -290,7 +299,7 @@ func (f *follower) receive(life context.Context, node int, t *tap) (*ledgerv1.Fo
 		}
 		t.stream = &stream
 	}
-	response, err := f.client.receiveBlock(*t.stream)
+	response, err := f.client.receiveBlock(*t.stream, room)
 	if height := response.GetBlock().GetHeight(); err == nil && height != f.from {
 		return nil, fmt.Errorf("got block %d in place of %d", height, f.from)
 	}

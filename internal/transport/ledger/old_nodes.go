@@ -41,7 +41,7 @@ func (c *Client) officeOfEarlierProgram(
 			return nil, err
 		}
 		defer stream.Close()
-		response, err := c.receiveBlock(stream)
+		response, err := c.receiveBlock(stream, c.alone)
 		return response.GetBlock(), err
 	})
 	answer.Proofs = held.GetProofs()

@@ -14,9 +14,8 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// queryPatience outlasts the time after which a node refuses a Query that has not returned, so that such a one
-// is started on no more nodes than any answer takes.
-const queryPatience = 1500 * time.Millisecond
+// clockSlack is how far apart nodes may put the ledger's time before the others are asked too.
+const clockSlack = time.Second
 
 // stated is an answer from the state as of one block.
 type stated interface {
@@ -31,32 +30,21 @@ type reading[Request proto.Message, Response stated] struct {
 	alike func(a, b Response) bool
 	// anyHeight lets them be from different blocks.
 	anyHeight bool
-	patience  time.Duration
 	// lacking is as in question.
 	lacking connect.Code
 }
 
 // all returns the answers of enough nodes that agree, from no earlier a block than any that the client has seen.
 func (r reading[Request, Response]) all(ctx context.Context, c *Client, request Request) ([]Response, error) {
-	wait := cmp.Or(r.patience, c.config.Patience)
+	wait := c.config.Patience
 	if c.believesOne() {
 		response, err := callWithin(ctx, c, wait, r.method, request)
 		return []Response{response}, err
 	}
-	if c.seen.Load() == 0 {
-		if _, err := c.Seats(ctx); err != nil {
-			return nil, err
-		}
-		// A liar could otherwise side with a sound node that has been cut off for long.
-		heights := c.probe(ctx, c.working())
-		floor := max(0, c.believed(heights))
-		if slices.Contains(heights, -1) && slices.Max(heights) > floor+1 {
-			// A slower node may bear out the one that is ahead.
-			floor = max(floor, c.believed(c.probe(ctx, len(c.nodes))))
-		}
-		c.see(uint64(floor))
+	seen, err := c.floor(ctx)
+	if err != nil {
+		return nil, err
 	}
-	seen := c.seen.Load()
 	agreed, err := agree(ctx, c, question[Response]{
 		ask: func(ctx context.Context, node int) (Response, error) {
 			return r.method(c.nodes[node].service, ctx, request)
@@ -90,13 +78,6 @@ func read[Request proto.Message, Response stated](
 	return reading[Request, Response]{method: method}.one(ctx, c, request)
 }
 
-// see notes a height that the ledger is known to have reached.
-func (c *Client) see(height uint64) {
-	for seen := c.seen.Load(); seen < height && !c.seen.CompareAndSwap(seen, height); {
-		seen = c.seen.Load()
-	}
-}
-
 // Info returns the ledger's height and limits. The counts of deliveries are one node's word.
 func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledgerv1.InfoResponse, error) {
 	agreed, err := reading[*ledgerv1.InfoRequest, *ledgerv1.InfoResponse]{
@@ -110,7 +91,22 @@ func (c *Client) Info(ctx context.Context, request *ledgerv1.InfoRequest) (*ledg
 		return nil, err
 	}
 	// Keys are dated by this. One that is dated too early is still saved, and one too late is not.
-	return slices.MinFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) }), nil
+	slices.SortFunc(agreed, func(a, b *ledgerv1.InfoResponse) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+	info := agreed[0]
+	info.AgeMs = max(info.AgeMs, 0)
+	if agreed[len(agreed)-1].AgeMs > info.AgeMs+clockSlack.Milliseconds() {
+		info.AgeMs = max(info.AgeMs, c.clockMs(ctx)-info.TimeUnixMs)
+	}
+	return info, nil
+}
+
+// clockMs returns a time that the ledger has reached by a sound validator's clock.
+func (c *Client) clockMs(ctx context.Context) int64 {
+	clocks := make([]int64, len(c.nodes))
+	for node, info := range poll(ctx, c, c.working(), service.Info, &ledgerv1.InfoRequest{}) {
+		clocks[node] = max(0, info.GetTimeUnixMs()+info.GetAgeMs())
+	}
+	return c.believed(clocks)
 }
 
 // Lookup returns the source's records of calls.
@@ -208,13 +204,6 @@ func (c *Client) Registry(ctx context.Context, request *ledgerv1.RegistryRequest
 		c.expect(settings.Root)
 	}
 	return response, nil
-}
-
-// Query runs a contract's read-only handler. No node is asked again while it is still at work.
-func (c *Client) Query(ctx context.Context, request *ledgerv1.QueryRequest) (*ledgerv1.QueryResponse, error) {
-	return reading[*ledgerv1.QueryRequest, *ledgerv1.QueryResponse]{
-		method: service.Query, patience: queryPatience,
-	}.one(ctx, c, request)
 }
 
 // Evidence returns what a peer was last frozen for.

@@ -2,9 +2,7 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +19,6 @@ import (
 const (
 	firstRetry = 5 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
-	// maxBlockBytes stops a node that sends pieces without end. No engine can store a record this large.
-	maxBlockBytes = 4 << 30
 	// uploadBytes may take a slow link longer than a node is given to answer.
 	uploadBytes = 64 << 10
 )
@@ -149,40 +145,4 @@ func (s *Carry) Close() {
 	s.lease.release()
 	s.settle(math.MaxUint64, false)
 	_ = s.stream.Close()
-}
-
-type blockStream = ledgerv1connect.LedgerServiceFollowClientStream
-
-// receiveBlock joins the pieces of one block.
-func (c *Client) receiveBlock(stream blockStream) (*ledgerv1.FollowResponse, error) {
-	var pieces [sectionCount][][]byte
-	for size := int64(0); size < maxBlockBytes; {
-		response, err := stream.Receive()
-		if err != nil {
-			return nil, err
-		}
-		if response.GetBlock() == nil {
-			break
-		}
-		c.heard.Store(true)
-		for i, section := range Sections(response.GetBlock()) {
-			switch {
-			case response.GetMore() && len(*section) > 0:
-				pieces[i], size = append(pieces[i], *section), size+int64(len(*section))
-			case !response.GetMore() && pieces[i] != nil:
-				*section = slices.Concat(append(pieces[i], *section)...)
-			}
-		}
-		if !response.GetMore() {
-			return response, nil
-		}
-	}
-	return nil, errors.New("the node sent something that is not a block")
-}
-
-const sectionCount = 6
-
-// Sections returns the fields of a block that hold its events.
-func Sections(block *ledgerv1.Block) [sectionCount]*[]byte {
-	return [...]*[]byte{&block.Results, &block.Outcomes, &block.Verdicts, &block.Offers, &block.Logs, &block.Notices}
 }
