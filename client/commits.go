@@ -81,10 +81,12 @@ func (w *work) commit(decisions []*ferryv1.Decision, next *ferryv1.Cursor) error
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	close(w.moved)
-	if w.applied, w.moved = next, make(chan struct{}); len(decisions) > 0 {
+	// The ledger counts whole blocks, so a cursor inside one reports none of its decisions.
+	if len(decisions) > 0 || w.applied.GetPosition() > 0 {
 		wake.Raise(w.unreported)
 	}
+	close(w.moved)
+	w.applied, w.moved = next, make(chan struct{})
 	return nil
 }
 

@@ -110,3 +110,14 @@ func TestOnlyASharedCopyGivesSignsForAVoidRunW2(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkerReportsPassingABlockThatItHadAppliedInPart(t *testing.T) {
+	w := new(Client).newWork(t.Context(), Worker{Cursor: &ferryv1.Cursor{Height: 7, Position: 1}})
+	for i, want := range []int{1, 0} {
+		next := &ferryv1.Cursor{Height: uint64(8 + i)}
+		if err := w.commit(nil, next); err != nil || len(w.unreported) != want {
+			t.Errorf("at %v, %d reports are due: %v", next, len(w.unreported), err)
+		}
+		unsignal(w.unreported)
+	}
+}

@@ -69,7 +69,8 @@ type Vote struct {
 	Result []byte
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
 	// call's decision, before the call is offered again, or when Work returns. With a Concurrency over 1 it runs just
-	// after that Commit, so that no Vote sees the stock as neither reserved nor taken.
+	// after that Commit, so that no Vote sees the stock as neither reserved nor taken. A Vote may then see both. So if
+	// votes count on a deposit that is not final, Commit must itself stop them counting it as it adds it to the stock.
 	Release func()
 }
 
