@@ -146,7 +146,7 @@ func (b *ballotBox) deliver(ctx context.Context, req *ferryv1.VoteRequest, size 
 func (b *ballotBox) learn(d delivery) {
 	switch {
 	case d.final:
-		// A gateway of the last release answers only with the votes' block, which says nothing of the link.
+		// Votes that have no stream at the gateway are answered with their block, which says nothing of the link.
 		b.window = maxVotingBytes
 	case d.took > uploadTime:
 		b.window = max(b.window-d.size, leastVotingBytes)

@@ -107,7 +107,7 @@ func (c *Client) Call(ctx context.Context, call Call) (*ferryv1.CallStatus, erro
 // those after it wait until it is. Deals that follow each other with the same first pair do not wait for each other.
 //
 // A key that has a call already, or that is being sent elsewhere, may be sent at any place, and changes no other
-// call's turn. Before rules 4 only two of a pair's calls are saved in each wait for finality.
+// call's turn.
 type Sender struct {
 	calls *pipeline
 	// chains is guarded by the pipeline's mutex.

@@ -46,7 +46,7 @@ type Worker struct {
 	// Over 1, Vote also runs beside Commit and Release, so shared state needs a lock. That is why the default is one
 	// run. Raise it if Vote waits for a database. See journal/paced-workers.md.
 	Concurrency int
-	// Shared deals the service's pairs among the copies that set it, from rules 5 on. That adds up their CPUs, and a
+	// Shared deals the service's pairs among the copies that set it. That adds up their CPUs, and a
 	// failed copy's pairs move within two seconds. It is off by default because reservations in memory are then unsafe.
 	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
 	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.

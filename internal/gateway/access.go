@@ -58,7 +58,6 @@ type grant struct {
 func (g *gateway) replace(r *registry.Registry, expired map[registry.Key]bool) {
 	next := &access{grants: map[registry.Key]*grant{}, services: map[string]*registry.Service{}}
 	next.rules, next.expired = r.InForce().Rules, expired
-	g.submitter.SetRules(next.rules)
 	for _, service := range r.Services {
 		next.services[service.Name] = &service
 	}
@@ -153,7 +152,7 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	services := slices.Sorted(maps.Keys(g.access.Load().services))
 	services = slices.DeleteFunc(services, func(service string) bool { return !t.covers(service) })
 	return &ferryv1.InfoResponse{
-		Series: g.takesSeries(),
+		Series: true,
 		Ledger: g.name, Height: g.feed.Height(), Services: services, TimeUnixMs: g.feed.LedgerTimeMs(),
 		StrictAfter: true,
 	}, nil

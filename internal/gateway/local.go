@@ -51,10 +51,6 @@ func (g *gateway) ListPending(
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
-	// Nothing is pending under older rules, whose nodes may lack this read.
-	if g.access.Load().rules < txn.LongRules {
-		return &ferryv1.ListPendingResponse{Height: g.feed.Height()}, nil
-	}
 	wanted := &ledgerv1.PendingRequest{Service: service.Name, From: req.From}
 	res, failure := readInTurn(ctx, g, 0, g.ledger.Pending, wanted)
 	if failure != nil {

@@ -9,11 +9,11 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// Report implements the API. Older rules have no place for a report, and an app need not know that.
+// Report implements the API.
 func (g *gateway) Report(ctx context.Context, req *ferryv1.ReportRequest) (*ferryv1.ReportResponse, error) {
 	e := submit.Entry{Op: txn.Op{Kind: txn.Report, Body: []byte(req.Troubles)}}
 	e.Op.Service, e.Failure = grantOf(ctx).service(req.Service)
-	if e.Check(0); e.Failure == nil && g.access.Load().rules >= txn.WorkRules {
+	if e.Check(0); e.Failure == nil {
 		e.Failure = g.await(ctx, e)[0].Failure
 	}
 	if e.Failure != nil {

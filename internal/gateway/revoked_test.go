@@ -8,11 +8,11 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // callAfterRevoking revokes a token while the gateway hears nothing from its ledger, and then sends a call under it.
@@ -63,7 +63,7 @@ func (l *narrowLink) batchesSigned(n *testnet.Net) float64 {
 
 func TestARevokedTokenSavesNoCallAtAGatewayThatHasNotHeardR25(t *testing.T) {
 	t.Parallel()
-	for _, rules := range []uint32{txn.TokenRules - 1, txn.TokenRules} {
+	for _, rules := range []uint32{broker.OldestRules, broker.NewestRules} {
 		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
 			t.Parallel()
 			n, _ := start(t, func(plan *netfile.LedgerPlan) { plan.Rules = rules })

@@ -7,10 +7,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/wire/txn"
 )
-
-func (g *gateway) takesSeries() bool { return g.access.Load().rules >= txn.SeriesRules }
 
 // refuseEarlyForms keeps an operation that the ledger's rules cannot read from spoiling its batch.
 func (g *gateway) refuseEarlyForms(ctx context.Context, entries []submit.Entry) {

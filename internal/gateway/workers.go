@@ -39,8 +39,6 @@ func (forWorkers) Revoked(ctx context.Context) error { return grantOf(ctx).ended
 
 func (g forWorkers) Service(name string) *registry.Service { return g.access.Load().services[name] }
 
-func (g forWorkers) Rules() uint32 { return g.access.Load().rules }
-
 func (g forWorkers) Blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error) error {
 	return g.blocks(ctx, from, visit, func(from, to uint64) (uint64, error) {
 		sections := []ledgerv1.Section{ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_VERDICTS}

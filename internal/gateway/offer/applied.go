@@ -9,10 +9,10 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// Applied implements the API. Older rules have no place for the report, and a worker need not know that.
+// Applied implements the API.
 func (srv *Server) Applied(ctx context.Context, req *ferryv1.AppliedRequest) (*ferryv1.AppliedResponse, error) {
 	service, failure := srv.Worker(ctx, req.Service)
-	if failure == nil && srv.hasWorkRules() {
+	if failure == nil {
 		op := txn.Op{Kind: txn.Applied, Service: service.Name, Index: req.Cursor.GetHeight(), Accept: !req.Stop}
 		failure = srv.await(ctx, submit.Entry{Op: op})[0].Failure
 	}

@@ -69,7 +69,7 @@ func (s *stream) look(now time.Time) (busy bool) {
 }
 
 // speaks reports whether the stream makes operations of its own. That of a standby does not.
-func (s *stream) speaks() bool { return s.hasWorkRules() && !s.shift.wary() }
+func (s *stream) speaks() bool { return !s.shift.wary() }
 
 func (s *stream) sign(o *offered) txn.Op {
 	sign := o.from.op(txn.Sign, s.service, s.roundOf(o))

@@ -168,12 +168,10 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 
 // putsOff reports whether a pair that has just been read must wait for the next block.
 func (s *stream) putsOff(o *offered, inbox *ledgerv1.Inbox) bool {
-	// A node that runs no rules after 4 does not say that a caller is barred.
-	mayBeBarred := len(inbox.Calls) == 0 && inbox.Through > o.read && !s.hasWorkRules()
 	// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 	// that the other has not had the time to answer, unless it has let one end since it was last heard.
 	early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && !s.waited(o.firstSince, o.height)
-	return inbox.Barred || inbox.Pair.AwaitsAck && (!s.shift.held || mayBeBarred) || early
+	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early
 }
 
 func (s *stream) runBytes() int {

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Gateway is what a Server needs of the rest of its gateway. Each context must come from a worker's request.
@@ -23,9 +22,8 @@ type Gateway interface {
 	Registered(ctx context.Context, name string) (*registry.Service, *ferryv1.Failure)
 	// Revoked returns an error once that token has changed.
 	Revoked(ctx context.Context) error
-	// Service, which may return nil, and Rules are as of the latest block.
+	// Service may return nil, and is as of the latest block.
 	Service(name string) *registry.Service
-	Rules() uint32
 
 	// Blocks passes on the offers and verdicts of each block from a height on, until something fails.
 	Blocks(ctx context.Context, from uint64, visit func(*ledgerv1.Block) error) error
@@ -55,8 +53,6 @@ type Server struct {
 func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed, log *slog.Logger) *Server {
 	return &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
 }
-
-func (srv *Server) hasWorkRules() bool { return srv.gateway.Rules() >= txn.WorkRules }
 
 func (srv *Server) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {
 	_, replies := srv.gateway.Submit(ctx, entries)

@@ -122,7 +122,7 @@ func (srv *Server) Offers(
 
 func (s *stream) run() error {
 	group, ctx := errgroup.WithContext(s.request)
-	if s.shared && s.hasWorkRules() {
+	if s.shared {
 		if err := s.join(ctx); err != nil {
 			s.leave()
 			return err
@@ -184,7 +184,7 @@ func (s *stream) room(o *offered, planned uint64) uint64 {
 	l := s.limits
 	all := max(l.Calls/3, l.BlockSteps*int(2+l.Finality/l.Interval), maxRunOffers)
 	room := min(maxRunOffers, fairRoom(uint64(all), len(s.pairs), o.undecided(), s.undecided+planned))
-	if s.desk == nil || !s.hasWorkRules() {
+	if s.desk == nil {
 		// Each of these votes takes a step, void or not. One pair's take about a block.
 		room = min(room, excess(uint64(max(l.Calls/8, maxRunOffers)), o.undecided()))
 	}
@@ -237,9 +237,6 @@ func (s *stream) note(block *ledgerv1.Block) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer wake.Raise(s.wake)
-	if s.shared && s.crew == nil && s.hasWorkRules() {
-		return cause.Error(cause.Unavailable("the ledger's rules now let copies share pairs; open the stream again"))
-	}
 	if service := s.gateway.Service(s.service); service != nil {
 		s.stallLimit = service.StallLimit()
 	}

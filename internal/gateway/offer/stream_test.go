@@ -20,7 +20,6 @@ import (
 // aheadOfFeed is a gateway whose reads are from block 9, and find one call waiting on any pair.
 type aheadOfFeed struct{ Gateway }
 
-func (aheadOfFeed) Rules() uint32                    { return txn.WorkRules }
 func (aheadOfFeed) Service(string) *registry.Service { return nil }
 func (aheadOfFeed) Revoked(context.Context) error    { return nil }
 func (aheadOfFeed) MaxOpBytes() int                  { return 1 << 20 }

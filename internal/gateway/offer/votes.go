@@ -115,13 +115,10 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 	case len(votes) == 0 && (void || ballot.Dropped):
 	case len(votes) == 0 && hasCrew:
 		// A crew's stream tells the other copies what they need to know.
-	case len(votes) == 0 && srv.hasWorkRules():
+	case len(votes) == 0:
 		op.Kind = txn.Sign
 		p.ops = append(p.ops, op)
-	case len(votes) == 0:
-		op.MakeSign()
-		p.ops = append(p.ops, op)
-	case hasDesk && srv.hasWorkRules():
+	case hasDesk:
 		op.Kind = txn.Ballot
 		p.ops = srv.appendBallots(p.ops, op, votes)
 	default:

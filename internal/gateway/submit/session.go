@@ -84,9 +84,7 @@ func (s *Submitter) sign() int {
 			s.newSession()
 		}
 		unsigned := txn.Batch{Session: s.session.id, Sequence: s.session.end(), Ops: ops[:count]}
-		if s.namesTokens {
-			unsigned.Tokens = tokensOf(tickets[:count])
-		}
+		unsigned.Tokens = tokensOf(tickets[:count])
 		s.mu.Unlock()
 		raw := unsigned.Sign(s.cfg.Target, s.cfg.Key)
 		s.mu.Lock()

@@ -67,8 +67,6 @@ type Submitter struct {
 	blockTimeMs int64
 	// batchOps and batchBytes are what one transaction may hold.
 	batchOps, batchBytes int
-	// namesTokens says that the ledger's rules let a batch name its operations' tokens.
-	namesTokens bool
 	// strained is when a block of some size last took much of the ledger's time.
 	strained time.Time
 	// polling is when Run wants to be woken in any case, or zero.
@@ -92,13 +90,6 @@ func (s *Submitter) Fit(ops, bytes uint64) {
 	defer s.mu.Unlock()
 	s.batchOps = int(min(ops, MaxBatchOps))
 	s.batchBytes = int(min(bytes, maxBatchBytes)) - txn.BatchOverhead - txn.TokenRunBytes
-}
-
-// SetRules takes the version of the rules in a finalized block.
-func (s *Submitter) SetRules(rules uint32) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.namesTokens = rules >= txn.TokenRules
 }
 
 // MaxOpBytes is the MaxSize of the largest operation that a transaction holds.

@@ -21,9 +21,6 @@ func NameOf(round uint64) uint32 { return uint32(round >> 32) }
 // SignEvery is how often a worker that is busy with a call gives a sign of life.
 const SignEvery = 250 * time.Millisecond
 
-// MakeSign turns a vote into what stands for a Sign before WorkRules.
-func (op *Op) MakeSign() { op.Index, op.Accept, op.Oversized = 0, true, true }
-
 // IsSign reports whether a vote is a sign of life.
 func (op *Op) IsSign() bool { return op.Index == 0 && op.Oversized }
 
