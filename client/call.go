@@ -25,7 +25,8 @@ type Call struct {
 	// must survive its own crash derives it from its own records. An earlier process may have sent such a
 	// key and never heard the answer, so a refusal is reported only after the key is withdrawn.
 	Key string
-	// After is the key of a call that must already be saved on the same pair. A Sender sets it.
+	// After is the key of a call that must already be saved on the same pair. A Sender needs none, and holds a call
+	// that has one until its own earlier calls are saved.
 	After   string
 	Payload []byte
 	// Timeout is 10 minutes if zero, and 7 days at most.
@@ -129,6 +130,8 @@ func (c *Client) NewSender() *Sender {
 // while the pair has its share of the client's unanswered calls, to withdraw the key of an invalid call, or
 // for the client's first word from a gateway, if the call has no key, or a long one and no From. A call that ctx
 // kept out of the queue is no refusal: the sender goes on as if it had not been made.
+//
+// A deal also blocks while eight others wait for their turn on one of its pairs.
 func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s, nil)
 }
@@ -159,6 +162,8 @@ type Pending struct {
 	// follows says that the call must name the one before it on its chain, and after is what it last named.
 	follows bool
 	after   string
+	// guarded says that the app has named another call than that one. It then waits until it is its chain's first.
+	guarded bool
 	// name is the key by which its follower names it.
 	name string
 	// service is the caller's name, if the key is too long for a follower to name without that.

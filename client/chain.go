@@ -1,6 +1,8 @@
 package client
 
 import (
+	"slices"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -31,9 +33,11 @@ type chain struct {
 	// keyWasUsed says that the last call to leave the front found its key used, so that it met no strict after.
 	keyWasUsed bool
 	// lost says that it is broken by a call whose key has no call, as far as the client knows.
-	lost   bool
-	sender *Sender
-	pair   pairName
+	lost bool
+	// handovers are its markers whose deals must wait until what is before them is saved.
+	handovers []*Pending
+	sender    *Sender
+	pair      pairName
 }
 
 func (c *chain) broken() bool { return c.failed != "" }
@@ -44,6 +48,20 @@ func (c *chain) inTurn(i int) bool { return i == 0 && !c.broken() }
 // hasSendable reports whether the next call may go out now.
 func (c *chain) hasSendable() bool {
 	return !c.paused && c.next < len(c.calls) && (c.allowed == 0 || c.next < c.allowed) && !c.calls[c.next].isHeld()
+}
+
+// before returns nil for the first of a chain.
+func (p *Pending) before() *Pending {
+	if ahead := p.place - p.chain.gone; ahead > 0 {
+		return p.chain.calls[ahead-1]
+	}
+	return nil
+}
+
+// isHeld reports whether a chain must stop at this place for now, since no after could keep its order.
+func (p *Pending) isHeld() bool {
+	early := p.guarded && p.before() != nil || slices.ContainsFunc(p.markers, (*Pending).waitsItsTurn)
+	return p.deal != nil || early && !p.finished
 }
 
 // link is what names the call at place i, and is met only once that call and all before it are saved.
@@ -61,7 +79,7 @@ func (c *chain) after(i int) string {
 	switch p := c.calls[i]; {
 	case p.followsALoss():
 		return p.markers[0].name
-	case !p.follows:
+	case !p.follows, p.guarded && i == 0 && !c.lost:
 		return p.call.After
 	case i == 0:
 		return c.failed
@@ -72,7 +90,10 @@ func (c *chain) after(i int) string {
 // mayYetFollow reports whether a call that was refused as out of order is worth sending again. Waiting helps only if
 // it is this client that is still saving the call before, or if the call would now name another.
 func (c *chain) mayYetFollow(p *Pending) bool {
-	return p.follows && !p.followsALoss() && (p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed)
+	if !p.follows || p.guarded || p.followsALoss() {
+		return false
+	}
+	return p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed
 }
 
 // goBack makes p the next call to be sent, unless an earlier one is.

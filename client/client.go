@@ -159,7 +159,9 @@ func (c *Client) retry(ctx context.Context, try func(context.Context, *attempt) 
 			return explain(err, failure)
 		}
 		last, patience = err, a.patience
-		visit.MoveOn()
+		if !sameEverywhere(failure) {
+			visit.MoveOn()
+		}
 		if a.heard && time.Since(began) > maxPause {
 			pause = minPause
 		}

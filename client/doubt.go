@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,18 @@ import (
 type doubt struct {
 	// unanswered says that one of them may have taken effect, or may yet.
 	unanswered bool
+}
+
+// act is ask for such an operation.
+func act[Request, Response any](ctx context.Context, c *Client, req Request,
+	method func(service, context.Context, Request) (Response, error),
+) (Response, error) {
+	var attempts doubt
+	res, err := ask(ctx, c, req, func(gateway service, ctx context.Context, req Request) (Response, error) {
+		res, err := method(gateway, ctx, req)
+		return res, attempts.note(err)
+	})
+	return res, attempts.qualify(err)
 }
 
 // note takes the error of an attempt, and returns it.

@@ -13,8 +13,8 @@ import (
 
 var (
 	// ErrUnknown marks a call that may or may not be saved. Send it again under the same key,
-	// or Withdraw the key. Do not send it under a new one. It also marks an invocation or a completion that
-	// may have taken effect, or may yet.
+	// or Withdraw the key. Do not send it under a new one. It also marks an invocation, a completion or a cancel
+	// that may have taken effect, or may yet.
 	ErrUnknown = errors.New("its fate is unknown")
 	// ErrClosed is the error of a client that was closed.
 	ErrClosed = errors.New("client is closed")
@@ -95,6 +95,16 @@ func transient(err error, failure *ferryv1.Failure) bool {
 	// that the request itself is at fault: it is too large, or the peer is no gateway.
 	code := connect.CodeOf(err)
 	return code != connect.CodeResourceExhausted && code != connect.CodeUnimplemented
+}
+
+// sameEverywhere reports whether a passing failure is the ledger's own. Another gateway could then only be worse.
+func sameEverywhere(failure *ferryv1.Failure) bool {
+	switch failure.GetCause() {
+	case ferryv1.Cause_CAUSE_UNSPECIFIED, ferryv1.Cause_CAUSE_UNAVAILABLE, ferryv1.Cause_CAUSE_GATEWAY_FULL,
+		ferryv1.Cause_CAUSE_UNANSWERED:
+		return false
+	}
+	return true
 }
 
 func explain(err error, failure *ferryv1.Failure) error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/rand"
 	"slices"
 
@@ -9,6 +10,40 @@ import (
 
 // A ledger checks a deal's after on its first leg's pair alone. So on the other pairs the client keeps the order,
 // with a marker in each chain. A marker is never sent, and ends as its deal does. See journal/deals-legs.md.
+
+// maxHandovers bounds those of a chain. Each takes two waits for finality, so an app could otherwise queue calls for
+// longer than their keys last.
+const maxHandovers = 8
+
+// awaitHandovers returns once each of a deal's chains has room for one more.
+func (l *pipeline) awaitHandovers(ctx context.Context, deal *Pending, sender *Sender) error {
+	for _, leg := range deal.call.Legs {
+		pair := pairName{deal.call.From, leg.To, leg.Lane}
+		for oldest := l.surplusHandover(sender, pair); oldest != nil; oldest = l.surplusHandover(sender, pair) {
+			select {
+			case <-oldest.done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// surplusHandover returns the oldest of a pair's, if it has as many as it may.
+func (l *pipeline) surplusHandover(sender *Sender, pair pairName) *Pending {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := sender.chains[pair]
+	if c == nil {
+		return nil
+	}
+	c.handovers = slices.DeleteFunc(c.handovers, func(marker *Pending) bool { return marker.finished })
+	if len(c.handovers) < maxHandovers {
+		return nil
+	}
+	return c.handovers[0]
+}
 
 // markLegs follows a call's joining its own chain. The caller holds the mutex.
 func (l *pipeline) markLegs(deal *Pending, sender *Sender) {
@@ -20,7 +55,9 @@ func (l *pipeline) markLegs(deal *Pending, sender *Sender) {
 		}
 		if !sender.chains[marker.pair()].endsWith(deal) {
 			l.join(marker, sender)
-			deal.markers = append(deal.markers, marker)
+			if deal.markers = append(deal.markers, marker); marker.isHandover() {
+				marker.chain.handovers = append(marker.chain.handovers, marker)
+			}
 		}
 	}
 }
@@ -34,20 +71,16 @@ func (c *chain) endsWith(deal *Pending) bool {
 	return last == deal || last.deal == deal
 }
 
-// isHeld reports whether a chain must stop at this place for now.
-func (p *Pending) isHeld() bool {
-	return p.deal != nil || !p.finished && slices.ContainsFunc(p.markers, (*Pending).waitsItsTurn)
+// isHandover reports whether a marker follows something that its deal cannot name, which is anything but a deal of the
+// same first pair.
+func (p *Pending) isHandover() bool {
+	before := p.before()
+	return before != nil && (before.deal == nil || before.deal.chain != p.deal.chain)
 }
 
-// waitsItsTurn reports whether a marker's deal could overtake what is before it. It cannot overtake a deal that has
-// gone out on its own chain, since it names that one.
+// waitsItsTurn reports whether a marker's deal could overtake what is before it.
 func (p *Pending) waitsItsTurn() bool {
-	ahead := p.place - p.chain.gone
-	if ahead <= 0 {
-		return false
-	}
-	before := p.chain.calls[ahead-1].deal
-	return before == nil || before.chain != p.deal.chain || before.attempts == 0
+	return p.isHandover() || p.before() != nil && p.before().deal.attempts == 0
 }
 
 // followsALoss reports whether a deal is behind a call that failed on a later leg's pair. It is sent all the same,

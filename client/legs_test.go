@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,11 +79,10 @@ func TestASenderKeepsItsOrderOnEveryLegsPairR7(t *testing.T) {
 			random, l := rand.New(rand.NewPCG(seed, 0)), newPipeline(new(Client))
 			sender, barred := &Sender{calls: l, chains: map[pairName]*chain{}}, fmt.Sprint(random.IntN(2*calls))
 			want, stopped := map[string][]string{}, map[string]bool{}
-			for i := range calls {
-				p, err := sender.Send(t.Context(), callTo(fmt.Sprint(i), random.Perm(3)[:1+random.IntN(2)]...))
-				if err != nil {
-					t.Fatal(err)
-				}
+			var planned [calls]Call
+			for i := range planned {
+				planned[i] = callTo(fmt.Sprint(i), random.Perm(3)[:1+random.IntN(2)]...)
+				p, _ := newPending(planned[i], true)
 				pairs := destinations(p.call)
 				fails := p.Key() == barred || slices.ContainsFunc(pairs, func(to string) bool { return stopped[to] })
 				for _, to := range pairs {
@@ -90,6 +91,14 @@ func TestASenderKeepsItsOrderOnEveryLegsPairR7(t *testing.T) {
 					}
 				}
 			}
+			go func() {
+				for _, call := range planned {
+					if _, err := sender.Send(t.Context(), call); err != nil {
+						t.Error(err)
+					}
+				}
+			}()
+			synctest.Wait()
 			ledger := books{map[string]*ferryv1.Call{}, map[string][]string{}}
 			var out []flight
 			for step := 0; len(l.chains) > 0 || len(out) > 0; step++ {
@@ -140,5 +149,54 @@ func TestStuckDealsTakeNoRoomFromTheCallsOfTheirFirstLegP5(t *testing.T) {
 	}
 	if shares[0] != shares[1] || shares[0].ledger == shares[2].ledger {
 		t.Errorf("two deals have %v and %v, and a call has %v", shares[0].pair, shares[1].pair, shares[2].pair)
+	}
+}
+
+func TestASenderQueuesOnlyAFewDealsThatMustWaitR7(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newPipeline(new(Client))
+		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
+		send := func(ledgers ...int) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := sender.Send(ctx, callTo(fmt.Sprint(rand.Int()), ledgers...))
+			return err
+		}
+		for range maxHandovers {
+			if err := errors.Join(send(1), send(0, 1), send(0, 2), send(0, 2)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if late, other := send(0, 1), send(0, 2); !errors.Is(late, context.DeadlineExceeded) || other != nil {
+			t.Fatalf("one more deal gets %v, and a deal on other pairs %v", late, other)
+		}
+		for range 2 {
+			flights, _ := l.take()
+			l.answer(flights[0], &ferryv1.Answer{Fate: ferryv1.Fate_FATE_SAVED})
+		}
+		if err := send(0, 1); err != nil {
+			t.Errorf("once the first deal is saved, one more gets %v", err)
+		}
+	})
+}
+
+func TestASenderKeepsACallsOwnAfterR7(t *testing.T) {
+	for after, saved := range map[string]bool{"first": true, "second": true, "unsent": false} {
+		l := newPipeline(new(Client))
+		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
+		for _, call := range []Call{{Key: "first"}, {Key: "second"}, {Key: "guarded", After: after}} {
+			if _, err := sender.Send(t.Context(), call); err != nil {
+				t.Fatal(err)
+			}
+		}
+		ledger := books{map[string]*ferryv1.Call{}, map[string][]string{}}
+		for flights, _ := l.take(); len(flights) > 0; flights, _ = l.take() {
+			for _, f := range flights {
+				l.answer(f, ledger.take(f.message(), "", false))
+			}
+		}
+		if (ledger.saved["guarded"] != nil) != saved || len(l.chains) > 0 {
+			t.Errorf("with an after of %q, the ledger has %v, and %d chains wait", after, ledger.order, len(l.chains))
+		}
 	}
 }

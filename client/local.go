@@ -13,14 +13,9 @@ import (
 // Nothing bars the key. So once an attempt has gone unanswered, any error matches ErrUnknown, even a refusal: that
 // attempt may still succeed. A later Invoke's refusal speaks only for its own attempts.
 func (c *Client) Invoke(ctx context.Context, name, key string, payload []byte) (*ferryv1.InvokeResponse, error) {
-	var res *ferryv1.InvokeResponse
-	var attempts doubt
-	err := c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
-		res, err = a.Invoke(ctx, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload})
-		return attempts.note(err)
-	})
+	res, err := act(ctx, c, &ferryv1.InvokeRequest{Service: name, Key: key, Payload: payload}, service.Invoke)
 	c.hear(res.GetHeight())
-	return res, attempts.qualify(err)
+	return res, err
 }
 
 // Logs is Outcomes for what a contract's handlers have logged.

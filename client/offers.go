@@ -279,8 +279,8 @@ func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*
 		if v.Release != nil {
 			w.reserved[pair] = append(w.reserved[pair], reservation{offers[i].Index, v.Release})
 		}
-		// One byte over the limit says as much as the whole, and fits a request.
-		result := v.Result[:min(len(v.Result), limit.PayloadBytes+1)]
+		// One byte over the limit says as much as the whole, and fits a request. The next Vote may reuse the memory.
+		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])
 		cast[i] = &ferryv1.Vote{
 			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
 		}

@@ -22,6 +22,8 @@ const (
 	// maxRequestBytes is where a request is cut, well inside what a gateway reads.
 	maxRequestBytes   = 1 << 20
 	callOverheadBytes = 256
+	// turnPause spaces the attempts at a call that was refused for good before its turn.
+	turnPause = 100 * time.Millisecond
 )
 
 // pipeline holds a client's unanswered calls, and keeps one stream to a gateway busy with them.
@@ -69,7 +71,12 @@ func (l *pipeline) add(
 	if sender != nil && len(call.Key) > txn.StrictKeyBytes {
 		p.service = l.client.serviceOf(ctx, call.From)
 	}
-	p.share, err = l.room.take(ctx, p.lodging(), p.size())
+	if sender != nil {
+		err = l.awaitHandovers(ctx, p, sender)
+	}
+	if err == nil {
+		p.share, err = l.room.take(ctx, p.lodging(), p.size())
+	}
 	if err != nil {
 		return nil, &CallError{Key: p.Key(), Err: err, unknown: p.open > 0}
 	}
@@ -102,6 +109,7 @@ func (l *pipeline) join(p *Pending, sender *Sender) {
 	}
 	p.place = p.chain.gone + len(p.chain.calls)
 	p.chain.calls = append(p.chain.calls, p)
+	p.guarded = p.call.After != "" && (p.before() == nil || p.before().Key() != p.call.After)
 	l.chains[p.chain] = struct{}{}
 	if sender != nil {
 		l.markLegs(p, sender)
@@ -217,6 +225,15 @@ func (l *pipeline) answer(f flight, a *ferryv1.Answer) {
 	case cause == ferryv1.Cause_CAUSE_OUT_OF_ORDER:
 		// The app may yet put the call in order, so its key is not barred.
 		l.giveUp(p, refusal(a.Failure))
+	case p.before() != nil:
+		// A ledger may refuse a call without looking at its after. Only the call whose turn it is has its key barred.
+		p.chain.goBack(p, true)
+		l.pause(p.chain, turnPause)
+	case p.chain.lost || p.followsALoss():
+		l.giveUp(p, &Refusal{
+			Cause:   ferryv1.Cause_CAUSE_OUT_OF_ORDER,
+			Message: "an earlier call is not saved, and " + a.Failure.GetMessage(),
+		})
 	default:
 		p.withdrawing = true
 		l.client.tasks.Go(func() { l.withdraw(p, refusal(a.Failure)) })

@@ -36,8 +36,9 @@ func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallS
 }
 
 // Cancel asks the destination to roll a saved call back. Its outcome tells whether that came in time.
+// After an attempt that went unanswered, any error matches ErrUnknown.
 func (c *Client) Cancel(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {
-	res, err := ask(ctx, c, &ferryv1.CancelRequest{Service: from, Key: key}, service.Cancel)
+	res, err := act(ctx, c, &ferryv1.CancelRequest{Service: from, Key: key}, service.Cancel)
 	c.hear(res.GetHeight())
 	return res.GetCall(), err
 }

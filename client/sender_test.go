@@ -86,3 +86,23 @@ func TestADeadLedgerBlocksOnlyItsOwnPairsP5(t *testing.T) {
 		}
 	}
 }
+
+// A ledger refuses each call to a stranger as it does those to a suspended peer, without looking at its after.
+func TestOnlyTheCallInTurnHasItsKeyBarredR7(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	sender := port.NewSender()
+	var pending []*client.Pending
+	for i := range 40 {
+		p, err := sender.Send(n.Ctx, client.Call{From: "desk", To: "stranger/echo", Key: fmt.Sprint(i)})
+		n.Must(err)
+		pending = append(pending, p)
+	}
+	for i, p := range pending {
+		_, refused := p.Wait(n.Ctx)
+		status, err := port.Lookup(n.Ctx, "desk", p.Key())
+		if n.Must(err); refused == nil || (status.Stage == ferryv1.Stage_STAGE_WITHDRAWN) != (i == 0) {
+			t.Fatalf("the key of call %d is %v after %v", i, status.Stage, refused)
+		}
+	}
+}

@@ -10,6 +10,9 @@ The aim is that it changes only the deal's name. Only the chosen options were bu
 | Every deal waits for all that is before it | A stream of like deals would fall to one for each wait for finality. |
 | **A marker in the chain of each later leg** | Chosen. A marker holds back what follows it, and its deal waits until it is first. A deal need not wait for one on its own first pair, since its `after` covers that. |
 
+The wrong guess was that the lower rate would only cost time. A tester's storm, which mixes deals and calls at hundreds a second, [queued them until their keys were too old](bugs/held-deals-outlast-their-keys.md).
+So `Send` does block after all, but only once eight deals wait on one pair.
+
 A deal behind a failed call is still sent, with an `after` that nothing can meet. Failing it in the client would be simpler, but its key may have a call from an earlier process.
 
 | For listings | Judgement |
