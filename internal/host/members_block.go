@@ -11,7 +11,9 @@ import (
 // before a recovery. Anyone may ask, so it reads only blocks that they have attested, and one at a time.
 func (h *Host) acknowledge(ctx context.Context, r reading, untrusted []byte) memberv1.Block {
 	attested, err := h.config.Verifiers.Attested(r.roles.registry.Root, untrusted)
-	if err != nil || attested.Height > r.height {
+	if err == nil && attested.Height > r.height && attested.TimeMs < r.block.GetTimeUnixMs() {
+		return memberv1.Block_BLOCK_DISOWNED // Block time never falls.
+	} else if err != nil || attested.Height > r.height {
 		return memberv1.Block_BLOCK_UNKNOWN
 	}
 	select {

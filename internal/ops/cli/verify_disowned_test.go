@@ -36,7 +36,11 @@ func TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused(t *testing.T) {
 			o.Start()
 			left := prove("paid", "rum")
 			o.Eventually(left, `result "rum"`)
+			var signed struct {
+				Height uint64 `json:"settled_height"`
+			}
 			o.Stop(all...)
+			o.Decode(o.OK(strings.Fields(left+" --json"+bySignaturesAlone(o))...), &signed)
 
 			putBack()
 			for _, ledger := range []string{"port", "customs"} {
@@ -49,10 +53,10 @@ func TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused(t *testing.T) {
 			o.Eventually(prove("paid", "tea"), `result "tea"`)
 			o.Eventually(kept, `result "salt"`)
 
-			var signed struct {
-				Height uint64 `json:"settled_height"`
+			for _, flag := range []string{bySignaturesAlone(o), " --trust-retired"} {
+				o.Eventually(left+flag, "NOT proven", "the ledger made no such block")
+				o.Expect(kept+flag, 0, `result "salt"`)
 			}
-			o.Decode(o.OK(strings.Fields(left+" --json"+bySignaturesAlone(o))...), &signed)
 			saveUpTo(o, "later", signed.Height)
 			o.Eventually(left, "NOT proven", "the ledger made no such block")
 		})

@@ -41,8 +41,8 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 	}
 	var doubt error
 	if err == nil {
-		if doubt = a.doubt(cmd, known, block.Root); doubt == nil && !trustsRetired(cmd) {
-			doubt = a.checkOwned(cmd.Context(), known, block, statement)
+		if doubt = a.doubt(cmd, known, block.Root); doubt == nil {
+			doubt = a.checkOwned(cmd, known, block, statement)
 		}
 	} else {
 		var errRestarted error
