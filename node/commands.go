@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
 )
 
 // The groups under which help can list an added command.
@@ -83,6 +84,9 @@ func Init(cmd *cobra.Command, name string, relays int, ledgers []NewLedger, engi
 		}})
 	}
 	adapter.Plan(&plan, engines)
-	_, err := netfile.Generate(cli.Layout(cmd), plan)
-	return err
+	network, err := netfile.Generate(cli.Layout(cmd), plan)
+	if err != nil {
+		return err
+	}
+	return process.Found(network, "")
 }

@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -38,6 +39,8 @@ type Testbed struct {
 	Crashed chan error
 
 	group launch.Group
+	// memory is what UseMemory gave.
+	memory string
 	// bucket is nil unless a ledger archives to it.
 	bucket *buckettest.Bucket
 	// members holds this machine's processes by name. The map never changes.
@@ -161,6 +164,7 @@ func (t *Testbed) UseFile(name, path string) {
 
 // UseMemory gives the nodes a directory for the traces of their watermarks. It comes before Up.
 func (t *Testbed) UseMemory(dir string) {
+	t.memory = dir
 	for _, m := range t.members {
 		m.spec.Env = append(m.spec.Env, "FERRY_MEMORY="+dir)
 	}
@@ -179,6 +183,9 @@ func (t *Testbed) founders() []*member {
 
 // Up starts this machine's share and waits until each process serves.
 func (t *Testbed) Up(ctx context.Context) error {
+	if err := process.Found(t.Network, t.memory); err != nil {
+		return err
+	}
 	var specs []launch.Spec
 	for _, m := range t.founders() {
 		specs = append(specs, m.spec)

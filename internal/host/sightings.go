@@ -33,9 +33,8 @@ func (h *Host) sightingConfig() sighting.Config {
 		return peers, mark, err
 	}
 	config.IsAdmin = func(key identity.PublicKey) (is bool) {
-		if h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) }) != nil {
-			return h.config.Sightings.IsAdmin(key)
-		}
+		// Without a state nobody is the admin, since the network file has only the first one's key.
+		_ = h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) })
 		return is
 	}
 	return config

@@ -10,19 +10,21 @@ import (
 )
 
 // Attestations asks a node, under the key of another, for those of one block and of its last. The first may have
-// gone to the archive, and the second may be by later validators.
-func Attestations(ctx context.Context, peer Peer, key ed25519.PrivateKey, height uint64) (untrusted [][]byte, _ error) {
+// gone to the archive, and the second may be by later validators. claimed is the last block that the node says it has.
+func Attestations(
+	ctx context.Context, peer Peer, key ed25519.PrivateKey, height uint64,
+) (untrusted [][]byte, claimed uint64, _ error) {
 	link, err := rpc.NewMuxClient(rpc.ClientConfig{
 		Address: peer.Address, Server: peer.Key, Key: key, MaxMessageBytes: maxMessageBytes,
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer link.Close()
 	client := catchupv1connect.NewCatchUpServiceClient(link.Client)
 	tip, err := client.Tip(ctx, &catchupv1.TipRequest{})
 	if err != nil || tip.GetAttested() < height {
-		return nil, err
+		return nil, tip.GetCommitted(), err
 	}
 	for _, wanted := range []uint64{height, tip.GetAttested()} {
 		var response *catchupv1.ReadHistoryResponse
@@ -31,5 +33,5 @@ func Attestations(ctx context.Context, peer Peer, key ed25519.PrivateKey, height
 			untrusted = append(untrusted, records[0].GetAttestation())
 		}
 	}
-	return untrusted, err
+	return untrusted, tip.GetCommitted(), err
 }

@@ -40,6 +40,13 @@ func (n *node) search() {
 	})
 }
 
+// excuseAbsent passes on the operator's names while the ledger has no block.
+func (n *node) excuseAbsent() {
+	if n.chain.height() == 0 && n.cfg.IsAbsent != nil {
+		n.core.Excuse(n.cfg.IsAbsent)
+	}
+}
+
 // recallProof takes the one that an earlier run kept, since a warm start makes no search.
 func (n *node) recallProof() {
 	n.host.SetBehind(true) // The core has yet to judge.

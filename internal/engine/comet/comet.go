@@ -107,6 +107,8 @@ type Config struct {
 	Sightings sighting.Config
 	// Sources are asked for later blocks at the start.
 	Sources hindsight.Sources
+	// IsAbsent, if set, says whether the operator has named a node that block 1 is not to wait for.
+	IsAbsent func(name string) bool
 	// Origin is what the machine knows of the validators. Without it, the node starts from those of the Genesis.
 	Origin light.Origin
 	// Listener is for the ledger interface, and ConsensusListener for the other nodes. Run closes both.

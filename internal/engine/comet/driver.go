@@ -95,6 +95,7 @@ func (n *node) advance() error {
 		return err
 	}
 	n.noteSilent()
+	n.excuseAbsent()
 	effects := n.core.Next(n.facts())
 	n.plan.show(n.chain.pacer, n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())

@@ -6,10 +6,10 @@
 // Invariants:
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof outlasts a restart. It lapses when those validators hand over, since retired keys may sign any height.
-//   - Silence is no answer. Data that may have gone back waits until every member says that it has seen nothing later.
+//   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //
-// See journal/cold-starts.md and journal/later-blocks.md.
+// See journal/witnesses.md, journal/cold-starts.md and journal/later-blocks.md.
 package hindsight
 
 import (

@@ -25,7 +25,7 @@ type poll struct {
 	proved  map[string]bool
 	highest *Proof
 	// reserves are those of each member that have not been needed.
-	reserves map[Member][]Source
+	reserves map[Witness][]Source
 	// queue has the open sources that wait for a turn, and unasked counts those that have never had one.
 	queue   []Source
 	unasked int
@@ -41,7 +41,7 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 	for _, source := range sources {
 		switch why, asked := p.said[source.Name]; {
 		case asked && (why == nil || p.open[source.Name]):
-		case sparing && source.Reserve && source.Of != Member{} && !errors.Is(why, sighting.ErrTookMore):
+		case sparing && source.Reserve && source.Of != Witness{} && !errors.Is(why, sighting.ErrOldData):
 			p.reserves[source.Of] = append(p.reserves[source.Of], source)
 		case !asked || failedToo:
 			due = append(due, source)
@@ -54,7 +54,7 @@ func (p *poll) ask(sources []Source, failedToo bool) {
 }
 
 // askReserves is for a member one of whose nodes has failed, or is slow.
-func (p *poll) askReserves(of Member) {
+func (p *poll) askReserves(of Witness) {
 	p.sendAll(p.reserves[of])
 	delete(p.reserves, of)
 }
@@ -72,7 +72,7 @@ func (p *poll) askForTheSilent() bool {
 
 func (p *poll) sendAll(sources []Source) {
 	for _, source := range sources {
-		p.said[source.Name] = cmp.Or(p.said[source.Name], errNotYet)
+		p.said[source.Name] = cmp.Or(p.said[source.Name], ErrNotYet)
 		p.send(source)
 	}
 }
@@ -81,7 +81,7 @@ func (p *poll) sendAll(sources []Source) {
 func (p *poll) askOneAgain() {
 	for range p.sources {
 		p.turn = (p.turn + 1) % len(p.sources)
-		if source := p.sources[p.turn]; source.Of.Name != "" && p.said[source.Name] == nil && !p.open[source.Name] {
+		if source := p.sources[p.turn]; source.Of.Role == Member && p.said[source.Name] == nil && !p.open[source.Name] {
 			p.send(source)
 			return
 		}
@@ -95,7 +95,7 @@ func (p *poll) send(source Source) {
 	}
 }
 
-func (p *poll) isFirst(source Source) bool { return errors.Is(p.said[source.Name], errNotYet) }
+func (p *poll) isFirst(source Source) bool { return errors.Is(p.said[source.Name], ErrNotYet) }
 
 // dispatch makes the requests that have a turn, and reports whether one was a source's first.
 func (p *poll) dispatch() (first bool) {
@@ -123,7 +123,9 @@ func (p *poll) request(source Source) {
 func (p *poll) take(r reply, proof *Proof) {
 	delete(p.open, r.source)
 	p.pace.end(r)
-	if p.said[r.source] != nil || errors.Is(r.err, sighting.ErrTookMore) {
+	// An answer stands until the next answer, whatever fails between them.
+	isAnswer := func(said error) bool { return said == nil || errors.Is(said, sighting.ErrOldData) }
+	if isAnswer(r.err) || !isAnswer(p.said[r.source]) {
 		p.said[r.source] = r.err
 	}
 	if r.err != nil {
@@ -140,8 +142,10 @@ func (p *poll) isSpared(source Source) bool {
 	return slices.ContainsFunc(p.reserves[source.Of], func(s Source) bool { return s.Name == source.Name })
 }
 
+func (p *poll) hearing() hearing { return p.tip.hear(p.sources, p.said) }
+
 func (p *poll) finding(awaited string) Finding {
-	found := Finding{Unknown: map[string]error{}, Awaited: awaited}
+	found := Finding{Unknown: map[string]error{}, Unheard: p.hearing().unheard, Awaited: awaited}
 	if p.highest != nil {
 		found.Proof = new(*p.highest)
 	}

@@ -25,13 +25,14 @@ const (
 	waitPerSource = time.Millisecond
 )
 
-var errNotYet = errors.New("it has not answered")
+// ErrNotYet is what a source has said until its first request ends.
+var ErrNotYet = errors.New("it has not answered")
 
 // Source is somewhere outside a node that may have seen later blocks.
 type Source struct {
 	Name string
-	// Of is zero unless it is a node of a member that is waited for.
-	Of Member
+	// Of is zero unless it speaks for a witness that may be waited for.
+	Of Witness
 	// Reserve says that a sibling asks it. Among many sources, a start that is not cold turns to it only if another
 	// node of its member does not answer. Siblings show each other what they find.
 	Reserve bool
@@ -51,6 +52,8 @@ type Finding struct {
 	Proof *Proof
 	// Unknown says why each source that may have seen later blocks has not told, by its name.
 	Unknown map[string]error
+	// Unheard are the witnesses that have not denied a later block, by name.
+	Unheard []Unheard
 	// Awaited says why the node may not go on without more answers. It is "" if it may.
 	Awaited string
 }
@@ -87,7 +90,7 @@ func (s *Search) Kept(tip Tip) *Proof { return s.recalled(tip) }
 // reply is the end of one request.
 type reply struct {
 	source    string
-	of        Member
+	of        Witness
 	untrusted [][]byte
 	err       error
 	took      time.Duration
@@ -104,7 +107,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	p := &poll{
 		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
-		reserves: map[Member][]Source{},
+		reserves: map[Witness][]Source{},
 	}
 	p.ask(s.sources(), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
@@ -115,13 +118,13 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		if len(p.open) == 0 || patient == nil {
 			patient, reported = nil, true
 			if !settled {
-				if tip.IsCold() && tip.awaited(p.sources, p.said) == "" {
+				if tip.IsCold() && tip.awaited(p.hearing()) == "" {
 					p.ask(s.sources(), false) // The answers may have named more members.
 				}
-				awaited = tip.awaited(p.sources, p.said)
+				awaited = tip.awaited(p.hearing())
 				settled = awaited == ""
 			}
-			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 {
+			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 && settled {
 				return nil
 			}
 		}
@@ -134,7 +137,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			if err != nil {
 				return err
 			}
-			if settled && errors.Is(r.err, sighting.ErrTookMore) {
+			if settled && errors.Is(r.err, sighting.ErrOldData) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
 			p.take(r, proof)

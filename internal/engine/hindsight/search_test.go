@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
-	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/attest"
 )
@@ -85,7 +82,7 @@ func showing(name string, delay time.Duration, shown ...[]byte) Source {
 const never = 1000 * time.Hour
 
 func of(peer string, quorum int, source Source) Source {
-	source.Of = Member{Name: peer, Quorum: quorum}
+	source.Of = Witness{Role: Member, Name: peer, Quorum: quorum}
 	return source
 }
 
@@ -104,7 +101,7 @@ func TestSearchKeepsTheHighestAndOutwaitsNoSource(t *testing.T) {
 		if got := found.Proof.Explain(8); got != want {
 			n.t.Error(got)
 		}
-		if len(found.Unknown) != 1 || !errors.Is(found.Unknown["hung"], errNotYet) || took != patience {
+		if len(found.Unknown) != 1 || !errors.Is(found.Unknown["hung"], ErrNotYet) || took != patience {
 			n.t.Error(found.Unknown, took)
 		}
 	})
@@ -132,61 +129,6 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyWitness(t *testing.T) {
 	})
 }
 
-func TestWhomALedgerWaitsFor(t *testing.T) {
-	up := func(peer string, quorum, i int) Source { return of(peer, quorum, showing(fmt.Sprint(peer, i), 0)) }
-	down := func(peer string, quorum, i int) Source { return of(peer, quorum, showing(fmt.Sprint(peer, i), never)) }
-	objecting := of("customs", 1, Source{Name: "customs0", Ask: func(context.Context, Tip) ([][]byte, error) {
-		return nil, sighting.ErrTookMore
-	}})
-	traced := func(height uint64) func(*Tip) {
-		return func(tip *Tip) { tip.Start = watermark.Start{Continuity: watermark.WentBack, Traced: height} }
-	}
-	empty := func(age time.Duration) func(*Tip) {
-		return func(tip *Tip) { *tip = Tip{GenesisMs: ago(age), Root: tip.Root} }
-	}
-	for name, c := range map[string]struct {
-		sources []Source
-		edit    func(*Tip)
-		waits   bool
-	}{
-		"no peer, and an archive that is down": {sources: []Source{showing("the archive", never)}},
-		"its only peer is down":                {sources: []Source{down("customs", 1, 0)}, waits: true},
-		"one of two peers is down": {
-			sources: []Source{down("customs", 1, 0), up("bank", 1, 0)}, waits: true,
-		},
-		"one of two objects": {sources: []Source{objecting, up("bank", 1, 0)}, waits: true},
-		"a peer that it never met is down": {
-			sources: []Source{down("customs", 1, 0)}, edit: func(tip *Tip) { tip.Heads = nil }, waits: true,
-		},
-		"two of a peer's four nodes answer": {waits: true, sources: []Source{
-			up("customs", 3, 0), up("customs", 3, 1), down("customs", 3, 2), down("customs", 3, 3),
-		}},
-		"three of them do": {sources: []Source{
-			up("customs", 3, 0), up("customs", 3, 1), up("customs", 3, 2), down("customs", 3, 3),
-		}},
-		"its machine remembers its last block": {
-			sources: []Source{down("customs", 1, 0)}, edit: func(tip *Tip) { tip.Continuity = watermark.Unbroken },
-		},
-		"only its watermark went back":        {sources: []Source{down("customs", 1, 0)}, edit: traced(8)},
-		"its machine remembers a later block": {sources: []Source{down("customs", 1, 0)}, edit: traced(9), waits: true},
-		"it seems new, but not to its peer":   {sources: []Source{objecting}, edit: empty(time.Minute), waits: true},
-		"it is founded alone":                 {sources: []Source{down("customs", 1, 0)}, edit: empty(time.Minute)},
-		"it is empty a day after that": {
-			sources: []Source{down("customs", 1, 0)}, edit: empty(24 * time.Hour), waits: true,
-		},
-	} {
-		onNode(t, func(n *node) {
-			if c.edit != nil {
-				c.edit(&n.tip)
-			}
-			found, took := n.start(c.sources...)
-			if waited := strings.Contains(found.Awaited, "customs"); waited != c.waits || !waited && took > patience {
-				n.t.Errorf("%s: after %v: %+v", name, took, found)
-			}
-		})
-	}
-}
-
 func TestAProofOutlastsARestartUntilTheNodeHasThatBlock(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.start(showing("a peer", 0, n.block(9, ago(0))))
@@ -202,7 +144,7 @@ func TestAProofOutlastsARestartUntilTheNodeHasThatBlock(t *testing.T) {
 
 func TestAPeerThatReplacesItsNodesWhileItIsAwaitedIsAskedOnTheNewOnes(t *testing.T) {
 	onNode(t, func(n *node) {
-		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, errNotYet }}
+		gone := Source{Name: "gone", Ask: func(context.Context, Tip) ([][]byte, error) { return nil, ErrNotYet }}
 		replaced := time.Now().Add(time.Minute)
 		search, err := Open(n.disk, "/", attest.NewVerifiers(), func() []Source {
 			second := gone

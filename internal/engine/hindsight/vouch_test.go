@@ -1,6 +1,7 @@
 package hindsight
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -58,8 +59,9 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 		misled := showing("misled", 0, m.block(50, ago(time.Second)))
 		m.start(misled)
 		m.vouch()
-		for range 2 {
-			if found := m.start(misled, deadPeer()); found.Proof != nil || found.Awaited != "" {
+		// The second start is a remembered one, for which one member answers.
+		for _, other := range []Source{misled, of("bank", 1, misled)} {
+			if found := m.start(other, deadPeer()); found.Proof != nil || found.Awaited != "" {
 				m.t.Fatalf("%+v", found)
 			}
 		}
@@ -151,6 +153,25 @@ func TestAnOperatorsWordOutlastsARestartOfANodeThatHasLostItsWatermark(t *testin
 		m.signUpTo(9)
 		if m.disk, m.tip.Height = backup, 8; awaited() == "" {
 			m.t.Error("it was put back after it had signed, and went on")
+		}
+	})
+}
+
+func TestAFoundersWordLastsUntilTheFirstBlock(t *testing.T) {
+	onNode(t, func(n *node) {
+		m := &machine{node: n}
+		m.forget()
+		m.check(watermark.Word{}.Issue(m.trace))
+		m.tip.Height = 0
+		for range 2 {
+			if found := m.start(deadPeer()); found.Awaited != "" {
+				m.t.Fatal(found.Awaited)
+			}
+		}
+		m.signUpTo(1)
+		m.check(os.Remove(m.trace))
+		if m.disk, m.tip.Height = vfs.NewCrashableMem(), 0; m.start(deadPeer()).Awaited == "" {
+			m.t.Error("it has lost its disk, and starts again from nothing")
 		}
 	})
 }

@@ -14,10 +14,14 @@ type Continuity int
 const (
 	// Untraced is that of a machine that has booted since the last mark, or never made one.
 	Untraced Continuity = iota
-	// Unbroken says that the mark is the last that was made on this machine, or has just been vouched for there.
+	// Unbroken says that the mark is the last that was made on this machine.
 	Unbroken
 	// WentBack says that the mark is older than that.
 	WentBack
+	// Vouched says that an operator has just vouched for the data on this machine.
+	Vouched
+	// Founded says that the keys have just been made on this machine, and have marked nothing there.
+	Founded
 )
 
 // Start is how a node found its watermark.
@@ -32,9 +36,9 @@ type Start struct {
 //
 // An operator who vouches for data begins another history, so the file is named for the last such word.
 type trace struct {
-	path   string
-	file   *os.File
-	height uint64
+	path, ticket string
+	file         *os.File
+	height       uint64
 	// earlier and later are the files of other histories. An earlier one is kept empty, to say where it began.
 	earlier, later []string
 }
@@ -48,7 +52,9 @@ func (f *File) Trace(path string, word Word) (start Start, err error) {
 	vouched := word.redeem(path, start.Marked)
 	switch own := f.trace.height; {
 	case own == 0 && vouched && start.Continuity == Untraced:
-		start.Continuity = Unbroken
+		if start.Continuity = Vouched; word == (Word{}) {
+			start.Continuity = Founded
+		}
 	case own == 0:
 		return start, nil
 	case own < start.Marked:
@@ -74,7 +80,7 @@ func (f *File) compare(path string, word Word) (Start, trace, error) {
 	if err != nil {
 		return start, trace{}, err
 	}
-	own := trace{path: traceName(path, word), height: heights[word]}
+	own := trace{path: traceName(path, word), ticket: word.ticket(path), height: heights[word]}
 	delete(heights, word)
 	var next Word
 	var latest uint64
@@ -160,6 +166,11 @@ func (f *File) BeginTrace() (err error) {
 func (t *trace) raise(height uint64) error {
 	if t.file == nil || height <= t.height {
 		return nil
+	}
+	if t.height == 0 {
+		if err := os.RemoveAll(t.ticket); err != nil {
+			return err
+		}
 	}
 	t.height = height
 	return t.file.Truncate(int64(height))

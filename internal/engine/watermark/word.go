@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,10 +9,12 @@ import (
 	"time"
 )
 
-// ticketLife is long enough to go round a ledger's machines and start them.
+// ticketLife is long enough to go round a ledger's machines and start them. No event could end a ticket, since the
+// ledger may run on other machines.
 const ticketLife = time.Hour
 
-// Word is an operator's, that a stopped node's data is the latest. The zero value is none.
+// Word is an operator's, that a stopped node's data is the latest. The zero value is that of a ledger's
+// founder, that there is no data yet.
 type Word struct {
 	TimeMs int64 `json:"vouched_ms,omitempty"`
 	// Marked is the height of the watermark at that time.
@@ -33,11 +36,14 @@ func (w Word) Issue(trace string) error {
 // redeem reports whether there is a ticket that is still good for a watermark of this height, and uses it up. A node
 // that has marked nothing keeps it, since no trace can stand in for it yet.
 func (w Word) redeem(trace string, marked uint64) bool {
-	_, err := os.Lstat(w.ticket(trace))
-	if marked > 0 {
-		err = os.Remove(w.ticket(trace))
+	ticket, err := os.Lstat(w.ticket(trace))
+	if err != nil || marked > 0 && os.Remove(w.ticket(trace)) != nil {
+		return false
 	}
-	return err == nil && marked == w.Marked && time.Since(time.UnixMilli(w.TimeMs)) < ticketLife
+	given := time.UnixMilli(cmp.Or(w.TimeMs, ticket.ModTime().UnixMilli()))
+	return marked == w.Marked && time.Since(given) < ticketLife
 }
 
-func (w Word) ticket(trace string) string { return traceName(trace, w) + ".ticket" }
+func (w Word) ticket(trace string) string {
+	return trace + fmt.Sprintf(wordFormat, w.TimeMs, w.Marked) + ".ticket"
+}

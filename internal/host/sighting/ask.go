@@ -21,8 +21,8 @@ import (
 // answerBytes holds the attestations of an answer, or the records of some thousands of members.
 const answerBytes = 4 * mostAttestations * limit.AttestationBytes
 
-// ErrTookMore is a node's unproved word that the caller's data is old.
-var ErrTookMore = errors.New("it says that this data is old")
+// ErrOldData is a witness's word, with no attestation, that the caller's data is old.
+var ErrOldData = errors.New("it says that this data is old")
 
 // Question says how far a ledger's data goes: to a block, and on its route to the ledger that is asked, to a segment.
 type Question struct {
@@ -50,7 +50,7 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 		return untrusted, nil // Two founders have no state to go by.
 	case seen.GetTaken() > q.Head:
 		return untrusted, fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
-			ErrTookMore, seen.GetTaken(), q.Head)
+			ErrOldData, seen.GetTaken(), q.Head)
 	case seen.GetUnsure():
 		return untrusted, errors.New("it lacks blocks of its own ledger")
 	case !stranger && (err != nil || q.Members == nil):

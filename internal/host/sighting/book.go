@@ -44,9 +44,9 @@ type Config struct {
 	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of
 	// that peer's nodes.
 	Keepers func() [][]ledger.Node
-	// Proceed, if set, gets the names of members that the node is not to wait for.
+	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
-	// IsAdmin says who may name them. The host puts the ledger's state before this.
+	// IsAdmin says who may name them. The host sets it.
 	IsAdmin func(identity.PublicKey) bool
 }
 

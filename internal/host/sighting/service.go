@@ -96,7 +96,7 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 	if err := s.config.Proceed(request.GetWithout()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	s.logger.Warn("not waiting for the members that its operator has named", "members", request.GetWithout())
+	s.logger.Warn("not waiting for the witnesses that its operator has named", "names", request.GetWithout())
 	return &sightingv1.ProceedResponse{}, nil
 }
 

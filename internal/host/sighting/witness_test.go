@@ -93,7 +93,7 @@ func TestALedgerThatListsAnothersKeyHidesNothingFromIt(t *testing.T) {
 func TestANodeThatMayHaveTakenMoreThanItShowsHasNotAnswered(t *testing.T) {
 	config, old := ofCustoms(route.TrustRoot{}, "port"), Question{Ledger: "port", Height: 8, Head: 4}
 	_, err := Ask(t.Context(), serve(t, Open(config, discard)), config.Key, old)
-	if !errors.Is(err, ErrTookMore) || !strings.Contains(err.Error(), "has taken segment 5") {
+	if !errors.Is(err, ErrOldData) || !strings.Contains(err.Error(), "has taken segment 5") {
 		t.Errorf("a node with an empty book: %v", err)
 	}
 	config.Incoming = func(...string) ([]route.Receiver, error) { return nil, errors.New("no state") }

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/adapter"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
 )
 
 // maxGenerated bounds the ledgers and the relays that one command makes keys for.
@@ -198,6 +199,9 @@ func generate(layout netfile.Layout, plan netfile.Plan) (*netfile.Network, error
 	}
 	for i := 0; err == nil && i < len(network.Ledgers); i++ {
 		err = makeArchiveDir(layout, &network.Ledgers[i])
+	}
+	if err == nil {
+		err = process.Found(network, "")
 	}
 	return network, hint.Next(err, "correct the flags and run it again")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -27,19 +28,17 @@ type proceeded struct {
 
 func (a *app) proceedCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "proceed LEDGER --without MEMBER,...",
-		Short: "Let a ledger that waits at its start go on without absent members",
-		Long: `After most of its machines have booted, a ledger waits for every member to say that it has seen no later
-block. This tells its running nodes which members are absent, for this start alone. They still wait for the others.
-If the data is from a backup, and only those members saw what followed, the calls since then are lost.`,
+		Use:   "proceed LEDGER [--without NAME,...]",
+		Short: "Let a ledger that waits at its start go on without absent witnesses",
+		Long: `A ledger that starts waits for its witnesses to say that they have seen no later block. This tells its
+running nodes which are absent, for this start alone: other members, its archive as LEDGER.archive, or before block 1
+its own nodes. They still wait for the others. A ledger that knows of no other member needs no names.
+If the data is from a backup, and only the absent saw what followed, the calls since then are lost.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, 1),
 	}
-	without := cmd.Flags().StringSlice("without", nil, "do not wait for these `members`")
+	without := cmd.Flags().StringSlice("without", nil, "do not wait for these `witnesses`")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
-		if len(*without) == 0 {
-			return usageError{errors.New("name the absent members with --without: `ferry doctor` lists them")}
-		}
 		l, err := findLedger(network, args[0])
 		if err != nil {
 			return err
@@ -63,7 +62,8 @@ If the data is from a backup, and only those members saw what followed, the call
 			return hint.Next(errors.Join(failures...), "`ferry doctor` shows which nodes run, and whom they wait for")
 		}
 		return Print(cmd, done, func(w io.Writer) {
-			fmt.Fprintf(w, "Told %s not to wait for %s.\n", strings.Join(done.Told, ", "), strings.Join(*without, ", "))
+			fmt.Fprintf(w, "Told %s not to wait for %s.\n", strings.Join(done.Told, ", "),
+				cmp.Or(strings.Join(*without, ", "), "unknown witnesses; name any others with --without"))
 			for _, name := range slices.Sorted(maps.Keys(done.Untold)) {
 				fmt.Fprintf(w, "%s was not told: %s\n", name, done.Untold[name])
 			}

@@ -53,7 +53,8 @@ This begins a generation, which must be the same on every machine.`,
 		"do not read the archive's old blocks first, but leave them for the nodes to check")
 	cmd.Flags().StringVar(&order, "order", "",
 		"hand the ledger to new validators, by the order that \"ferry admin reseat\" wrote in this `file`")
-	cmd.Flags().StringSliceVar(&source.Without, "without", nil, "with --order, the `members` that are absent")
+	cmd.Flags().StringSliceVar(&source.Without, "without", nil,
+		"go on without a word from these `witnesses`: members, nodes, or LEDGER.archive")
 	return cmd
 }
 

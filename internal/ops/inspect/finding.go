@@ -112,7 +112,7 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 	saying := func(words string) int {
 		return slices.IndexFunc(l.Down, func(down Down) bool { return strings.Contains(down.Cause, words) })
 	}
-	cold, disputed := saying("its start is cold"), saying("no quorum has attested it")
+	cold, disputed := saying("`ferry proceed"), saying("no quorum has attested it")
 	switch silent := l.silentNodes(); {
 	case l.Refused:
 		f.Next = fmt.Sprintf("put the present admin key of %s in the keys directory: `ferry admin rekey` voids every "+
@@ -121,8 +121,8 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 		f.Next = fmt.Sprintf("renew this machine's trust with `ferry trust %s`", l.Name)
 	case cold >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[cold].Name, l.Down[cold].Cause)
-		f.Next = fmt.Sprintf("start or reconnect those members; if its data is the latest, its operator can name the "+
-			"absent ones with `ferry proceed %s --without MEMBER,...`", l.Name)
+		f.Next = fmt.Sprintf("start or reconnect any that it names; if its data is the latest, its operator can name the "+
+			"absent ones with `ferry proceed %s --without NAME,...`", l.Name)
 	case disputed >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[disputed].Name, l.Down[disputed].Cause)
 		f.Next = "delete nothing, and follow \"Validators that disagree\" in docs/cometbft.md"

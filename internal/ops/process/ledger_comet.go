@@ -31,7 +31,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Nodes, cfg.Later = cometNodes(p.place()), ofNodes(p, cometNodes)
 	cfg.Key, cfg.ValidatorKeys = p.PrivateKey, p.Layout.SigningKeys(l, p.Index)
 	cfg.Keyring, cfg.History, cfg.Sightings = keyringOf(p), past, sightingsOf(p)
-	cfg.Sources, cfg.Trace = sourcesOf(p, past, past.Siblings), traceOf(p)
+	cfg.Sources, cfg.Trace, cfg.IsAbsent = sourcesOf(p, past, past.Siblings), traceOf(p), p.isAbsent
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
 	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
 	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics

@@ -3,69 +3,113 @@ package process
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/ferry/internal/engine/catchup"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/history"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
-// sourcesOf lists where a node looks for later blocks: in the archive, on other ledgers, and on these nodes of its own.
-func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight.Sources {
-	archive := archiveSource(p, past)
-	return func() []hindsight.Source {
-		sources, network := []hindsight.Source{archive}, p.Latest.withHeard()
-		for _, node := range siblings.Get() {
-			sources = append(sources, siblingSource(p.Ledger.Name, node, p.PrivateKey))
-		}
-		held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
-		// Each ledger begins with the next member, or all that start together would queue at the same one.
-		own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == p.Ledger.Name })
-		for i := range network.Ledgers {
-			if other := &network.Ledgers[(own+1+i)%len(network.Ledgers)]; other.Name != p.Ledger.Name {
-				sources = append(sources, p.sourcesOn(other, "", network, held)...)
-			}
-		}
-		for _, newcomer := range p.Latest.heard.Newcomers.List(p.isAbsent) {
-			if network.Ledger(newcomer.Ledger.Name) == nil {
-				sources = append(sources, p.sourcesOn(newcomer.Ledger, newcomer.ID, network, held)...)
-			}
-		}
-		return sources
-	}
+// witnesses is the one list of those who may hold a later block than some data of a node's ledger. A start, a restore
+// and a settlement all ask it.
+type witnesses struct {
+	*process
+	past     history.Config
+	siblings *ledger.List
+	// generation is the latest that the asker knows. The archive's copies from before it may have been disowned.
+	generation generation.Generation
 }
 
-// sourcesOn lists another ledger's nodes. One that has retired or is absent is still a witness, but is not waited for.
-// A ledger that the network lacks has a newcomer's ID, and is not believed about further members.
-func (p *process) sourcesOn(
+// sourcesOf lists the witnesses for a node that starts.
+func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight.Sources {
+	// The engine refuses a generation that it cannot read.
+	ofState, _ := generation.Read(vfs.Default, p.Layout.NodeState(p.Name))
+	ofData, _ := generation.Read(vfs.Default, p.Layout.NodeData(p.Name))
+	return witnesses{p, past, siblings, generation.Latest(ofState, ofData)}.list
+}
+
+func (w witnesses) list() (sources []hindsight.Source) {
+	if w.isAbsent(anyWitness) {
+		sources = append(sources, hindsight.Source{
+			Name: "its operator", Of: hindsight.Witness{Role: hindsight.Operator, Quorum: 1},
+			Ask: func(context.Context, hindsight.Tip) ([][]byte, error) { return nil, nil },
+		})
+	}
+	if w.past.Archive != nil {
+		sources = append(sources, hindsight.Source{
+			Name: "the archive", Of: w.unlessAbsent(hindsight.Archive, archiveName(w.Ledger), 1), Ask: w.askArchive,
+		})
+	}
+	for _, node := range w.siblings.Get() {
+		sources = append(sources, w.sibling(node))
+	}
+	network := w.Latest.withHeard()
+	held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
+	// Each ledger begins with the next member, or all that start together would queue at the same one.
+	own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == w.Ledger.Name })
+	for i := range network.Ledgers {
+		if other := &network.Ledgers[(own+1+i)%len(network.Ledgers)]; other.Name != w.Ledger.Name {
+			sources = append(sources, w.nodesOf(other, "", network, held)...)
+		}
+	}
+	for _, newcomer := range w.Latest.heard.Newcomers.List(w.isAbsent) {
+		if network.Ledger(newcomer.Ledger.Name) == nil {
+			sources = append(sources, w.nodesOf(newcomer.Ledger, newcomer.ID, network, held)...)
+		}
+	}
+	return sources
+}
+
+// unlessAbsent returns a witness, or zero for one that is still asked but is not waited for.
+func (w witnesses) unlessAbsent(role hindsight.Role, name string, quorum int) hindsight.Witness {
+	if w.isAbsent(name) {
+		return hindsight.Witness{}
+	}
+	return hindsight.Witness{Role: role, Name: name, Quorum: quorum}
+}
+
+// forCommand reports whether the asker is no running node, and so has no siblings that search with it.
+func (w witnesses) forCommand() bool { return w.Listener == nil }
+
+// nodesOf lists those of another ledger. One that has retired is not waited for. A ledger that the network lacks has a
+// newcomer's ID, and is not believed about further members.
+func (w witnesses) nodesOf(
 	other *netfile.Ledger, id string, network *netfile.Network, held func() []uint64,
 ) (sources []hindsight.Source) {
-	var of hindsight.Member
-	if !other.Retired && !p.isAbsent(other.Name) {
-		of = hindsight.Member{Name: other.Name, ID: id, Quorum: quorumOf(other)}
+	var of hindsight.Witness
+	if !other.Retired {
+		of = w.unlessAbsent(hindsight.Member, other.Name, quorumOf(other))
 	}
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
-			q := sighting.Question{Ledger: p.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name]}
+			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name]}
 			if tip.IsCold() && id == "" {
 				q.Held, q.Members = held(), func(untrusted [][]byte) error {
-					p.Latest.heard.Take(network, untrusted)
-					return p.Latest.heard.Newcomers.Take(network, other, node.Name, untrusted)
+					w.Latest.heard.Take(network, untrusted)
+					return w.Latest.heard.Newcomers.Take(network, other, node.Name, untrusted)
 				}
 			}
-			return sighting.Ask(ctx, node, p.PrivateKey, q)
+			return sighting.Ask(ctx, node, w.PrivateKey, q)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask}
-		// A command has no listener, and no siblings that search with it.
-		source.Reserve = p.Listener != nil && !p.shares(p.place().Ledger, other, at)
+		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)
 		if id != "" {
 			source.Name += " of record " + id
+			if of.Name != "" {
+				source.Of.ID = id
+			}
 		}
 		sources = append(sources, source)
 	}
@@ -80,28 +124,61 @@ func quorumOf(l *netfile.Ledger) int {
 	return directory.NodeSet(l).Quorum()
 }
 
-// siblingSource asks for a node's own blocks, and for the handovers, since those blocks may be by later validators.
-func siblingSource(own string, node ledger.Node, key ed25519.PrivateKey) hindsight.Source {
-	ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
-		peer := catchup.Peer{Name: node.Name, Address: node.Address, Key: node.Key}
-		blocks, errBlocks := catchup.Attestations(ctx, peer, key, tip.Height+1)
-		handovers, errHandovers := sighting.Ask(ctx, node, key, sighting.Question{Ledger: own, Height: tip.Height})
-		return append(blocks, handovers...), cmp.Or(errBlocks, errHandovers)
+// sibling asks for a node's own blocks, and for the handovers, since those blocks may be by later validators. A command
+// also heeds a block that the node cannot prove, since its attestation may have been shown before it was stored.
+func (w witnesses) sibling(node ledger.Node) hindsight.Source {
+	source := hindsight.Source{Name: "node " + node.Name}
+	if w.forCommand() {
+		source.Of = w.unlessAbsent(hindsight.Sibling, node.Name, 1)
 	}
-	return hindsight.Source{Name: "node " + node.Name, Ask: ask}
+	source.Ask = func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
+		peer := catchup.Peer{Name: node.Name, Address: node.Address, Key: node.Key}
+		blocks, claimed, err := catchup.Attestations(ctx, peer, w.PrivateKey, tip.Height+1)
+		if w.forCommand() && claimed > max(tip.Height, w.generation.Height) {
+			err = fmt.Errorf("%w: it has block %d", sighting.ErrOldData, claimed)
+		}
+		handovers, errHandovers := sighting.Ask(ctx, node, w.PrivateKey,
+			sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height})
+		return append(blocks, handovers...), cmp.Or(err, errHandovers)
+	}
+	return source
 }
 
-// archiveSource reads on past what is lost or forged, up to the first later block that the tip's validators signed.
-func archiveSource(p *process, past history.Config) hindsight.Source {
-	ask := func(ctx context.Context, tip hindsight.Tip) (untrusted [][]byte, failure error) {
-		for block, err := range past.Archived(ctx, tip.Height) {
-			failure = cmp.Or(failure, err)
-			untrusted = append(untrusted, block.GetAttestation())
-			if tip.Check(p.Verifiers, "", block.GetAttestation()) != nil {
-				return untrusted, nil
-			}
+// askArchive reads on past what is lost or forged, up to the first later block that the tip's validators signed.
+func (w witnesses) askArchive(ctx context.Context, tip hindsight.Tip) (untrusted [][]byte, failure error) {
+	for block, err := range w.past.Archived(ctx, tip.Height) {
+		failure = cmp.Or(failure, err)
+		untrusted = append(untrusted, block.GetAttestation())
+		if tip.Check(w.Verifiers, "", block.GetAttestation()) != nil {
+			return untrusted, nil
 		}
+	}
+	if !w.Ledger.Traits().Consensus {
 		return untrusted, failure
 	}
-	return hindsight.Source{Name: "the archive", Ask: ask}
+	// A node waits anyway for the blocks that its watermark names.
+	switch later, err := w.laterCopy(ctx, max(tip.Height, tip.Marked, w.generation.Height)); {
+	case later > 0:
+		return untrusted, fmt.Errorf("%w: it has a copy of block %d", sighting.ErrOldData, later)
+	case errors.Is(err, offsite.ErrEmpty) && (tip.Height <= catalog.SpanBlocks || len(untrusted) > 0):
+		return untrusted, failure
+	default:
+		// An archive that has nothing of an older ledger may be the bare mount point of the true one.
+		return untrusted, cmp.Or(failure, err)
+	}
+}
+
+// laterCopy returns a block after a height of which the archive has a copy, or zero. No span has it yet.
+func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error) {
+	cfg := storedConfig(w.process)
+	cfg.History = w.past
+	roots, err := knownRoots(w.process)
+	if err != nil {
+		return 0, err
+	}
+	reader, err := offsite.Read(ctx, cfg.Site(), w.Verifiers, roots)
+	if err != nil {
+		return 0, err
+	}
+	return reader.Later(height, w.generation)
 }

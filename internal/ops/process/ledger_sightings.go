@@ -26,7 +26,6 @@ func sightingsOf(p *process) sighting.Config {
 	}
 	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
 		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed
-		config.IsAdmin = func(key identity.PublicKey) bool { return key == p.Ledger.Admin }
 	}
 	return config
 }

@@ -18,7 +18,7 @@ const tracesAged = 64
 
 // traceOf returns the path of the trace of a node's watermark, or "" if this user has no place of their own in memory.
 func traceOf(p *process) string {
-	dir := memoryOf(os.Geteuid())
+	dir := memoryOf("", os.Geteuid())
 	if dir == "" {
 		return ""
 	}
@@ -32,16 +32,16 @@ func tracesOf(p *process) (traces []string) {
 		users = append(users, int(owner.Uid))
 	}
 	for _, user := range users {
-		if dir := memoryOf(user); dir != "" {
+		if dir := memoryOf("", user); dir != "" {
 			traces = append(traces, filepath.Join(dir, traceName(p.Key.String(), p.Ledger.GenesisUnixMS)))
 		}
 	}
 	return traces
 }
 
-// memoryOf returns a user's own directory in memory, or "".
-func memoryOf(user int) string {
-	dir := filepath.Join(cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", user))
+// memoryOf returns a user's own directory in memory, or "". The root may be "" for this process's.
+func memoryOf(root string, user int) string {
+	dir := filepath.Join(cmp.Or(root, os.Getenv("FERRY_MEMORY"), "/dev/shm"), fmt.Sprint("ferry-", user))
 	if os.Mkdir(dir, 0o700) == nil {
 		_ = os.Lchown(dir, user, -1) // A failure shows below.
 	}

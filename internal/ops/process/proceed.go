@@ -11,8 +11,8 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
-// Proceed names absent members to a running node. It uses the node's own key if that is on this machine, since old data
-// may have an earlier admin's.
+// Proceed names absent witnesses to a running node. It uses the node's own key if that is on this machine, since old
+// data may have an earlier admin's.
 func Proceed(ctx context.Context, layout netfile.Layout, l *netfile.Ledger, node ledger.Node, without []string) error {
 	path := layout.ProcessKey(node.Name)
 	if !netfile.Has(path) {
@@ -25,9 +25,18 @@ func Proceed(ctx context.Context, layout netfile.Layout, l *netfile.Ledger, node
 	return sighting.Proceed(ctx, node, key, without)
 }
 
-// proceed takes an operator's list of absent members, whole or not at all.
+// anyWitness is absent once the operator has said to proceed, with or without names. No witness has this name.
+const anyWitness = ""
+
+// archiveName is the one by which an operator names a ledger's archive as absent.
+func archiveName(l *netfile.Ledger) string { return l.Name + ".archive" }
+
+// proceed takes an operator's list of absent witnesses, whole or not at all.
 func (p *process) proceed(without []string) error {
-	known := map[string]bool{}
+	known := map[string]bool{archiveName(p.Ledger): p.Ledger.Archive != ""}
+	for _, node := range p.place().Ledger.Nodes {
+		known[node.Name] = true
+	}
 	for _, l := range p.Latest.withHeard().Ledgers {
 		known[l.Name] = l.Name != p.Ledger.Name
 	}
@@ -35,15 +44,15 @@ func (p *process) proceed(without []string) error {
 		known[newcomer.Ledger.Name] = true
 	}
 	if at := slices.IndexFunc(without, func(name string) bool { return !known[name] }); at >= 0 {
-		return fmt.Errorf("it knows no other member named %.64q", without[at])
+		return fmt.Errorf("it knows no other member named %.64q, and no such node or archive", without[at])
 	}
-	for _, name := range without {
+	for _, name := range append(slices.Clip(without), anyWitness) {
 		p.Latest.heard.Absent.Store(name, true)
 	}
 	return nil
 }
 
-func (p *process) isAbsent(member string) bool {
-	_, absent := p.Latest.heard.Absent.Load(member)
+func (p *process) isAbsent(witness string) bool {
+	_, absent := p.Latest.heard.Absent.Load(witness)
 	return absent
 }

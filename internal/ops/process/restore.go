@@ -18,8 +18,6 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -46,8 +44,9 @@ type Restored struct {
 type Source struct {
 	// From is a data directory, or else empty or the ledger's archive.
 	From string
-	// Order, if set, is carried out on the data. Every member must then answer, but for those in Without.
-	Order   *Reseating
+	// Order, if set, is carried out on the data. Every member must then answer.
+	Order *Reseating
+	// Without names the witnesses that need not answer.
 	Without []string
 	// AcceptLoss is the operator's word to go on with an archive that may lack blocks.
 	AcceptLoss bool
@@ -82,7 +81,7 @@ func Restore(
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
-	if err := prepareReseating(local[0], source); err != nil {
+	if err := cmp.Or(prepareReseating(local[0], source), local[0].proceed(source.Without)); err != nil {
 		return nil, err
 	}
 	end, err := readSource(ctx, reader, local, source, named)
@@ -107,13 +106,9 @@ func Restore(
 		nodes = append(nodes, comet.Stopped{Name: p.Name, Config: storedConfig(p), Mark: signed.Mark()})
 	}
 	// A proof says more than a trace, which may be of a false history.
-	if err := cmp.Or(checkNoneSawPast(ctx, local[0], tip, source.Order != nil, done), remembered); err != nil {
+	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
+	if err := cmp.Or(checkNoneSawPast(ctx, question, source.Order, done), remembered); err != nil {
 		return nil, err
-	}
-	if !end.archived {
-		if err := checkNoneCopied(ctx, local[0], end.Place, named, done); err != nil {
-			return nil, err
-		}
 	}
 	if end.doubt != nil {
 		if done.Doubt = end.doubt.Error(); !source.AcceptLoss {
@@ -329,34 +324,3 @@ func tracedBy(p *process, signed *watermark.File) (last uint64, _ error) {
 }
 
 const findLater = "restore from data that has that block: going on from here could undo saved or executed calls"
-
-func checkNoneSawPast(ctx context.Context, p *process, tip hindsight.Tip, allMust bool, done *Restored) error {
-	past, err := historyOf(p)
-	if err != nil {
-		return err
-	}
-	siblings := slices.DeleteFunc(ledger.NodesOf(p.Ledger), func(node ledger.Node) bool {
-		return slices.Contains(done.Here, node.Name)
-	})
-	search, err := hindsight.Open(vfs.Default, p.Layout.NodeState(p.Name), p.Verifiers,
-		sourcesOf(p, past, live.Of(siblings)))
-	if err != nil {
-		return err
-	}
-	// The nodes search again when they start, and wait then for whoever must answer.
-	var first hindsight.Finding
-	err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
-		first = found
-		return false
-	})
-	if first.Proof != nil {
-		return hint.Next(errors.New(first.Proof.Explain(tip.Height)), findLater)
-	}
-	if allMust && first.Awaited != "" {
-		return errUnheard(first.Unknown)
-	}
-	for name, why := range first.Unknown {
-		done.Unasked[name] = why.Error()
-	}
-	return errors.Join(err, ctx.Err())
-}

@@ -10,14 +10,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
-	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/light"
@@ -31,9 +29,6 @@ import (
 
 // spansAtOnce is how many of the archive's spans are checked together.
 const spansAtOnce = 8
-
-// archivePatience is how long a restore from a directory waits for the archive's copies of blocks.
-const archivePatience = 10 * time.Second
 
 const mendArchive = "check that `archive` is this ledger's, and that the network file and the nodes' keys are the " +
 	"latest; then put back what the archive lacks, from its versions or a replica"
@@ -102,34 +97,6 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 		return cmp.Or(rebuilt.Doubt, offsite.ErrNotOffSite), err
 	}
 	return rebuilt.Doubt, err
-}
-
-// checkNoneCopied refuses a data directory that the archive's copies of blocks have gone past. Apps may have seen those
-// blocks, though no peer has. An archive that cannot be read is noted, as a peer is.
-func checkNoneCopied(ctx context.Context, p *process, end comet.Place, named Generation, done *Restored) error {
-	ctx, cancel := context.WithTimeout(ctx, archivePatience)
-	defer cancel()
-	cfg := storedConfig(p)
-	own, _ := generation.Read(cfg.Disk, p.Layout.NodeState(p.Name)) // One that cannot be read is about to be replaced.
-	roots, err := knownRoots(p)
-	if err == nil {
-		cfg.History, err = historyOf(p)
-	}
-	if err != nil || cfg.History.Archive == nil {
-		return nil //nolint:nilerr // The search for later blocks has met the same failure.
-	}
-	var later uint64
-	reader, err := offsite.Read(ctx, cfg.Site(), p.Verifiers, roots)
-	if err == nil {
-		later, err = reader.Later(end.Height, generation.Latest(end.Generation, own, named))
-	}
-	if later > 0 {
-		return hint.Next(fmt.Errorf("the archive has a copy of block %d, and this data ends at block %d", later,
-			end.Height), "leave out the directory to restore from the archive, or %s", findLater)
-	} else if err != nil && !errors.Is(err, offsite.ErrEmpty) {
-		done.Unasked["the archive"] = err.Error()
-	}
-	return nil
 }
 
 // knownRoots lists the network file's sets of validators, and last the one that the machine last saw in office.

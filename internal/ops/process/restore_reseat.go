@@ -3,8 +3,6 @@ package process
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
@@ -19,7 +17,7 @@ func seatedBy(p *process, order *Reseating) route.TrustRoot {
 	return p.Network.TrustRoot(p.Ledger, order.Validators)
 }
 
-// prepareReseating refuses a machine whose nodes would not trust the new validators, and notes the absent members.
+// prepareReseating refuses a machine whose nodes would not trust the new validators.
 func prepareReseating(p *process, source Source) error {
 	if source.Order == nil {
 		return nil
@@ -28,7 +26,7 @@ func prepareReseating(p *process, source Source) error {
 		return hint.Next(fmt.Errorf("the order's validators are not the latest in %s", p.Layout.File),
 			"give this machine the network file that `ferry admin reseat` has changed")
 	}
-	return p.proceed(source.Without)
+	return nil
 }
 
 // reseat carries out an order on a data directory, and returns where that then ends.
@@ -45,12 +43,4 @@ func reseat(p *process, dir string, order *Reseating, named Generation) (comet.P
 			"restore from that machine's data, without --order; or if this data is the later, from this everywhere")
 	}
 	return end.Place, err
-}
-
-// errUnheard refuses an order while a member may know of a later block. The new validators could not tell at their
-// start, since they take no attestation of the former ones for proof.
-func errUnheard(unknown map[string]error) error {
-	return hint.Next(fmt.Errorf("not every member has said that it saw no later block: there is no such word from %s",
-		hint.Some(slices.Sorted(maps.Keys(unknown)))),
-		"start or reconnect them, or name those that are absent with --without here, and again to `ferry proceed`")
 }

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -54,6 +55,7 @@ func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	var err error
 	n.Network, err = netfile.Generate(n.Layout, netfile.Plan{Name: "test", Ledgers: ledgers, Relays: 1})
 	n.Must(err)
+	n.Must(process.Found(n.Network, ""))
 	n.Start()
 	return n
 }

@@ -145,7 +145,11 @@ func (n *Node) obstacle() string {
 		return n.facts.Unlifted
 	case n.isHeldByAClaim():
 		return "it has no blocks, and only " + strings.Join(n.names(hasClaimed), ", ") + " has claimed any" + remedy +
-			"; if the ledger is new, that claim is false, and block 1 waits until its node is mended"
+			"; if the ledger is new, that claim is false, and block 1 waits until its node is mended, or is named " +
+			"with `ferry proceed LEDGER --without NODE`"
+	case len(absent) > 0 && stored == 0 && !n.cleared:
+		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
+			strings.Join(absent, ", ") + ", or if the ledger is new, name them with `ferry proceed LEDGER --without NODE,...`"
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")

@@ -30,6 +30,8 @@ type peer struct {
 	parted bool
 	// silent says that it seems to have hung, though its link is up.
 	silent bool
+	// excused says that the operator has named it as absent. That counts only before block 1.
+	excused bool
 	// gone says that its place is empty.
 	gone bool
 }
@@ -168,7 +170,7 @@ func (s *standing) judge() {
 	if s.lagging || !s.cleared {
 		lag = 1
 	}
-	caughtUp := everyone || witnessed && (!s.early || s.isRunning())
+	caughtUp := everyone || s.foundsWithoutTheExcused() || witnessed && (!s.early || s.isRunning())
 	if !s.cleared && caughtUp && s.proven == 0 {
 		s.cleared, s.doubtful = true, s.height+2
 	}
@@ -178,6 +180,17 @@ func (s *standing) judge() {
 	ahead := s.count(func(p *peer) bool { return p.connected && p.Height > s.height+lag })
 	s.lagging = overAThird(ahead, size) || ahead > 0 && self+ahead == s.reached
 }
+
+// foundsWithoutTheExcused reports whether a quorum is empty, and the operator has named every other node. No bare
+// quorum will do, since an absent node may hold the only copy of the ledger.
+func (s *standing) foundsWithoutTheExcused() bool {
+	return s.height == 0 && !s.forgetful() && !slices.ContainsFunc(s.peers, holdsUpFounding) &&
+		3*(s.selves()+s.count(isEmpty)) > 2*len(s.turns)
+}
+
+func isEmpty(p *peer) bool { return p.heard && p.first == 0 && !p.Searching }
+
+func holdsUpFounding(p *peer) bool { return !p.gone && !p.excused && !isEmpty(p) }
 
 // isRunning reports whether an honest validator is signing, and so has been through a start of its own.
 func (s *standing) isRunning() bool { return overAThird(s.signers, len(s.turns)) }

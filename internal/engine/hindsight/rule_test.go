@@ -1,0 +1,114 @@
+package hindsight
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/host/sighting"
+)
+
+// cast reads witnesses such as "bank++- archive!". Each sign is a source, which denies a later block, is silent, or
+// objects.
+func cast(witnesses string) (sources []Source) {
+	for word := range strings.FieldsSeq(witnesses) {
+		name := strings.TrimRight(word, "+-!")
+		of := Witness{Role: Member, Name: name, Quorum: (len(word)-len(name))*2/3 + 1}
+		if role, special := map[string]Role{"archive": Archive, "operator": Operator}[name]; special {
+			of.Role = role
+		}
+		for i, sign := range word[len(name):] {
+			source := showing(fmt.Sprint(name, i), map[rune]time.Duration{'-': never}[sign])
+			if source.Of = of; sign == '!' {
+				source.Ask = func(context.Context, Tip) ([][]byte, error) { return nil, sighting.ErrOldData }
+			}
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// P5: no node goes on while a witness that it must hear is unknown.
+func TestWhomALedgerWaitsFor(t *testing.T) {
+	starts := map[string]func(*Tip){
+		"cold":           func(*Tip) {},
+		"cold, unmet":    func(tip *Tip) { tip.Heads = nil },
+		"cold, settled":  func(tip *Tip) { tip.Heads["customs"] = goneHead },
+		"remembered":     func(tip *Tip) { tip.Continuity = watermark.Unbroken },
+		"old watermark":  func(tip *Tip) { tip.Start = watermark.Start{Continuity: watermark.WentBack, Traced: 8} },
+		"old data":       func(tip *Tip) { tip.Start = watermark.Start{Continuity: watermark.WentBack, Traced: 9} },
+		"vouched":        func(tip *Tip) { tip.Continuity = watermark.Vouched },
+		"empty":          func(tip *Tip) { tip.Height, tip.Marked = 0, 0 },
+		"empty, undated": func(tip *Tip) { tip.Height, tip.Marked, tip.GenesisMs = 0, 0, 0 },
+		"new":            func(tip *Tip) { tip.Height, tip.Start = 0, watermark.Start{Continuity: watermark.Founded} },
+		"new keys only":  func(tip *Tip) { tip.Start = watermark.Start{Continuity: watermark.Founded} },
+	}
+	for _, c := range []struct{ start, witnesses, awaited string }{
+		{"cold", "customs+ archive+", ""},
+		{"cold", "customs-", "from customs ("},
+		{"cold", "customs- bank+", "from customs ("},
+		{"cold", "customs! bank+", "denied by customs ("},
+		{"cold", "customs++--", "from customs ("},
+		{"cold", "customs+++-", ""},
+		{"cold", "customs+++!", ""},
+		{"cold", "customs+ archive-", "from archive ("},
+		{"cold", "customs+ archive!", "denied by archive ("},
+		{"cold", "archive- operator+", "from archive ("},
+		{"cold", "", "knows of no member"},
+		{"cold", "archive+", "knows of no member"},
+		{"cold", "operator+", ""},
+		{"cold, unmet", "customs-", "from customs ("},
+		{"cold, settled", "customs- bank+", ""},
+		{"cold, settled", "customs+", "knows of no member"},
+		{"remembered", "", ""},
+		{"remembered", "archive-", ""},
+		{"remembered", "customs- archive+", "from customs ("},
+		{"remembered", "customs!", "from customs ("},
+		{"remembered", "customs- mint! bank+ archive-", ""},
+		{"remembered", "bank+ archive!", "denied by archive ("},
+		{"old watermark", "customs- bank+", ""},
+		{"old data", "customs- bank+", "from customs ("},
+		{"vouched", "customs- bank! archive-", ""},
+		{"empty", "", ""},
+		{"empty", "customs- bank+", "from customs ("},
+		{"empty", "archive-", "from archive ("},
+		{"empty, undated", "customs-", "from customs ("},
+		{"new", "customs- archive-", ""},
+		{"new", "customs!", "denied by customs ("},
+		{"new keys only", "customs-", "from customs ("},
+	} {
+		onNode(t, func(n *node) {
+			starts[c.start](&n.tip)
+			found, took := n.start(cast(c.witnesses)...)
+			if !strings.Contains(found.Awaited, c.awaited) || c.awaited == "" && took > patience {
+				n.t.Errorf("%v: after %v: %q", c, took, found.Awaited)
+			}
+		})
+	}
+}
+
+func TestNoFirstBlockComesBeforeTheGenesisTime(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip = Tip{GenesisMs: ago(-2 * time.Hour), Start: watermark.Start{Continuity: watermark.Founded}}
+		if _, took := n.start(); took < 2*time.Hour || took > 2*time.Hour+longestUrgentWait {
+			n.t.Errorf("it went on after %v", took)
+		}
+	})
+}
+
+func TestAnArchiveThatHasObjectedIsNotPassedOverOnceItFails(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		sources, said := cast("archive!"), sighting.ErrOldData
+		sources[0].Ask = func(context.Context, Tip) ([][]byte, error) {
+			defer func() { said = context.DeadlineExceeded }()
+			return nil, said
+		}
+		if found, took := n.start(sources...); found.Awaited == "" {
+			n.t.Errorf("it went on after %v", took)
+		}
+	})
+}
