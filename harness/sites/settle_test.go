@@ -2,11 +2,15 @@ package sites_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 )
 
@@ -48,6 +52,8 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	in.stop()
 	w.Expect("admin settlement draft bank port "+file, 0, "open calls from bank to port")
 	w.Expect("admin settlement sign port "+file, 1, "still runs")
+	w.kill(w.named("port.node0", "port.node1", "port.node2"))
+	w.Expect("admin settlement sign port "+file, 1, "still runs on port.node3")
 	w.destroy(false)
 	w.Start("relay-0", "relay-1")
 
@@ -93,11 +99,50 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.kill(w.named("bank.node0"))
 	w.forget(w.named("bank.node0")[0])
 	w.Start("bank.node0")
+	w.Expect("proceed bank", 0)
 	w.Eventually("call bank/echo port/echo", "port is gone for good")
 	w.Expect("restore port", 0)
 	w.Start()
+	w.Eventually("doctor", "so this one must not run again")
+	w.Expect("proceed port --without bank", 0)
 	w.Eventually("call port/echo bank/echo --detach --key ghost", "saved")
 	w.Expect("call port/echo bank/echo --key ghost --wait 2s", 1)
 	w.Expect("admin thaw bank port", 1)
 	w.Eventually("doctor", "settled with as gone for good")
+}
+
+// Promise 3: port may have executed the call after its backup.
+func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
+	t.Parallel()
+	w, dir := start(t, func(*netfile.LedgerPlan) {}), t.TempDir()
+	file, early, late := filepath.Join(dir, "settlement.json"), filepath.Join(dir, "early"), filepath.Join(dir, "late")
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.OK("backup", "port", early)
+	w.Eventually("call bank/echo port/echo --key second --wait 5s", "executed")
+	w.Stop("relay-0", "relay-1")
+	w.OK("backup", "port", late)
+	w.OK("admin", "service", "add", "port/later", "echo")
+	last, changes := w.height(), 0
+	w.Until("bank keeps a later block", func() bool {
+		changes++
+		w.OK("admin", "service", "add", fmt.Sprint("port/later", changes), "echo")
+		lists, _ := filepath.Glob(filepath.Join(w.Layout.NodeData("bank.node0"), "handovers", "port", "*"))
+		return slices.ContainsFunc(lists, func(list string) bool {
+			kept := sighting.ReadList(list).GetHandovers()
+			return len(kept) > 0 && kept[0].GetHeight() > last
+		})
+	})
+	w.kill(w.processes("port"))
+	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "open")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+
+	sign := "admin settlement sign port " + file + " --no-archive"
+	w.Expect(sign, 1, "1 open call", "no copy of it was read")
+	w.Expect(sign+" --from "+early, 1, "bank has taken a segment that it does not have")
+	w.Eventually(sign+" --from "+late, "bank.node0 holds an attestation")
+	w.Expect(sign+" --from "+w.Layout.NodeData("port.node0"), 1, "--roll-back-rest")
+	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
+	w.Expect(sign+" --from "+late+" --roll-back-rest", 0, "Rolled back: 1")
+	w.Expect("admin settlement apply bank "+file, 0, "final at height")
 }

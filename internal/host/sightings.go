@@ -32,6 +32,10 @@ func (h *Host) sightingConfig() sighting.Config {
 		})
 		return peers, mark, err
 	}
+	config.IsGone = func(peer string) (is bool) {
+		_ = h.readStored(func(view *broker.View) { is = view.Gone(peer) }) // Incoming reports a lack of state.
+		return is
+	}
 	config.IsAdmin = func(key identity.PublicKey) (is bool) {
 		// Without a state nobody is the admin, since the network file has only the first one's key.
 		_ = h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) })

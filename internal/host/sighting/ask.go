@@ -51,6 +51,8 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	case seen.GetTaken() > q.Head:
 		return untrusted, fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
 			ErrOldData, seen.GetTaken(), q.Head)
+	case seen.GetSettled():
+		return untrusted, errors.New("it has settled with this ledger as gone for good, so this one must not run again")
 	case seen.GetUnsure():
 		return untrusted, errors.New("it lacks blocks of its own ledger")
 	case !stranger && (err != nil || q.Members == nil):

@@ -39,6 +39,8 @@ type Config struct {
 	// them.
 	Incoming func(peers ...string) ([]route.Receiver, error)
 	Moved    func(since route.Hash) (peers []string, mark route.Hash, err error)
+	// IsGone, if set, says whether the ledger has settled with a peer. The host sets it.
+	IsGone func(peer string) bool
 	// Hear, if set, gets members' records that the ledger could not take, since they say where its witnesses are.
 	Hear func(untrusted [][]byte)
 	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of

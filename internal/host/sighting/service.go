@@ -60,7 +60,8 @@ func (s service) Attestations(
 			response.Taken = incoming[0].Cursor.Segment
 		}
 		behind = behind || s.behind.Load()
-		response.Unsure, response.Founding = behind || err != nil, !behind && err != nil
+		response.Settled = s.config.IsGone != nil && s.config.IsGone(named)
+		response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
 	}
 	for _, subject := range subjects {
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)

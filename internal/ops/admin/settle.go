@@ -39,8 +39,45 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 			})
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	slices.SortFunc(s.Calls, byPlace)
+	s.Locked, err = a.lockedWith(ctx, peer)
 	return s, err
+}
+
+// lockedWith returns a Settlement's Locked.
+func (a *Admin) lockedWith(ctx context.Context, peer string) (deals []registry.Key, _ error) {
+	current, err := a.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isUnheard := func(leg *ferryv1.LegStatus) bool {
+		return strings.HasPrefix(leg.GetPair().GetTo(), peer+"/") &&
+			leg.GetState() != ferryv1.LegState_LEG_STATE_COMMITTED
+	}
+	for _, service := range current.Services {
+		for request := (&ledgerv1.PendingRequest{Service: service.Name}); ; {
+			page, err := a.Pending(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			for _, call := range page.GetCalls() {
+				if deal := call.GetDeal(); deal.GetCommitting() && slices.ContainsFunc(deal.GetLegs(), isUnheard) {
+					var id registry.Key
+					if err := id.UnmarshalText([]byte(deal.GetId())); err != nil {
+						return nil, err
+					}
+					deals = append(deals, id)
+				}
+			}
+			if request.From = page.GetNext(); request.From == 0 {
+				break
+			}
+		}
+	}
+	return deals, nil
 }
 
 func (a *Admin) routeWith(ctx context.Context, peer string) (*ferryv1.RouteStatus, error) {
@@ -70,27 +107,51 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 		return 0, err
 	}
 	for _, part := range parts {
+		if part.IsPreface() && current.InForce().Rules < registry.PrefaceRules {
+			return 0, hint.Next(fmt.Errorf("a settlement of %d committed deals needs rules %d", len(s.Committed),
+				registry.PrefaceRules), "run `ferry admin upgrade %s` first", a.Ledger.Name)
+		}
 		if err := current.CheckSettlement(a.network.Name, a.Ledger.Name, part); err != nil {
 			return 0, hint.Next(err, "have the admin of %s sign this file as it is", s.Gone)
 		}
 	}
-	listed := slices.SortedFunc(slices.Values(s.Calls), byPlace)
-	for _, open := range now.Calls {
-		if _, found := slices.BinarySearchFunc(listed, open, byPlace); !found {
-			return 0, hint.Next(fmt.Errorf("the settlement lacks %v", &open), "draft another, and have that signed")
-		}
+	if err := s.checkCovers(now); err != nil {
+		return 0, err
 	}
-	isOpen := func(calls registry.Agreed) bool {
-		last := SettledCall{From: calls.From, To: calls.To, Lane: calls.Lane, Index: calls.First + calls.Count - 1}
-		_, found := slices.BinarySearchFunc(now.Calls, last, byPlace)
-		return found
-	}
-	for i, part := range parts {
-		if i == 0 && !status.GetGone() || slices.ContainsFunc(part.Calls, isOpen) {
+	closed := status.GetGone()
+	for _, part := range parts {
+		if closes := !closed && !part.IsPreface(); closes || now.needs(part) {
 			if height, err = a.Admin(ctx, registry.Change{Settle: part}); err != nil {
 				return 0, err
 			}
+			closed = closed || closes
 		}
 	}
 	return height, nil
+}
+
+// checkCovers fails unless the settlement has each call of a fresh draft, under the same key.
+func (s *Settlement) checkCovers(draft *Settlement) error {
+	listed := slices.SortedFunc(slices.Values(s.Calls), byPlace)
+	for _, open := range draft.Calls {
+		if at, found := slices.BinarySearchFunc(listed, open, byPlace); !found {
+			return hint.Next(fmt.Errorf("the settlement lacks %v", &open), "draft another, and have that signed")
+		} else if listed[at].Key != open.Key {
+			return hint.Next(fmt.Errorf("%v has the key %.70q in the file, and %.70q on the ledger", &open,
+				listed[at].Key, open.Key), "the file has been altered: draft another, and have that signed")
+		}
+	}
+	return nil
+}
+
+// needs reports whether a part ends any of a fresh draft's calls or deals.
+func (s *Settlement) needs(part *registry.Settlement) bool {
+	isOpen := func(run registry.Agreed) bool {
+		first := SettledCall{From: run.From, To: run.To, Lane: run.Lane, Index: run.First}
+		at, _ := slices.BinarySearchFunc(s.Calls, first, byPlace)
+		return at < len(s.Calls) && s.Calls[at].pair() == run.Pair() && s.Calls[at].Index < run.First+run.Count
+	}
+	locked := setOf(s.Locked)
+	return slices.ContainsFunc(part.Calls, isOpen) ||
+		slices.ContainsFunc(part.Committed, func(id registry.Key) bool { return locked[id] })
 }

@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	// These are the outcomes that admins write. A call that they leave open is rolled back, unless a copy says
-	// otherwise.
+	// These are outcomes that admins write.
 	outcomeOpen, outcomeRolledBack = "open", "rolled-back"
 	// partBytes leaves a part room for its other fields, and callBytes is the most that a call takes beside its result.
 	partBytes, callBytes = limit.PayloadBytes - 1<<10, 256
@@ -31,6 +30,8 @@ type Settlement struct {
 	Gone   string        `json:"gone"`
 	Heard  registry.Key  `json:"heard"`
 	Calls  []SettledCall `json:"calls"`
+	// Locked lists the deals of which the survivor has locked a leg, and waits to hear of the gone ledger's.
+	Locked []registry.Key `json:"locked_deals,omitempty"`
 
 	// The gone member's admin adds the rest.
 	Committed  []registry.Key `json:"committed_deals,omitempty"`
@@ -44,7 +45,7 @@ type SettledCall struct {
 	To    string `json:"to"`
 	Lane  uint8  `json:"lane"`
 	Index uint64 `json:"index"`
-	// Key only helps the admins to find the call, and is not signed.
+	// Key is how the admins know the call. It is not signed, so the survivor compares it with its ledger's.
 	Key string `json:"key"`
 	// Outcome is "open", "executed", "rolled-back", or the reason for a rollback.
 	Outcome  string `json:"outcome"`
@@ -90,12 +91,13 @@ func (s *Settlement) Heed(unacked iter.Seq[route.Message]) error {
 	for i, call := range s.Calls {
 		calls[place{call.pair(), call.Index}] = &s.Calls[i]
 	}
+	committed := setOf(s.Committed)
 	for m := range unacked {
 		call := calls[place{m.Pair, m.Index}]
 		if m.Kind == route.Word {
 			word, _ := route.DecodeDealWord(m.Body) // The gone ledger's own broker made it.
-			if word.Stance&route.SaysSure != 0 && !slices.Contains(s.Committed, word.ID) {
-				s.Committed = append(s.Committed, word.ID)
+			if word.Stance&route.SaysSure != 0 && !committed[word.ID] {
+				s.Committed, committed[word.ID] = append(s.Committed, word.ID), true
 			}
 		} else if call != nil && (m.Kind == route.Receipt || m.Kind == route.Ending) && m.Reason != contract.Pending {
 			if err := call.heed(&m); err != nil {
@@ -121,6 +123,25 @@ func (c *SettledCall) heed(verdict *route.Message) error {
 	return nil
 }
 
+func setOf(deals []registry.Key) map[registry.Key]bool {
+	set := map[registry.Key]bool{}
+	for _, id := range deals {
+		set[id] = true
+	}
+	return set
+}
+
+// Undecided counts the calls that have no outcome, and the locked deals that no copy shows as committed.
+func (s *Settlement) Undecided() (calls, deals int) {
+	for _, call := range s.Calls {
+		if call.Outcome == outcomeOpen {
+			calls++
+		}
+	}
+	committed := setOf(s.Committed)
+	return calls, len(slices.DeleteFunc(slices.Clone(s.Locked), func(id registry.Key) bool { return committed[id] }))
+}
+
 // Sign rolls back the calls that are still open, and gives the gone member's word for all.
 func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 	for i := range s.Calls {
@@ -139,14 +160,22 @@ func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 
 // Parts returns the changes that carry the settlement out, in order, with any signatures that it has.
 func (s *Settlement) Parts() ([]*registry.Settlement, error) {
-	part := &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Committed: s.Committed, Signer: s.Signer}
-	const idBytes = len(`"",`) + 2*len(registry.Key{})
-	parts, size, count := []*registry.Settlement{part}, len(s.Committed)*idBytes, 0
-	if size > partBytes {
-		return nil, fmt.Errorf("it has %d committed deals, and a settlement holds %d", len(s.Committed),
-			partBytes/idBytes)
+	var parts []*registry.Settlement
+	begin := func(committed []registry.Key) *registry.Settlement {
+		parts = append(parts, &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Committed: committed, Signer: s.Signer})
+		return parts[len(parts)-1]
 	}
-	for _, call := range slices.SortedStableFunc(slices.Values(s.Calls), byPlace) {
+	committed := s.Committed
+	for ; len(committed) >= registry.MostCommitted; committed = committed[registry.MostCommitted:] {
+		begin(committed[:registry.MostCommitted])
+	}
+	const idBytes = len(`"",`) + 2*len(registry.Key{})
+	part, size, count := begin(committed), len(committed)*idBytes, 0
+	calls := slices.SortedFunc(slices.Values(s.Calls), byPlace)
+	for i, call := range calls {
+		if i > 0 && byPlace(calls[i-1], call) == 0 {
+			return nil, fmt.Errorf("%v is listed twice", &call)
+		}
 		reason, err := call.reason()
 		if err != nil {
 			return nil, err
@@ -163,8 +192,7 @@ func (s *Settlement) Parts() ([]*registry.Settlement, error) {
 			continue
 		}
 		if size += call.size(); size > partBytes || count > registry.MostSettled {
-			part = &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Signer: s.Signer}
-			parts, size, count = append(parts, part), call.size(), 1
+			part, size, count = begin(nil), call.size(), 1
 		}
 		part.Calls = append(part.Calls, next)
 	}

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -59,5 +61,69 @@ func TestALongSettlementIsMadeInChangesThatEachFit(t *testing.T) {
 	}
 	if next != 1<<60+50_001 {
 		t.Errorf("the parts end at call %d", next-1)
+	}
+}
+
+func openCalls(indices ...uint64) *Settlement {
+	s := &Settlement{Network: "test", Ledger: "bank", Gone: strings.Repeat("p", limit.NameBytes)}
+	for _, index := range indices {
+		s.Calls = append(s.Calls,
+			SettledCall{From: "a", To: "b", Index: index, Key: fmt.Sprint(index), Outcome: outcomeOpen})
+	}
+	return s
+}
+
+func signedParts(t *testing.T, s *Settlement) []*registry.Settlement {
+	t.Helper()
+	errSign := s.Sign(identity.NewKey())
+	parts, err := s.Parts()
+	if err := errors.Join(errSign, err); err != nil {
+		t.Fatal(err)
+	}
+	return parts
+}
+
+func TestAPartIsMadeWhileAnyOfItsCallsIsOpen(t *testing.T) {
+	part := signedParts(t, openCalls(2, 3, 4))[0]
+	for index := range uint64(6) {
+		if got := openCalls(index).needs(part); got != (index >= 2 && index <= 4) {
+			t.Errorf("with call %d open, it is needed: %v", index, got)
+		}
+	}
+}
+
+func TestASettlementThatReadsOtherwiseThanItActsIsRefused(t *testing.T) {
+	swapped := openCalls(1, 2)
+	if err := swapped.checkCovers(openCalls(2)); err != nil {
+		t.Error(err)
+	}
+	swapped.Calls[0].Key, swapped.Calls[1].Key = "2", "1"
+	if swapped.checkCovers(openCalls(1, 2)) == nil {
+		t.Error("two calls have changed keys")
+	}
+	if openCalls(1, 2, 1).Sign(identity.NewKey()) == nil {
+		t.Error("a call is signed for twice")
+	}
+}
+
+func TestManyCommittedDealsComeBeforeThePartThatClosesTheRoutes(t *testing.T) {
+	for _, deals := range []int{registry.MostCommitted - 1, registry.MostCommitted, 10_000} {
+		s := openCalls(1)
+		for i := range deals {
+			s.Committed = append(s.Committed, registry.Key{byte(i), byte(i >> 8)})
+		}
+		var listed []registry.Key
+		closed := false
+		for _, part := range signedParts(t, s) {
+			if size := len(registry.Change{Settle: part}.Encode()); size > limit.PayloadBytes-256 {
+				t.Errorf("a part has %d bytes", size)
+			}
+			if !closed {
+				listed, closed = append(listed, part.Committed...), !part.IsPreface()
+			}
+		}
+		if !closed || !slices.Equal(listed, s.Committed) {
+			t.Errorf("the routes close (%v) after %d of %d deals", closed, len(listed), deals)
+		}
 	}
 }

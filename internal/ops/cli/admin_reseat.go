@@ -1,18 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/network/textfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
@@ -87,31 +82,4 @@ func (s *session) newReseating(l *netfile.Ledger, validators []string, path stri
 		From: light.Fingerprint(anchor.Root),
 	}
 	return order, err
-}
-
-// readJSON reads a file that people pass around, and may have edited.
-func readJSON(path string, into any) error {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		content, err = textfile.Decode(content)
-	}
-	if err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	} else if decoder.More() {
-		return errors.New(path + " has more than one object")
-	}
-	return nil
-}
-
-func writeJSON(path string, value any) error {
-	encoded, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o600)
 }

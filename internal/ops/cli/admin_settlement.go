@@ -2,25 +2,17 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
-	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/wire/registry"
 )
-
-// stillRunsWithin is how long a ledger that is said to be gone is given to answer.
-const stillRunsWithin = 3 * time.Second
 
 func (a *app) settlementCommand() *cobra.Command {
 	return group("settlement", "Agree the open calls to a member that is gone for good", a.settlementDraftCommand(),
@@ -76,65 +68,6 @@ func (a *app) settlementDraftCommand() *cobra.Command {
 	})
 }
 
-func (a *app) settlementSignCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "sign GONE FILE",
-		Short: "As the gone member, give each of a draft's calls its outcome, and sign it",
-		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
-ledger's archive is read, and each backup that --from names. A call that is left "open" is rolled back. If you know that
-one was executed, first change its outcome in the file to "executed".
-
-This takes the member's record key, or in a network without records the ledger's admin key.`,
-		Args: Arguments(2, 2),
-	}
-	from := cmd.Flags().StringArray("from", nil, "also read the backup or the data `directory`; may be repeated")
-	lost := cmd.Flags().Bool("no-archive", false, "the ledger had no archive, or that is lost too")
-	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
-		gone, s, err := readSettlement(network, args, func(s *admin.Settlement) string { return s.Gone })
-		if err != nil {
-			return err
-		}
-		path := a.layout().AdminKey(gone.Name)
-		if network.Member(gone.Name) != nil {
-			path = a.layout().RecordKey(gone.Name)
-		}
-		key, err := identity.LoadKey(path)
-		if err != nil {
-			return hint.Next(err, "put that key there from its backup, or name its directory with --keys")
-		}
-		if err := a.checkGone(cmd.Context(), network, gone); err != nil {
-			return err
-		}
-		if gone.Archive == "" && len(*from) == 0 && !*lost {
-			return hint.Next(errors.New("no copy of the ledger is named, so the settlement could contradict it"),
-				"name its latest backup with --from, or if there is none add --no-archive")
-		}
-		if gone.Archive != "" && !*lost {
-			*from = append(*from, "archive")
-		}
-		for i := range s.Calls {
-			s.Calls[i].Attested = false // Only a copy can say so.
-		}
-		s.Committed = nil
-		for _, copied := range *from {
-			if err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
-				return s.Heed(stored.Unacked(s.Ledger, s.Pairs()))
-			}); err != nil {
-				return hint.Next(err, "nothing is signed: correct the file, or add --no-archive if the archive is lost")
-			}
-		}
-		if err := s.Sign(key); err != nil {
-			return err
-		}
-		if err := writeJSON(args[1], s); err != nil {
-			return err
-		}
-		return printSettlement(cmd, s, args[1], fmt.Sprintf("give it to the admin of %s, for `ferry admin settlement "+
-			"apply`, and never start %s again", s.Ledger, s.Gone))
-	})
-	return cmd
-}
-
 // readSettlement reads the file in the second argument, in which the ledger in the first must have a part.
 func readSettlement(
 	network *netfile.Network, args []string, party func(*admin.Settlement) string,
@@ -152,19 +85,6 @@ func readSettlement(
 			s.Ledger, s.Gone, s.Network), "name that ledger, or another file")
 	}
 	return l, s, nil
-}
-
-// checkGone refuses a ledger that could still decide the calls.
-func (a *app) checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger) error {
-	ctx, cancel := context.WithTimeout(ctx, stillRunsWithin)
-	defer cancel()
-	answers, _ := directory.Exchange(ctx, directory.Of(network, l).KeptIn(a.layout()), nil,
-		&memberv1.ExchangeRequest{Roots: true, Held: directory.Held(network)})
-	if _, runs := answers.InOffice(l.Name); runs {
-		return hint.Next(fmt.Errorf("ledger %s still runs, and could decide these calls otherwise", l.Name),
-			"stop it for good first")
-	}
-	return nil
 }
 
 func (a *app) settlementApplyCommand() *cobra.Command {

@@ -77,7 +77,7 @@ func TestAColdStartWaitsForItsOneWitnessBesideAPeerThatAnswers(t *testing.T) {
 		latest()
 		o.Start(port...)
 		o.Eventually("doctor", "no answer from bank, customs (")
-		o.Expect("proceed port", 2, "--without")
+		o.Expect("proceed port", 0, "--without")
 		o.Expect("proceed port --without customs,mint", 1, `no other member named "mint"`)
 		o.Expect("proceed port --without bank", 0, "not to wait for bank")
 		o.Eventually("doctor", "no answer from customs (")

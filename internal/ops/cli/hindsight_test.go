@@ -69,12 +69,12 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 			o.Eventually("doctor", awaitsPeer, "node customs.node")
 			o.Stop(port...)
 
-			// The operator's word ends the wait, and so does the machine's memory of the last block.
+			// The operator's word ends the wait. The machine's memory of the last block does not, since it may be old too.
 			latest()
-			o.Start(port...)
-			o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
-			for index := 3; index <= 4; index++ {
+			for index, reason := range []string{awaitsPeer, "waits for one member"} {
 				o.Start(port...)
+				o.Eventually("doctor", reason)
+				o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
 				o.Eventually(fmt.Sprint("call port/echo customs/echo next --detach --key next-", index), "saved")
 				o.Stop(port...)
 			}

@@ -29,9 +29,11 @@ type Stored struct {
 	// Doubt, if set, says why the archive may lack the last blocks.
 	Doubt error
 
-	name   string
-	blocks *store.Store
-	past   *history.History
+	name string
+	// question has no asker if no node's key is on this machine.
+	question inquiry
+	blocks   *store.Store
+	past     *history.History
 	// logged has the attested blocks that are in the store's log alone.
 	logged map[uint64]*ledgerv1.Block
 }
@@ -67,7 +69,7 @@ func ReadStored(
 	}
 	cfg := storedConfig(p)
 	cfg.DataDir = from
-	if end, err := comet.EndOf(cfg); err != nil || end.Height == 0 {
+	if s.question.data, err = comet.EndOf(cfg); err != nil || s.question.data.Height == 0 {
 		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
 			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
 	}
@@ -97,6 +99,9 @@ func ReadStored(
 	s.View = broker.New(broker.Config{
 		Network: network.Name, Ledger: l.Name, Contracts: config.Contracts, Verifier: config.Verifiers,
 	}).View(state)
+	if noKey == nil {
+		s.question.asker, s.question.archiveRead = p, archived
+	}
 	s.Height, s.logged = state.Height(), comet.AttestedInLog(s.blocks)
 	return use(s)
 }

@@ -15,6 +15,10 @@ const (
 	SettlementRules = 5
 	// MostSettled bounds the calls of one Settlement, and so the work of its block. More take several.
 	MostSettled = 20_000
+	// MostCommitted is how many deals fill a Settlement that has no calls.
+	MostCommitted = 3900
+	// PrefaceRules is the first version of the rules that has prefaces.
+	PrefaceRules = 6
 
 	settlementDomain = "ferry/settlement/v1"
 )
@@ -35,6 +39,10 @@ type Settlement struct {
 	Signer    Key    `json:"signer"`
 	Signature []byte `json:"signature"`
 }
+
+// IsPreface reports whether the settlement is filled by committed deals. It leaves the routes open, since more follow,
+// and a leg that is past its deadline takes a closed route for the peer's refusal.
+func (s *Settlement) IsPreface() bool { return len(s.Committed) == MostCommitted && len(s.Calls) == 0 }
 
 // Agreed is the outcome of consecutive calls from a service of the ledger to one of the peer's.
 type Agreed struct {

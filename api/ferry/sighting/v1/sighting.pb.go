@@ -87,7 +87,9 @@ type AttestationsResponse struct {
 	// This node has no state just now, or knows that it lacks blocks, so its ledger may have taken more.
 	Unsure bool `protobuf:"varint,3,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// It is unsure only because it has no state, and it knows of no block that its ledger has made.
-	Founding      bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding bool `protobuf:"varint,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Its ledger has settled with that one as gone for good. It then also says that it is unsure.
+	Settled       bool `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *AttestationsResponse) GetUnsure() bool {
 func (x *AttestationsResponse) GetFounding() bool {
 	if x != nil {
 		return x.Founding
+	}
+	return false
+}
+
+func (x *AttestationsResponse) GetSettled() bool {
+	if x != nil {
+		return x.Settled
 	}
 	return false
 }
@@ -410,7 +419,7 @@ func (x *LendResponse) GetList() *KeepRequest {
 
 type ProceedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The names of their ledgers.
+	// The names of ledgers, of this one's nodes, or of its archive as LEDGER.archive.
 	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,12 +505,13 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"A\n" +
 	"\x13AttestationsRequest\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"\x84\x01\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"\x9e\x01\n" +
 	"\x14AttestationsResponse\x12\"\n" +
 	"\fattestations\x18\x01 \x03(\fR\fattestations\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x1a\n" +
-	"\bfounding\x18\x04 \x01(\bR\bfounding\"f\n" +
+	"\bfounding\x18\x04 \x01(\bR\bfounding\x12\x18\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\"f\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\vattestation\x18\x02 \x01(\fR\vattestation\x12 \n" +

@@ -75,7 +75,7 @@ type SightingServiceClient interface {
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
 	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
-	// Proceed has this node wait no longer for some members, until its process ends. For its admin, or its own key.
+	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 }
 
@@ -93,7 +93,7 @@ type SightingServiceHandler interface {
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
 	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
-	// Proceed has this node wait no longer for some members, until its process ends. For its admin, or its own key.
+	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 }
 

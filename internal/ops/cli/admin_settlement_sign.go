@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/spf13/cobra"
+
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// stillRunsWithin is how long a ledger that is said to be gone is given to answer.
+const stillRunsWithin = 3 * time.Second
+
+func (a *app) settlementSignCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign GONE FILE",
+		Short: "As the gone member, give each of a draft's calls its outcome, and sign it",
+		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
+ledger's archive is read, and each backup that --from names. If you know that another call was executed, first change
+its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have the
+ledger's last block, or with --roll-back-rest.
+
+This takes the member's record key, or in a network without records the ledger's admin key.`,
+		Args: Arguments(2, 2),
+	}
+	from := cmd.Flags().StringArray("from", nil, "also read the backup or the data `directory`; may be repeated")
+	lost := cmd.Flags().Bool("no-archive", false, "the ledger had no archive, or that is lost too")
+	rest := cmd.Flags().Bool("roll-back-rest", false,
+		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
+	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+		gone, s, err := readSettlement(network, args, func(s *admin.Settlement) string { return s.Gone })
+		if err != nil {
+			return err
+		}
+		path := a.layout().AdminKey(gone.Name)
+		if network.Member(gone.Name) != nil {
+			path = a.layout().RecordKey(gone.Name)
+		}
+		key, err := identity.LoadKey(path)
+		if err != nil {
+			return hint.Next(err, "put that key there from its backup, or name its directory with --keys")
+		}
+		if err := checkGone(cmd.Context(), network, gone); err != nil {
+			return err
+		}
+		if gone.Archive == "" && len(*from) == 0 && !*lost {
+			return hint.Next(errors.New("no copy of the ledger is named, so the settlement could contradict it"),
+				"name its latest backup with --from, or if there is none add --no-archive")
+		}
+		if gone.Archive != "" && !*lost {
+			*from = append(*from, "archive")
+		}
+		doubt, err := a.heedCopies(cmd, network, gone, *from, s)
+		if err == nil && !*rest {
+			err = checkNoGuess(s, doubt)
+		}
+		if err != nil {
+			return err
+		}
+		if err := s.Sign(key); err != nil {
+			return err
+		}
+		if err := writeJSON(args[1], s); err != nil {
+			return err
+		}
+		return printSettlement(cmd, s, args[1], fmt.Sprintf("give it to the admin of %s, for `ferry admin settlement "+
+			"apply`, and never start %s again", s.Ledger, s.Gone))
+	})
+	return cmd
+}
+
+// heedCopies gives a settlement the verdicts of some copies of the gone ledger. doubt is nil if one of them is known to
+// be the latest, and wraps process.ErrStale if all are known not to be.
+func (a *app) heedCopies(
+	cmd *cobra.Command, network *netfile.Network, gone *netfile.Ledger, copies []string, s *admin.Settlement,
+) (doubt, _ error) {
+	for i := range s.Calls {
+		s.Calls[i].Attested = false // Only a copy can say so.
+	}
+	s.Committed, doubt = nil, errors.New("no copy of it was read")
+	for i, copied := range copies {
+		if err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
+			own := stored.CheckLatest(cmd.Context(), s.Ledger, route.Hash(s.Heard))
+			if i == 0 || own == nil || errors.Is(doubt, process.ErrStale) {
+				doubt = own
+			}
+			return s.Heed(stored.Unacked(s.Ledger, s.Pairs()))
+		}); err != nil {
+			return nil, hint.Next(err, "nothing is signed: correct the file, or add --no-archive if the archive is lost")
+		}
+	}
+	return doubt, nil
+}
+
+// checkNoGuess refuses to roll back what the gone ledger may have executed after its copies end.
+func checkNoGuess(s *admin.Settlement, doubt error) error {
+	calls, deals := s.Undecided()
+	if doubt == nil || calls+deals == 0 {
+		return nil
+	}
+	return hint.Next(fmt.Errorf("nothing shows what %s did with %s and %s: %w", s.Gone, count(calls, "open call"),
+		count(deals, "locked deal"), doubt), "nothing is signed: find a later copy, or mark each call that your own "+
+		"records show as \"executed\" in the file, and add --roll-back-rest")
+}
+
+// checkGone refuses a ledger of which any node answers, since the others may come back.
+func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger) error {
+	ctx, cancel := context.WithTimeout(ctx, stillRunsWithin)
+	defer cancel()
+	answers, _ := directory.AskEach(ctx, l.Nodes, nil, func(ctx context.Context, link *directory.Link) (*bool, error) {
+		_, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Held: directory.Held(network)})
+		// A node's own refusal has no cause on this machine.
+		refusal, is := errors.AsType[*connect.Error](err)
+		if refused := is && refusal.IsRemote() && errors.Unwrap(refusal) == nil; err != nil && !refused {
+			return nil, err
+		}
+		return new(true), nil
+	})
+	if at := slices.IndexFunc(answers, func(runs *bool) bool { return runs != nil }); at >= 0 {
+		return hint.Next(fmt.Errorf("ledger %s still runs on %s, and could decide these calls otherwise", l.Name,
+			l.Nodes[at].Name), "stop every one of its nodes for good first")
+	}
+	return nil
+}
