@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/hindsight"
 )
@@ -34,31 +35,83 @@ func (n *node) search() {
 				n.takeFinding(found)
 				return nil
 			})
+			for _, proof := range found.Fresh {
+				_ = n.weigh(ctx, proof.Source, [][]byte{proof.Attestation}) // It acts on what it finds.
+			}
 			return true
 		})
 		n.post(ctx, func() error { return err })
 	})
 }
 
-// excuseAbsent passes on the operator's names while the ledger has no block.
-func (n *node) excuseAbsent() {
+// noteStart follows a node that has yet to answer. While there is no block, it passes on the operator's names.
+func (n *node) noteStart() {
+	if n.hasBegun {
+		return
+	}
+	n.began, n.hasBegun = uint64(n.chain.height()), n.core.Answering()
 	if n.chain.height() == 0 && n.cfg.IsAbsent != nil {
 		n.core.Excuse(n.cfg.IsAbsent)
 	}
 }
 
 // recallProof takes the one that an earlier run kept, since a warm start makes no search.
-func (n *node) recallProof() {
+func (n *node) recallProof() error {
 	n.host.SetBehind(true) // The core has yet to judge.
+	if err := n.disk.hindsight.CheckRival(n.ctx, n.ownChain()); err != nil {
+		return err
+	}
 	if proof := n.disk.hindsight.Kept(n.tip()); proof != nil {
 		n.takeProof(proof.Source, proof.Attestation)
+	}
+	return nil
+}
+
+// ownChain may be used off the driver.
+func (n *node) ownChain() hindsight.Chain {
+	last := n.chain.last
+	block := func(ctx context.Context, height uint64) (*ledgerv1.Block, error) {
+		if height == last.GetHeight() {
+			return last, nil
+		}
+		return n.host.History().Block(ctx, height)
+	}
+	return hindsight.Chain{Tip: n.tip(), Began: n.began, Block: block}
+}
+
+// weigh is a sighting.Config's. It runs off the driver, since a block may have to come from the archive.
+func (n *node) weigh(ctx context.Context, source string, untrusted [][]byte) error {
+	asked := make(chan hindsight.Chain, 1)
+	n.post(ctx, func() error {
+		asked <- n.ownChain()
+		return nil
+	})
+	select {
+	case own := <-asked:
+		proof, err := n.disk.hindsight.Compare(ctx, own, source, untrusted...)
+		if errors.Is(err, hindsight.ErrRival) {
+			n.post(n.ctx, func() error { return err })
+		} else if proof != nil {
+			n.post(n.ctx, func() error {
+				n.shareProof(proof)
+				return nil
+			})
+			return errors.New(proof.Explain(own.Height))
+		}
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) shareProof(proof *hindsight.Proof) {
+	if proof != nil && n.takeProof(proof.Source, proof.Attestation) {
+		n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
 	}
 }
 
 func (n *node) takeFinding(found hindsight.Finding) {
-	if proof := found.Proof; proof != nil && n.takeProof(proof.Source, proof.Attestation) {
-		n.broadcast(attestationMessage, int64(proof.Height), proof.Attestation)
-	}
+	n.shareProof(found.Proof)
 	n.core.Searched(found.Awaited)
 }
 

@@ -95,7 +95,7 @@ func (n *node) advance() error {
 		return err
 	}
 	n.noteSilent()
-	n.excuseAbsent()
+	n.noteStart()
 	effects := n.core.Next(n.facts())
 	n.plan.show(n.chain.pacer, n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
@@ -168,7 +168,9 @@ func (n *node) resume() error {
 		return fmt.Errorf("%w: %s lacks the votes for block %d, and there is no other node to get them from", ErrBehind,
 			n.cfg.DataDir, height)
 	}
-	n.recallProof()
+	if err := n.recallProof(); err != nil {
+		return err
+	}
 	n.forwarder.bodies.advance(height, nil)
 	for _, waiting := range n.chain.unattested {
 		if err := n.chain.mark(waiting); err != nil {

@@ -77,6 +77,10 @@ type node struct {
 	// wanted is as in decide.Facts.
 	wanted int64
 
+	// began is the last block that it had when it first answered, which is final once hasBegun is set.
+	began    uint64
+	hasBegun bool
+
 	// whole says that the history has no gap.
 	whole, tidied                         bool
 	stopSearch, stopCopying, stopBackfill func()
@@ -168,7 +172,8 @@ func (n *node) openHost() (err error) {
 		n.injector = new(fault.Injector)
 		reads = n.injector
 	}
-	past := cfg.History
+	sightings, past := cfg.Sightings, cfg.History
+	sightings.Weigh = n.weigh
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	past.Vouch = func(ctx context.Context, siblings []string) bool { return n.catchup.Vouch(ctx, siblings) }
@@ -191,7 +196,7 @@ func (n *node) openHost() (err error) {
 		CutsAtOnce: n.plan.cutsAtOnce,
 		Reads:      reads,
 		GossipLag:  n.forwarder.lag,
-		Sightings:  cfg.Sightings,
+		Sightings:  sightings,
 	})
 	if err != nil {
 		return err

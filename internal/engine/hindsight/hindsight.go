@@ -7,6 +7,7 @@
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof outlasts a restart. It lapses when those validators hand over, since retired keys may sign any height.
 //   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block.
+//   - A proof that comes once the node has made a block of that height is compared with that block.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //
 // See journal/witnesses.md, journal/cold-starts.md and journal/later-blocks.md.
@@ -61,8 +62,9 @@ type Proof struct {
 	others []string
 
 	// block names it, whichever validators signed.
-	block  string
-	timeMs int64
+	block      string
+	timeMs     int64
+	commitment route.Hash
 }
 
 // mostOthers keeps an explanation short where hundreds of nodes are witnesses.
@@ -87,5 +89,5 @@ func (t Tip) Check(verifiers *route.Verifiers, source string, untrusted []byte) 
 		return nil
 	}
 	block := fmt.Sprintf("%d-%d-%x", attested.Height, attested.TimeMs, attested.Commitment[:])
-	return &Proof{attested.Height, untrusted, t.Root, source, nil, block, attested.TimeMs}
+	return &Proof{attested.Height, untrusted, t.Root, source, nil, block, attested.TimeMs, attested.Commitment}
 }

@@ -1,14 +1,13 @@
 package hindsight
 
-// weigh returns the highest proof in one source's answer, or nil.
-func (s *Search) weigh(tip Tip, source string, untrusted [][]byte) (highest *Proof, _ error) {
+// weigh returns the proofs in one source's answer.
+func (s *Search) weigh(tip Tip, source string, untrusted [][]byte) (proofs []*Proof, _ error) {
 	for _, attestation := range untrusted {
-		proof := s.Check(tip, source, attestation)
-		if proof != nil && (highest == nil || proof.Height > highest.Height) {
-			highest = proof
+		if proof := s.Check(tip, source, attestation); proof != nil {
+			proofs = append(proofs, proof)
 		}
 	}
-	return highest, s.storeNoted()
+	return proofs, s.storeNoted()
 }
 
 // Check is the tip's, less the blocks that an operator has disowned.

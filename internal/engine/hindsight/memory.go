@@ -25,6 +25,9 @@ type memory struct {
 	// Source showed the last proof, which is this Attestation. It is checked anew at each use, so it is never deleted.
 	Source      string `json:"source,omitempty"`
 	Attestation []byte `json:"attestation,omitempty"`
+	// RivalSource showed Rival, which attests another block than the node's own at that height.
+	RivalSource string `json:"rival_source,omitempty"`
+	Rival       []byte `json:"rival,omitempty"`
 	watermark.Word
 	// Ahead names the later blocks that were shown since that word and dated ahead of the clock, and Disowned those
 	// shown before it. No time tells them from the blocks that are yet to be made.

@@ -24,6 +24,7 @@ type poll struct {
 	// proved has those that have shown a later block.
 	proved  map[string]bool
 	highest *Proof
+	fresh   []*Proof
 	// reserves are those of each member that have not been needed.
 	reserves map[Witness][]Source
 	// queue has the open sources that wait for a turn, and unasked counts those that have never had one.
@@ -120,7 +121,7 @@ func (p *poll) request(source Source) {
 	}
 }
 
-func (p *poll) take(r reply, proof *Proof) {
+func (p *poll) take(r reply, proofs []*Proof) {
 	delete(p.open, r.source)
 	p.pace.end(r)
 	// An answer stands until the next answer, whatever fails between them.
@@ -131,9 +132,14 @@ func (p *poll) take(r reply, proof *Proof) {
 	if r.err != nil {
 		p.askReserves(r.of)
 	}
-	p.proved[r.source] = p.proved[r.source] || proof != nil
-	if proof != nil && (p.highest == nil || proof.Height > p.highest.Height) {
-		p.highest = proof
+	for _, proof := range proofs {
+		p.proved[r.source] = true
+		if !slices.ContainsFunc(p.fresh, func(other *Proof) bool { return other.block == proof.block }) {
+			p.fresh = append(p.fresh, proof)
+		}
+		if p.highest == nil || proof.Height > p.highest.Height {
+			p.highest = proof
+		}
 	}
 }
 
@@ -146,6 +152,7 @@ func (p *poll) hearing() hearing { return p.tip.hear(p.sources, p.said) }
 
 func (p *poll) finding(awaited string) Finding {
 	found := Finding{Unknown: map[string]error{}, Unheard: p.hearing().unheard, Awaited: awaited}
+	found.Fresh, p.fresh = p.fresh, nil
 	if p.highest != nil {
 		found.Proof = new(*p.highest)
 	}

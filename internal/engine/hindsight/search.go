@@ -50,6 +50,8 @@ func Fixed(sources ...Source) Sources { return func() []Source { return sources 
 type Finding struct {
 	// Proof is the highest, or nil.
 	Proof *Proof
+	// Fresh are those that have come since the last finding.
+	Fresh []*Proof
 	// Unknown says why each source that may have seen later blocks has not told, by its name.
 	Unknown map[string]error
 	// Unheard are the witnesses that have not denied a later block, by name.
@@ -133,14 +135,14 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		}
 		select {
 		case r := <-p.replies:
-			proof, err := s.weigh(tip, r.source, r.untrusted)
+			proofs, err := s.weigh(tip, r.source, r.untrusted)
 			if err != nil {
 				return err
 			}
 			if settled && errors.Is(r.err, sighting.ErrOldData) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
-			p.take(r, proof)
+			p.take(r, proofs)
 			if patient == nil {
 				patient = time.After(shortestWait)
 			}

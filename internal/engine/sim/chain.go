@@ -27,9 +27,12 @@ type chain struct {
 	signer    *signer
 	hindsight *hindsight.Search
 	found     watermark.Start
-	host      *host.Host
-	metrics   metrics
-	faults    fault.Injector
+	// began is the height at which this run began, and refused gets what a witness has proved against the data.
+	began   uint64
+	refused chan error
+	host    *host.Host
+	metrics metrics
+	faults  fault.Injector
 	// started says that the ledger has recovered.
 	started bool
 
@@ -93,6 +96,7 @@ func (c *chain) open() (err error) {
 			return err
 		}
 	}
+	c.began, c.refused, c.Sightings.Weigh = c.store.Height(), make(chan error, 1), c.weigh
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
@@ -15,11 +16,20 @@ func (c *chain) lookBack(ctx context.Context, cleared chan<- struct{}) error {
 	if err != nil {
 		return err
 	}
+	if err := c.hindsight.CheckRival(ctx, c.upTo(tip)); err != nil {
+		return err
+	}
 	var refusal error
 	var awaited string
 	err = c.hindsight.Run(ctx, tip, func(found hindsight.Finding) bool {
-		if refusal = c.checkProof(found.Proof); refusal != nil || cleared == nil {
-			return refusal == nil
+		if refusal = c.checkProof(found.Proof); refusal != nil {
+			return false
+		}
+		if cleared == nil {
+			for _, proof := range found.Fresh {
+				_ = c.weigh(ctx, proof.Source, [][]byte{proof.Attestation}) // It acts on what it finds.
+			}
+			return true
 		}
 		if found.Awaited != awaited {
 			awaited = found.Awaited
@@ -35,6 +45,33 @@ func (c *chain) lookBack(ctx context.Context, cleared chan<- struct{}) error {
 		return err
 	}
 	return refusal
+}
+
+func (c *chain) upTo(tip hindsight.Tip) hindsight.Chain {
+	return hindsight.Chain{Tip: tip, Began: c.began, Block: c.host.History().Block}
+}
+
+// weigh is a sighting.Config's. A proof against the data ends the run.
+func (c *chain) weigh(ctx context.Context, source string, untrusted [][]byte) error {
+	tip, err := c.finalTip()
+	if err != nil {
+		return err
+	}
+	proof, err := c.hindsight.Compare(ctx, c.upTo(tip), source, untrusted...)
+	refusal := c.checkProof(proof)
+	if errors.Is(err, hindsight.ErrRival) {
+		refusal = err
+	}
+	if refusal != nil {
+		select {
+		case c.refused <- refusal:
+		default:
+		}
+	}
+	if proof != nil {
+		return errors.New(proof.Explain(tip.Height))
+	}
+	return err
 }
 
 // showDoubt keeps data that is known to be old from clearing a peer, in the moments before it is refused.

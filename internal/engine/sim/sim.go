@@ -163,6 +163,8 @@ func (c *chain) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-c.store.Failed():
+		case err := <-c.refused:
+			return err
 		}
 		return c.store.Err()
 	})

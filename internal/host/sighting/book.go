@@ -8,6 +8,7 @@ package sighting
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -46,6 +48,8 @@ type Config struct {
 	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of
 	// that peer's nodes.
 	Keepers func() [][]ledger.Node
+	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless the node has those blocks.
+	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
 	// IsAdmin says who may name them. The host sets it.
@@ -63,7 +67,8 @@ type Book struct {
 	// unwritten is raised with changed, and the other two with each block that may have taken a delivery.
 	unwritten, published, writable wake.Signal
 
-	own own
+	own          own
+	standInAfter time.Duration
 	// behind is set while the node knows that its state is not its ledger's last.
 	behind atomic.Bool
 
@@ -86,9 +91,7 @@ type entry struct {
 func Open(config Config, logger *slog.Logger) *Book {
 	b := &Book{config: config, logger: logger}
 	b.unwritten, b.published, b.writable = wake.NewSignal(), wake.NewSignal(), wake.NewSignal()
-	for i := range b.own.untold {
-		b.own.untold[i] = wake.NewSignal()
-	}
+	b.own.untold, b.standInAfter = wake.NewSignal(), standInAfter
 	byPeer, err := readBook(config.File)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("cannot read all that was last seen of other ledgers", "file", config.File, "error", err)

@@ -23,6 +23,9 @@ import (
 // mostListBytes holds 4,000 handovers of four validators, or 80 of the largest set.
 const mostListBytes = 1 << 20
 
+// mostAside is how many earlier histories are kept of each list.
+const mostAside = 3
+
 // keep stores a node's list unchecked, in a file of its own, so that a liar can spoil no other. Whoever is shown a
 // handover checks it. A node whose disk went back has a list that ends earlier, which replaces nothing.
 func (b *Book) keep(peer string, node identity.PublicKey, untrusted *sightingv1.KeepRequest) error {
@@ -44,6 +47,11 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 		return nil
 	}
 	if kept != nil {
+		if lastOf(untrusted).GetHeight() <= kept.GetHeight() {
+			if err := setAside(path, list); err != nil {
+				return err
+			}
+		}
 		if version := encodeVersion(encoded); len(version) <= room && addTo(path, version, true) == nil {
 			return nil
 		}
@@ -63,6 +71,20 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 	return errors.Join(err, files.Replace(vfs.Default, path, encoded),
 		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))),
 		files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
+}
+
+// setAside keeps a list that a newer and no higher one is to replace. One of the two is of a false history, and only
+// their ledger can tell which.
+func setAside(path string, list *sightingv1.KeepRequest) error {
+	encoded, err := proto.Marshal(list)
+	if err == nil {
+		err = files.Replace(vfs.Default, fmt.Sprintf("%s.aside-%020d", path, lastOf(list).GetTimeUnixMs()), encoded)
+	}
+	all, _ := filepath.Glob(path + ".aside-*") // The pattern is sound.
+	for ; err == nil && len(all) > mostAside; all = all[1:] {
+		err = os.Remove(all[0])
+	}
+	return err
 }
 
 // handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left, until an

@@ -1,0 +1,69 @@
+package hindsight
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/event"
+)
+
+// ErrRival ends a node that has gone on from old data.
+var ErrRival = errors.New("its ledger has two histories")
+
+// Chain is a running node's blocks.
+type Chain struct {
+	Tip
+	// Began is the height at which this run began. Data from before then may be the true rival of a false history.
+	Began uint64
+	Block func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
+}
+
+// Compare judges attestations that a running node is shown. It returns the highest proof of a block after the tip, and
+// ErrRival if the node has another block at the height of one. Any other error leaves that open.
+func (s *Search) Compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, open error) {
+	since := own.Tip
+	since.Height = own.Began
+	proofs, open := s.weigh(since, source, untrusted)
+	for _, proof := range proofs {
+		if proof.Height > own.Height {
+			if later == nil || proof.Height > later.Height {
+				later = proof
+			}
+		} else if block, err := own.Block(ctx, proof.Height); err != nil {
+			open = err
+		} else if event.CommitmentOf(block) != proof.commitment {
+			return nil, errors.Join(fmt.Errorf("%w: %s holds an attestation of another block %d than this node's: put "+
+				"back the data that has that block, or give up its calls with `ferry vouch`", ErrRival, source,
+				proof.Height), s.keepRival(source, proof.Attestation))
+		}
+	}
+	return later, open
+}
+
+// CheckRival fails if an earlier run ended with ErrRival, and the node still has the same history.
+func (s *Search) CheckRival(ctx context.Context, own Chain) error {
+	s.mu.Lock()
+	source, rival := s.memory.RivalSource, s.memory.Rival
+	s.mu.Unlock()
+	if rival == nil {
+		return nil
+	}
+	own.Began = 0
+	proof, err := s.Compare(ctx, own, source, rival)
+	if proof != nil {
+		err = s.Keep(source, rival)
+	}
+	if err != nil {
+		return err
+	}
+	return s.keepRival("", nil)
+}
+
+func (s *Search) keepRival(source string, attestation []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.memory.RivalSource, s.memory.Rival = source, attestation
+	return s.memory.store(s.disk, s.dir)
+}

@@ -1,0 +1,42 @@
+package hindsight
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/wire/attest"
+)
+
+// Promise 1: the ledger has passed that height by the time its witness answers.
+func TestALateProofOfAnotherBlockStopsANodeUntilAVouch(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		restart := func() *Search {
+			m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{})
+			search, err := Open(m.disk, "/", attest.NewVerifiers(), nil)
+			m.check(err)
+			return search
+		}
+		own := Chain{Tip: m.tip, Began: 5, Block: func(_ context.Context, height uint64) (*ledgerv1.Block, error) {
+			return &ledgerv1.Block{Height: height, Statements: [][]byte{[]byte("its own")}}, nil
+		}}
+		for _, height := range []uint64{5, 9, 6} {
+			proof, err := restart().Compare(m.t.Context(), own, "bank", m.block(height, ago(time.Second)))
+			if (proof != nil) != (height == 9) || errors.Is(err, ErrRival) != (height == 6) {
+				m.t.Errorf("block %d gave %v, %v", height, proof, err)
+			}
+		}
+		own.Began = own.Height
+		for range 2 {
+			if err := restart().CheckRival(m.t.Context(), own); !errors.Is(err, ErrRival) {
+				m.t.Errorf("after a restart: %v", err)
+			}
+		}
+		m.vouch()
+		m.check(restart().CheckRival(m.t.Context(), own))
+	})
+}
