@@ -39,7 +39,7 @@ func (b *Block) takeSettlement(s *registry.Settlement, field string) error {
 	if err := b.vetSettlement(r, s); err != nil {
 		return err
 	}
-	if !r.gone() {
+	if more := b.settings.mended() && s.IsPreface(); !r.gone() && !more {
 		b.closeRoutes(r, field)
 	}
 	for _, id := range s.Committed {

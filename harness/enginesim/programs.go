@@ -75,7 +75,7 @@ func (w *world) newNode(l *netfile.Ledger, index int) *machine {
 		EmptyBlocks: l.MakesEmptyBlocks(),
 		Key:         key, ValidatorKeys: w.layout.SigningKeys(l, index), Watermark: keysDir + "/watermark",
 		DataDir: dataDir, Disk: m.disk, Logger: m.logger(),
-		Sources: hindsight.Fixed(hindsight.Source{Name: peer.Name, Ask: askPeer}),
+		Sources: hindsight.Fixed(hindsight.Source{Name: peer.Name, Ask: askPeer}, hindsight.Proceeding()),
 		Sightings: sighting.Config{
 			File: self.Name + ".json", Ledger: l.Name,
 			LedgersOf: func(identity.PublicKey) []string { return []string{peer.Name} },

@@ -249,7 +249,7 @@ func TestABackupIsRefusedIfOnlyTheArchiveHasSeenALaterCall(t *testing.T) {
 	w.Expect("call port/echo bank/echo --detach --key unseen", 0, "saved")
 	w.destroy(false)
 	w.Start("bank.node0")
-	w.Expect("restore port "+backup, 1, "the archive has a copy of block")
+	w.Expect("restore port "+backup, 1, "port.archive", "it has a copy of block")
 	w.Expect("restore port", 0)
 	w.Start()
 	w.Eventually("trace unseen", "executed")

@@ -71,7 +71,7 @@ func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 	w.Must(os.WriteFile(order+".unsigned", []byte(unsigned+`"signatures": {}}`), 0o600))
 	w.Expect(restore(order+".unsigned"), 1, "0 of the ledger's admins have signed")
 	w.Stop("bank.node0")
-	w.Expect(restore(order), 1, "not every member has said", "bank")
+	w.Expect(restore(order), 1, "not every witness has said", "bank")
 	w.Start("bank.node0")
 	w.Expect(restore(order), 0, "Restored port")
 	w.Must(os.Rename(w.Layout.ProcessKey(other)+".away", w.Layout.ProcessKey(other)))

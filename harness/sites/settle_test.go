@@ -103,7 +103,7 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Eventually("call bank/echo port/echo", "port is gone for good")
 	w.Expect("restore port", 0)
 	w.Start()
-	w.Eventually("doctor", "so this one must not run again")
+	w.Eventually("admin show port --timeout 3s", "so this one must not run again")
 	w.Expect("proceed port --without bank", 0)
 	w.Eventually("call port/echo bank/echo --detach --key ghost", "saved")
 	w.Expect("call port/echo bank/echo --key ghost --wait 2s", 1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,7 +75,7 @@ func TestALaterBlockFromOutsideStopsEveryNodeUntilItHasThatBlock(t *testing.T) {
 	var sources []hindsight.Source
 	s := newSwitchboard(t, 4, func(node int, cfg *comet.Config) {
 		if node == 0 {
-			cfg.Sources = hindsight.Fixed(sources...)
+			cfg.Sources = proceedingWith(sources)
 		}
 	})
 	saved := s.goBack()
@@ -119,7 +120,7 @@ func TestANodeThatLacksAQuorumNamesTheNodesToStart(t *testing.T) {
 // The liar has all the keys of genesis, and shows a far block to a node that has lost its data.
 func TestRetiredKeysStopNoNode(t *testing.T) {
 	var sources []hindsight.Source
-	c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = hindsight.Fixed(sources...) })
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = proceedingWith(sources) })
 	var retired []ed25519.PrivateKey
 	for _, node := range c.all() {
 		paths, err := filepath.Glob(filepath.Join(c.layout.SigningKeys(c.ledger, node), "*.key"))
@@ -159,7 +160,7 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 	var sources []hindsight.Source
 	idle := false
 	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) {
-		cfg.Sources, cfg.EmptyBlocks = hindsight.Fixed(sources...), !idle
+		cfg.Sources, cfg.EmptyBlocks = proceedingWith(sources), !idle
 	})
 	saved := s.goBack()
 	s.stop(2)
@@ -180,7 +181,7 @@ func TestALaterBlockStopsNodesThatAreAnsweringAlready(t *testing.T) {
 
 func TestNodesThatWereShownALaterBlockStillWaitAfterARestart(t *testing.T) {
 	var sources []hindsight.Source
-	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = hindsight.Fixed(sources...) })
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = proceedingWith(sources) })
 	saved := s.goBack()
 	s.stop(2)
 	for _, sources = range [][]hindsight.Source{showing(saved.GetAttestation()), nil} {
@@ -190,4 +191,9 @@ func TestNodesThatWereShownALaterBlockStillWaitAfterARestart(t *testing.T) {
 		}
 		s.stop(0, 1, 3)
 	}
+}
+
+// proceedingWith adds the word that a ledger needs if none of its sources is a member.
+func proceedingWith(sources []hindsight.Source) hindsight.Sources {
+	return hindsight.Fixed(append(slices.Clip(sources), hindsight.Proceeding())...)
 }

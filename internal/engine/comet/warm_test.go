@@ -11,7 +11,7 @@ import (
 // Promise 1: nodes 1 and 3 were shown nothing, so they vouch for the old block.
 func TestAWarmStartHeedsTheProofThatAnEarlierRunKept(t *testing.T) {
 	var sources []hindsight.Source
-	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = hindsight.Fixed(sources...) })
+	s := newSwitchboard(t, 4, func(_ int, cfg *comet.Config) { cfg.Sources = proceedingWith(sources) })
 	saved := s.goBack()
 	s.stop(2)
 	sources = showing(saved.GetAttestation())

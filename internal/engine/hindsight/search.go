@@ -40,11 +40,20 @@ type Source struct {
 	Ask func(ctx context.Context, tip Tip) (untrusted [][]byte, err error)
 }
 
-// Sources lists them as they now are, since a peer may change its nodes while it is awaited. Nil has none.
+// Sources lists them as they now are, since a peer may change its nodes while it is awaited.
+// Nil is for a ledger that is known to have no witness.
 type Sources func() []Source
 
 // Fixed lists sources that never change.
 func Fixed(sources ...Source) Sources { return func() []Source { return sources } }
+
+// Proceeding is the source that stands for an operator's word to go on.
+func Proceeding() Source {
+	return Source{
+		Name: "its operator", Of: Witness{Role: Operator, Quorum: 1},
+		Ask: func(context.Context, Tip) ([][]byte, error) { return nil, nil },
+	}
+}
 
 // Finding is what the sources have said so far.
 type Finding struct {
@@ -77,7 +86,7 @@ type Search struct {
 // Open reads the memory in a directory.
 func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) (*Search, error) {
 	if sources == nil {
-		sources = Fixed()
+		sources = Fixed(Proceeding())
 	}
 	recalled, err := recall(disk, dir)
 	return &Search{

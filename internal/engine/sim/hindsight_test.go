@@ -30,7 +30,7 @@ func TestALaterBlockKeepsAnEmptyLedgerFromItsGenesisOrStopsIt(t *testing.T) {
 		}
 		return [][]byte{seen}, nil
 	}
-	f.Sources = hindsight.Fixed(hindsight.Source{Name: "the archive", Ask: ask})
+	f.Sources = hindsight.Fixed(hindsight.Source{Name: "the archive", Ask: ask}, hindsight.Proceeding())
 	for _, want := range []string{"is empty", "ends at block"} {
 		f.inMemory(vfs.NewMem())
 		want = "the archive holds an attestation of block 1048576, and this data " + want

@@ -132,6 +132,7 @@ func TestNoSlipStopsALedgerOfOneNode(t *testing.T) {
 	o.Expect(move+key.String(), 0, "record: 1")
 	o.Stop(node.Name)
 	o.Start()
+	o.OK("proceed", "port") // The machine remembers nothing under the new key.
 	o.Eventually("admin key-window port 2h", "port set the key window")
 }
 

@@ -48,6 +48,7 @@ func TestEmptyNodesFollowTheTrueHistoryBesideAFalseNode(t *testing.T) {
 			o.Stop(own...)
 			backup := snapshot(o, port...)
 			o.Start(own...)
+			o.Eventually("proceed port --without customs", "Told port.node0, port.node1, port.node2, port.node3")
 			top := saveUpTo(o, "true", early+24)
 			o.Stop(own...)
 			trueData := snapshot(o, sound...)

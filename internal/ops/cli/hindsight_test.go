@@ -276,5 +276,7 @@ func TestALedgerThatWasPutBackAsksAPeerThatHasRetired(t *testing.T) {
 	latest()
 	bank.Stop("bank.node0")
 	port.Start()
+	port.Eventually("doctor", "knows of no member")
+	port.OK("proceed", "port")
 	port.Eventually("trace pay", "executed")
 }

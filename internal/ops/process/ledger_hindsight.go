@@ -42,10 +42,7 @@ func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight
 
 func (w witnesses) list() (sources []hindsight.Source) {
 	if w.isAbsent(anyWitness) {
-		sources = append(sources, hindsight.Source{
-			Name: "its operator", Of: hindsight.Witness{Role: hindsight.Operator, Quorum: 1},
-			Ask: func(context.Context, hindsight.Tip) ([][]byte, error) { return nil, nil },
-		})
+		sources = append(sources, hindsight.Proceeding())
 	}
 	if w.past.Archive != nil {
 		sources = append(sources, hindsight.Source{
