@@ -19,24 +19,26 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/attest"
 )
 
-// spare has 40 blocks.
+// spare has 41 blocks, and no attestation of the last.
 type spare struct {
 	catchupv1connect.UnimplementedCatchUpServiceHandler
 }
 
 func (spare) Tip(context.Context, *catchupv1.TipRequest) (*catchupv1.TipResponse, error) {
-	return &catchupv1.TipResponse{Committed: 40, Attested: 40}, nil
+	return &catchupv1.TipResponse{Committed: 41, Attested: 40}, nil
 }
 
 func (spare) ReadHistory(_ context.Context, r *catchupv1.ReadHistoryRequest) (*catchupv1.ReadHistoryResponse, error) {
 	return &catchupv1.ReadHistoryResponse{Records: []*ledgerv1.Block{{Attestation: []byte{byte(r.GetFirst())}}}}, nil
 }
 
-func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
+// beside returns a node whose one sibling runs.
+func beside(t *testing.T, sibling catchupv1connect.CatchUpServiceHandler) *process {
 	services, key := connect.NewServer(), identity.NewKey()
-	catchupv1connect.RegisterCatchUpServiceHandler(services, spare{})
+	catchupv1connect.RegisterCatchUpServiceHandler(services, sibling)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -48,10 +50,17 @@ func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
 			rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)})
 	})
 	p := &process{Latest: &latest{network: new(netfile.Network)}, PrivateKey: identity.NewKey()}
-	p.Ledger = &netfile.Ledger{Name: "port"}
-	siblings := []ledger.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}}
+	p.Layout, p.Verifiers = netfile.In(t.TempDir()), attest.NewVerifiers()
+	p.Ledger = &netfile.Ledger{
+		Name: "port", Nodes: []netfile.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}},
+	}
+	return p
+}
+
+func TestAStartingNodeAsksItsSiblingsForTheirOwnBlocks(t *testing.T) {
+	p := beside(t, spare{})
 	var shown []byte
-	for _, source := range sourcesOf(p, history.Config{}, live.Of(siblings))() {
+	for _, source := range sourcesOf(p, history.Config{}, live.Of(ledger.NodesOf(p.Ledger)))() {
 		attestations, _ := source.Ask(t.Context(), hindsight.Tip{Height: 8})
 		for _, attestation := range attestations {
 			shown = append(shown, attestation...)

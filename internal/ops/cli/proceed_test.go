@@ -1,0 +1,63 @@
+package cli_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+func TestAnEmptyLedgerProceedsOnlyOnItsNodesOwnKeys(t *testing.T) {
+	t.Parallel()
+	o := testnet.New(t)
+	defer o.LogOnFailure()
+	o.OK(slices.Concat([]string{"init"}, testnet.Quick, []string{"--engine", "comet"})...)
+	reboot(o, "port")
+	o.Start(nodesOf(o, "port")[:3]...)
+	o.Eventually("doctor", awaitsPeer)
+
+	// The network file has the first admin's key, which may have been replaced in the blocks that are lost.
+	keys := filepath.Join(t.TempDir(), "keys")
+	copyDir(o, filepath.Join(o.Layout.Keys, "ledgers"), filepath.Join(keys, "ledgers"))
+	o.Expect("proceed port --without customs --keys "+keys, 1, "the node's own key")
+	o.Expect("proceed port --without customs", 0, "Told port.node0, port.node1, port.node2 not")
+	o.Eventually("doctor", "start or reconnect port.node3")
+	o.OK("proceed", "port", "--without", "port.node3")
+	o.Eventually("admin service add port/desk echo", "final at height")
+}
+
+// Promise 1: the operator was wrong to proceed, and the false history is the longer by the time the witness is back.
+func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator, _ string) {
+		port, peers := nodesOf(o, "port"), slices.Concat(nodesOf(o, "customs"), nodesOf(o, "bank"))
+		o.Expect("call port/echo customs/echo first", 0, "executed")
+		o.Stop(append(port, "relay-0")...)
+		putBack := snapshot(o, port...)
+		o.Start(port...)
+		saved := saveUpTo(o, "true", 0)
+		waitUntil(o, "bank keeps that block", func() bool { return keptBy(o, "bank.*") >= saved })
+		o.Stop(slices.Concat([]string{"port.gateway0"}, port, peers)...)
+
+		putBack()
+		reboot(o, "port")
+		o.Start(port...)
+		o.OK("proceed", "port", "--without", "customs,bank")
+		o.Start("port.gateway0")
+		saveUpTo(o, "false", keptBy(o, "*"))
+		o.Start(peers...)
+		waitForLog(o, port, "its ledger has two histories")
+	})
+}
+
+// keptBy returns the highest block of port that any of some nodes keeps.
+func keptBy(o *testnet.Operator, nodes string) (height uint64) {
+	lists, _ := filepath.Glob(filepath.Join(o.Layout.NodeData(nodes), "handovers", "port", "*"))
+	for _, path := range lists {
+		for _, handover := range sighting.ReadList(path).GetHandovers() {
+			height = max(height, handover.GetHeight())
+		}
+	}
+	return height
+}

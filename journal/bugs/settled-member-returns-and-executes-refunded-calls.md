@@ -1,0 +1,9 @@
+# A ledger that had been settled with ran again
+
+An independent tester, a model, found it. Two of four machines were dark when its admin signed. They came back, and it executed three calls that the survivor had refunded.
+
+`settlement sign` refused only if a quorum answered, and the survivor cleared the gone ledger's start as it did any other.
+
+The command now refuses while any node answers, and the survivor's nodes never end that ledger's wait. They cannot stop it for good, or any peer could. So nodes that were only cut off, or that start remembered beside another member, can still run a call that a relay has held on to.
+
+`TestAMemberThatIsGoneIsSettledWith` shows both.
