@@ -73,6 +73,7 @@ func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 	w.Stop("bank.node0")
 	w.Expect(restore(order), 1, "not every witness has said", "bank")
 	w.Start("bank.node0")
+	w.OK("proceed", "bank", "--without", "port")
 	w.Expect(restore(order), 0, "Restored port")
 	w.Must(os.Rename(w.Layout.ProcessKey(other)+".away", w.Layout.ProcessKey(other)))
 	w.Start()

@@ -103,7 +103,10 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Eventually("call bank/echo port/echo", "port is gone for good")
 	w.Expect("restore port", 0)
 	w.Start()
-	w.Eventually("admin show port --timeout 3s", "so this one must not run again")
+	w.Until("port hears of the settlement", func() bool {
+		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
+		return strings.Contains(string(log), "so this one must not run again")
+	})
 	w.Expect("proceed port --without bank", 0)
 	w.Eventually("call port/echo bank/echo --detach --key ghost", "saved")
 	w.Expect("call port/echo bank/echo --key ghost --wait 2s", 1)

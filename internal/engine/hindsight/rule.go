@@ -76,7 +76,7 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 		next := Unheard{source.Of, source.Name, failures[source.Name]}
 		switch first, has := failed[source.Of]; {
 		case source.Of == Witness{} || source.Of.Role == Member && t.Heads[source.Of.Name] == goneHead:
-		case next.Why == nil:
+		case next.Why == nil || source.Of.Role == Operator:
 			answers[source.Of]++
 		case !has || next.Objects() && !first.Objects():
 			failed[source.Of] = next

@@ -19,7 +19,7 @@ func TestAnEmptyLedgerProceedsOnlyOnItsNodesOwnKeys(t *testing.T) {
 	o.Eventually("doctor", awaitsPeer)
 
 	// The network file has the first admin's key, which may have been replaced in the blocks that are lost.
-	keys := filepath.Join(t.TempDir(), "keys")
+	keys := t.TempDir()
 	copyDir(o, filepath.Join(o.Layout.Keys, "ledgers"), filepath.Join(keys, "ledgers"))
 	o.Expect("proceed port --without customs --keys "+keys, 1, "the node's own key")
 	o.Expect("proceed port --without customs", 0, "Told port.node0, port.node1, port.node2 not")

@@ -9,7 +9,6 @@ import (
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
@@ -44,8 +43,7 @@ func (m misled) ReadHistory(context.Context, *catchupv1.ReadHistoryRequest) (*ca
 
 func TestARestoreOnANewMachineHeedsNoDisownedBlock(t *testing.T) {
 	key := identity.NewKey()
-	root := (&netfile.Network{Name: "test"}).TrustRoot(&netfile.Ledger{Name: "port", Engine: netfile.Comet},
-		[]identity.PublicKey{identity.Public(key)})
+	root := quorum.Root([]ed25519.PublicKey{key.Public().(ed25519.PublicKey)})
 	attestation, err := quorum.Attest(root, []ed25519.PrivateKey{key}, quorum.Header{Height: 50, TimeMs: 1000})
 	if err != nil {
 		t.Fatal(err)
