@@ -33,7 +33,7 @@ func (s *Search) Compare(ctx context.Context, own Chain, source string, untruste
 			}
 		} else if block, err := own.Block(ctx, proof.Height); err != nil {
 			open = err
-		} else if event.CommitmentOf(block) != proof.commitment {
+		} else if !proof.isOf(block) {
 			return nil, errors.Join(fmt.Errorf("%w: %s holds an attestation of another block %d than this node's: put "+
 				"back the data that has that block, or give up its calls with `ferry vouch`", ErrRival, source,
 				proof.Height), s.keepRival(source, proof.Attestation))
@@ -66,4 +66,9 @@ func (s *Search) keepRival(source string, attestation []byte) error {
 	defer s.mu.Unlock()
 	s.memory.RivalSource, s.memory.Rival = source, attestation
 	return s.memory.store(s.disk, s.dir)
+}
+
+// isOf goes by the time too, since all of a simulated ledger's empty blocks have one commitment.
+func (p *Proof) isOf(block *ledgerv1.Block) bool {
+	return event.CommitmentOf(block) == p.commitment && block.GetTimeUnixMs() == p.timeMs
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -40,6 +41,7 @@ func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
 		waitUntil(o, "bank keeps that block", func() bool { return keptBy(o, "bank.*") >= saved })
 		o.Stop(slices.Concat([]string{"port.gateway0"}, port, peers)...)
 
+		o.Group.Exited = func(*launch.Process) {}
 		putBack()
 		reboot(o, "port")
 		o.Start(port...)
