@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -41,7 +40,6 @@ func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
 		waitUntil(o, "bank keeps that block", func() bool { return keptBy(o, "bank.*") >= saved })
 		o.Stop(slices.Concat([]string{"port.gateway0"}, port, peers)...)
 
-		o.Group.Exited = func(*launch.Process) {}
 		putBack()
 		reboot(o, "port")
 		o.Start(port...)
@@ -50,6 +48,9 @@ func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
 		saveUpTo(o, "false", keptBy(o, "*"))
 		o.Start(peers...)
 		waitForLog(o, port, "its ledger has two histories")
+		for _, node := range port {
+			o.Group.Process(node).Kill() // The others may be about to end too.
+		}
 	})
 }
 
