@@ -22,7 +22,7 @@ type Chain struct {
 
 // Compare judges attestations that a running node is shown. It returns the highest proof of a block after the tip, and
 // ErrRival if the node has another block at the height of one. Any other error leaves that open.
-func (s *Search) Compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, open error) {
+func (s *Search) Compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, _ error) {
 	since := own.Tip
 	since.Height = own.Began
 	proofs, open := s.weigh(since, source, untrusted)

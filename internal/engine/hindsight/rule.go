@@ -107,7 +107,7 @@ func (t Tip) isNew() bool { return t.Continuity == watermark.Founded && t.Height
 
 const (
 	waitsForAll = "its start is cold, so it waits for every member to say that it has seen no later block"
-	orName      = "start or reconnect them, or name those that are absent with `ferry proceed LEDGER --without NAME,...`"
+	orName      = "start or reconnect them, or name the absent with `ferry proceed LEDGER --without NAME,...`"
 )
 
 // awaited is the rule of every start that is not warm. It says what the node still waits for, or is "".
@@ -119,7 +119,9 @@ func (t Tip) awaited(h hearing) string {
 	}
 	cold := t.IsCold()
 	// A member's word has no proof, so it does not outweigh an operator's, or a machine's memory.
-	objecting := Only(h.unheard, func(u Unheard) bool { return u.Objects() && (u.Role == Archive || cold || t.isNew()) })
+	objecting := Only(h.unheard, func(u Unheard) bool {
+		return u.Objects() && (u.Role == Archive || cold || t.isNew())
+	})
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
 	switch {
 	case len(objecting) > 0:

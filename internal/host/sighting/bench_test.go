@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
-	"tidewater.example/ferry/internal/transport/ledger"
-	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -16,14 +14,16 @@ func BenchmarkTell(b *testing.B) {
 		b.Run(link, func(b *testing.B) {
 			config := ofCustoms(route.TrustRoot{}, "port")
 			config.File = filepath.Join(b.TempDir(), "book")
-			keeper := []ledger.Node{serve(b, Open(config, discard))}
-			t := &teller{config: &config, links: map[ledger.Node]*rpc.Client{}}
-			defer t.hangUp()
+			keeper, p := serve(b, Open(config, discard)), new(post)
+			t := &teller{Book: Open(config, discard), replies: make(chan telling)}
+			defer p.hangUp()
 			for height := uint64(1); b.Loop(); height++ {
 				latest := &sightingv1.Handover{Height: height, Attestation: make([]byte, 300)}
-				must(b, t.tell(b.Context(), keeper, listOf(nil, latest)))
+				t.list = listOf(nil, latest)
+				t.send(b.Context(), keeper, p)
+				must(b, (<-t.replies).err)
 				if link == "new" {
-					t.hangUp()
+					p.hangUp()
 				}
 			}
 		})

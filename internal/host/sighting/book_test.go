@@ -117,5 +117,5 @@ func TestNoNodeSpoilsTheHandoversThatAnotherLeftOrItsOwnLaterOnes(t *testing.T) 
 	recovered := list(0, 10, 25)
 	recovered.Handovers[1].TimeUnixMs = 41
 	must(t, book.keep("port", successor, recovered))
-	expect(21, "[25]")
+	expect(21, "[25 30]")
 }

@@ -69,7 +69,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 			o.Eventually("doctor", awaitsPeer, "node customs.node")
 			o.Stop(port...)
 
-			// The operator's word ends the wait. The machine's memory of the last block does not, since it may be old too.
+			// The operator's word ends the wait. The machine's memory does not, since it may be old too.
 			latest()
 			for index, reason := range []string{awaitsPeer, "waits for one member"} {
 				o.Start(port...)

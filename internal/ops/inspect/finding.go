@@ -121,7 +121,7 @@ func unreachable(l *Ledger, waiting uint64) Finding {
 		f.Next = fmt.Sprintf("renew this machine's trust with `ferry trust %s`", l.Name)
 	case cold >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[cold].Name, l.Down[cold].Cause)
-		f.Next = fmt.Sprintf("start or reconnect any that it names; if its data is the latest, its operator can name the "+
+		f.Next = fmt.Sprintf("start or reconnect any it names; if its data is the latest, its operator can name the "+
 			"absent ones with `ferry proceed %s --without NAME,...`", l.Name)
 	case disputed >= 0:
 		f.Problem = fmt.Sprintf("%s says: %q", l.Down[disputed].Name, l.Down[disputed].Cause)

@@ -52,7 +52,8 @@ func beside(t *testing.T, sibling catchupv1connect.CatchUpServiceHandler) *proce
 	p := &process{Latest: &latest{network: new(netfile.Network)}, PrivateKey: identity.NewKey()}
 	p.Layout, p.Verifiers = netfile.In(t.TempDir()), attest.NewVerifiers()
 	p.Ledger = &netfile.Ledger{
-		Name: "port", Nodes: []netfile.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}},
+		Name:  "port",
+		Nodes: []netfile.Node{{Name: "spare", Address: listener.Addr().String(), Key: identity.Public(key)}},
 	}
 	return p
 }

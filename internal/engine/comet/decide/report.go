@@ -149,7 +149,8 @@ func (n *Node) obstacle() string {
 			"with `ferry proceed LEDGER --without NODE`"
 	case len(absent) > 0 && stored == 0 && !n.cleared:
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
-			strings.Join(absent, ", ") + ", or if the ledger is new, name them with `ferry proceed LEDGER --without NODE,...`"
+			strings.Join(absent, ", ") + ", or if the ledger is new, name them with " +
+			"`ferry proceed LEDGER --without NODE,...`"
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")
