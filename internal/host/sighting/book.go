@@ -48,7 +48,7 @@ type Config struct {
 	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of
 	// that peer's nodes.
 	Keepers func() [][]ledger.Node
-	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless the node has those blocks.
+	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless it has those blocks.
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error

@@ -122,10 +122,10 @@ func TestTheFirstTwoPeersThatWillKeepALedgersBlocksGetThem(t *testing.T) {
 }
 
 func TestSilentPeersAreNotWaitedFor(t *testing.T) {
-	port, began := among(t, "????+"), time.Now()
+	port, began := among(t, "???????+"), time.Now()
 	port.start()
 	port.Published(numbered(5), nil)
-	if port.await(1, "[][][][][5]"); time.Since(began) > tellWithin {
+	if port.await(1, "[][][][][][][][5]"); time.Since(began) > tellWithin {
 		t.Errorf("it took %v", time.Since(began))
 	}
 }

@@ -162,7 +162,8 @@ func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 func (s *Settlement) Parts() ([]*registry.Settlement, error) {
 	var parts []*registry.Settlement
 	begin := func(committed []registry.Key) *registry.Settlement {
-		parts = append(parts, &registry.Settlement{Peer: s.Gone, Heard: s.Heard, Committed: committed, Signer: s.Signer})
+		parts = append(parts,
+			&registry.Settlement{Peer: s.Gone, Heard: s.Heard, Committed: committed, Signer: s.Signer})
 		return parts[len(parts)-1]
 	}
 	committed := s.Committed

@@ -29,8 +29,8 @@ func (a *app) settlementSignCommand() *cobra.Command {
 		Short: "As the gone member, give each of a draft's calls its outcome, and sign it",
 		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
 ledger's archive is read, and each backup that --from names. If you know that another call was executed, first change
-its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have the
-ledger's last block, or with --roll-back-rest.
+its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have
+the ledger's last block, or with --roll-back-rest.
 
 This takes the member's record key, or in a network without records the ledger's admin key.`,
 		Args: Arguments(2, 2),
