@@ -98,7 +98,8 @@ func (a *app) heedCopies(
 			}
 			return s.Heed(stored.Unacked(s.Ledger, s.Pairs()))
 		}); err != nil {
-			return nil, hint.Next(err, "nothing is signed: correct the file, or add --no-archive if the archive is lost")
+			return nil, hint.Next(err,
+				"nothing is signed: correct the file, or add --no-archive if the archive is lost")
 		}
 	}
 	return doubt, nil

@@ -12,8 +12,8 @@ import (
 // ErrStale means that a ledger has gone past a copy of it.
 var ErrStale = errors.New("the copy lacks later blocks")
 
-// CheckLatest returns nil if the copy has every block that its ledger ever showed, and ErrStale if it has not. Any other
-// error says why that is unknown. heard is the link of the last segment that a peer has taken from the ledger.
+// CheckLatest returns nil if the copy has every block that its ledger ever showed, and ErrStale if it has not. Any
+// other error says why that is unknown. heard is the link of the last segment that a peer has taken from the ledger.
 func (s *Stored) CheckLatest(ctx context.Context, peer string, heard route.Hash) error {
 	if !s.hasSealed(peer, heard) {
 		return fmt.Errorf("%w: %s has taken a segment that it does not have", ErrStale, peer)
