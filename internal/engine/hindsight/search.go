@@ -25,13 +25,14 @@ const (
 	waitPerSource = time.Millisecond
 )
 
-var errNotYet = errors.New("it has not answered")
+// ErrNotYet is what a source has said until its first request ends.
+var ErrNotYet = errors.New("it has not answered")
 
 // Source is somewhere outside a node that may have seen later blocks.
 type Source struct {
 	Name string
-	// Of is zero unless it is a node of a member that is waited for.
-	Of Member
+	// Of is zero unless it speaks for a witness that may be waited for.
+	Of Witness
 	// Reserve says that a sibling asks it. Among many sources, a start that is not cold turns to it only if another
 	// node of its member does not answer. Siblings show each other what they find.
 	Reserve bool
@@ -39,18 +40,31 @@ type Source struct {
 	Ask func(ctx context.Context, tip Tip) (untrusted [][]byte, err error)
 }
 
-// Sources lists them as they now are, since a peer may change its nodes while it is awaited. Nil has none.
+// Sources lists them as they now are, since a peer may change its nodes while it is awaited.
+// Nil is for a ledger that is known to have no witness.
 type Sources func() []Source
 
 // Fixed lists sources that never change.
 func Fixed(sources ...Source) Sources { return func() []Source { return sources } }
 
+// Proceeding is the source that stands for an operator's word to go on.
+func Proceeding() Source {
+	return Source{
+		Name: "its operator", Of: Witness{Role: Operator, Quorum: 1},
+		Ask: func(context.Context, Tip) ([][]byte, error) { return nil, nil },
+	}
+}
+
 // Finding is what the sources have said so far.
 type Finding struct {
 	// Proof is the highest, or nil.
 	Proof *Proof
+	// Fresh are those that have come since the last finding.
+	Fresh []*Proof
 	// Unknown says why each source that may have seen later blocks has not told, by its name.
 	Unknown map[string]error
+	// Unheard are the witnesses that have not denied a later block, by name.
+	Unheard []Unheard
 	// Awaited says why the node may not go on without more answers. It is "" if it may.
 	Awaited string
 }
@@ -72,7 +86,7 @@ type Search struct {
 // Open reads the memory in a directory.
 func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) (*Search, error) {
 	if sources == nil {
-		sources = Fixed()
+		sources = Fixed(Proceeding())
 	}
 	recalled, err := recall(disk, dir)
 	return &Search{
@@ -87,7 +101,7 @@ func (s *Search) Kept(tip Tip) *Proof { return s.recalled(tip) }
 // reply is the end of one request.
 type reply struct {
 	source    string
-	of        Member
+	of        Witness
 	untrusted [][]byte
 	err       error
 	took      time.Duration
@@ -104,7 +118,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 	p := &poll{
 		ctx: ctx, tip: s.vouched(tip), replies: make(chan reply), highest: s.recalled(tip),
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
-		reserves: map[Member][]Source{},
+		reserves: map[Witness][]Source{},
 	}
 	p.ask(s.sources(), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
@@ -115,13 +129,13 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		if len(p.open) == 0 || patient == nil {
 			patient, reported = nil, true
 			if !settled {
-				if tip.IsCold() && tip.awaited(p.sources, p.said) == "" {
+				if tip.IsCold() && tip.awaited(p.hearing()) == "" {
 					p.ask(s.sources(), false) // The answers may have named more members.
 				}
-				awaited = tip.awaited(p.sources, p.said)
+				awaited = tip.awaited(p.hearing())
 				settled = awaited == ""
 			}
-			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 {
+			if found := p.finding(awaited); !report(found) || len(found.Unknown) == 0 && settled {
 				return nil
 			}
 		}
@@ -130,14 +144,14 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		}
 		select {
 		case r := <-p.replies:
-			proof, err := s.weigh(tip, r.source, r.untrusted)
+			proofs, err := s.weigh(tip, r.source, r.untrusted)
 			if err != nil {
 				return err
 			}
-			if settled && errors.Is(r.err, sighting.ErrTookMore) {
+			if settled && errors.Is(r.err, sighting.ErrOldData) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
-			p.take(r, proof)
+			p.take(r, proofs)
 			if patient == nil {
 				patient = time.After(shortestWait)
 			}
