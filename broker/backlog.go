@@ -95,11 +95,10 @@ func (b *Block) isSwamped(w *workerRecord) bool {
 	return b.nowMs-w.swampedMs <= (txn.SwampedFor + b.env.Interval).Milliseconds()
 }
 
-// vetBacklog fails under rules 4 as an unknown kind of message does.
 func (b *Block) vetBacklog(body []byte) error {
 	q, err := route.DecodeQueue(body)
 	stated := &b.intake.queues
-	if err != nil || stated.inSegment == route.MaxQueues || !b.settings.reads().Has(route.ReadsBacklog) {
+	if err != nil || stated.inSegment == route.MaxQueues {
 		return codec.ErrMalformed
 	}
 	stated.all, stated.inSegment = append(stated.all, q), stated.inSegment+1

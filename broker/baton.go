@@ -54,13 +54,11 @@ func (w *workerRecord) read(r *codec.Reader) {
 func (b *Block) saveWorker(w *workerRecord) {
 	w.dirty = false
 	out := codec.AppendUints(b.value[:0], uint64(w.Holder), uint64(w.Version))
-	if b.settings.versions.Rules >= txn.WorkRules {
-		out = w.books.append(codec.AppendUints(out, uint64(w.attendedMs), uint64(w.swampedMs)))
-		for _, shift := range w.Crew {
-			out = codec.AppendUints(out, uint64(shift))
-		}
-		out = w.roll.append(out, w.Baton)
+	out = w.books.append(codec.AppendUints(out, uint64(w.attendedMs), uint64(w.swampedMs)))
+	for _, shift := range w.Crew {
+		out = codec.AppendUints(out, uint64(shift))
 	}
+	out = w.roll.append(out, w.Baton)
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
 }
 

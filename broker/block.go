@@ -10,7 +10,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -229,7 +228,7 @@ func (b *Block) runBatch(batch *txn.Batch) error {
 
 	b.results = emptied(b.results)
 	// A key that one operation replaces must not pass for a gateway's in the next.
-	byAdmin := b.settings.versions.Rules >= registry.AdminRules && b.settings.IsAdmin(batch.Session.Signer)
+	byAdmin := b.settings.IsAdmin(batch.Session.Signer)
 	for run := range slices.Chunk(batch.Ops, runSteps) {
 		b.runOps(batch, run, byAdmin)
 	}

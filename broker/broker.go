@@ -83,10 +83,8 @@ func (b *Broker) Genesis(store kv.Store, genesis registry.Genesis) error {
 	remembered := memory{groupedFromMs: firstGroupedMs(store, 0)}
 	store.Set(memoryKey, remembered.append(nil))
 	saveRegistry(store, entries{}, genesis)
-	if genesis.Versions.Rules >= movedRules {
-		first := moves{mark: route.Hash(store.Get(registryHashKey))}
-		store.Set(movedKey, first.append(nil))
-	}
+	first := moves{mark: route.Hash(store.Get(registryHashKey))}
+	store.Set(movedKey, first.append(nil))
 	return nil
 }
 

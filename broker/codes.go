@@ -28,7 +28,6 @@ const (
 	codeWindowFull      = "window_full"
 	codePeerFrozen      = "peer_frozen"
 	codeUnsupported     = "unsupported"
-	codeOlderRules      = "older_rules"
 	codeTooManyTimers   = "too_many_timers"
 	codePeerClosed      = "peer_closed"
 

@@ -9,7 +9,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // ruling is a verdict, or the hold that puts it off.
@@ -47,7 +46,7 @@ func (b *Block) decide(p *pair) bool {
 	verdict := event.Verdict{Place: p.place(call.Index), Reason: ruled.reason}
 	if service.isWorker() {
 		// A proof of the verdict would otherwise show the worker what a barred caller sent.
-		if verdict.Result = ruled.result; b.settings.versions.Rules < txn.WorkRules || service.admits(p) {
+		if verdict.Result = ruled.result; service.admits(p) {
 			verdict.Payload = call.Body
 		}
 		if call.Leg {

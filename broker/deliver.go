@@ -217,9 +217,6 @@ func (b *Block) listArrivals(r *peerRoutes, body []byte) error {
 		case route.Load:
 			err = b.vetLoad(m.Body)
 		case route.Call, route.Receipt, route.Cancel, route.Ending, route.Word:
-			if needs := m.Needs(); needs != 0 && !b.settings.reads().Has(needs) {
-				return codec.ErrMalformed
-			}
 			p = b.wishPair(p, m.Kind == route.Receipt || m.Kind == route.Ending, r.peer.Name, m.Pair)
 			b.arrivals = append(b.arrivals, arrival{
 				pair: p, kind: m.Kind, index: m.Index, deadlineMs: m.DeadlineMs, reason: m.Reason, body: m.Body,

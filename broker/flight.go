@@ -141,7 +141,7 @@ func (b *Block) stateLoad(r *peerRoutes) {
 // vetLoad is as vetTerms.
 func (b *Block) vetLoad(body []byte) error {
 	busy, err := route.DecodeBusy(body)
-	if err != nil || b.intake.loadStated || !b.settings.reads().Has(route.ReadsLoad) {
+	if err != nil || b.intake.loadStated {
 		return codec.ErrMalformed
 	}
 	b.intake.loadStated, b.intake.landed.fill = true, max(b.intake.landed.fill, busy.Fill)

@@ -11,19 +11,11 @@ import (
 // peer under rules 4 forgets a greeting, but greets in its turn when it upgrades. A route that carries nothing costs
 // nothing. See journal/route-features.md.
 
-// greetingRules is the first version of the rules that tells and hears.
-const greetingRules = 5
-
 // mostRaises bounds how often a peer's word rewrites the registry. No admin raises terms with one peer so often.
 const mostRaises = 100
 
-// reads is what a ledger reads under the rules in force. A later feature is added here, under the rules that bring it.
-func (s *settings) reads() route.Features {
-	if s.versions.Rules < greetingRules {
-		return 0
-	}
-	return route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
-}
+// ownFeatures are what a ledger reads. A later feature must wait for the rules that bring it.
+const ownFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
 
 // acquaintance is what two peers have told each other.
 type acquaintance struct {
@@ -69,23 +61,22 @@ func (b *Block) introduceToAll() {
 
 func (b *Block) owesGreeting(r *peerRoutes) bool {
 	strangers, hadCall := !r.told.greeted && r.told.reads == 0, r.saved+r.decided+r.undecided > 0
-	return strangers && (hadCall || r.told.hasNews) && b.settings.reads() != 0 && b.settings.closed[r.peer.Name] == ""
+	return strangers && (hadCall || r.told.hasNews) && b.settings.closed[r.peer.Name] == ""
 }
 
 // stateTerms adds them to the route's draft, if the peer reads that and lacks them. However often a peer greets, it is
 // answered once.
 func (b *Block) stateTerms(r *peerRoutes) {
-	reads := b.settings.reads()
-	if !r.told.reads.Has(route.ReadsTerms) || r.told.stated == reads {
+	if !r.told.reads.Has(route.ReadsTerms) || r.told.stated == ownFeatures {
 		return
 	}
 	// Terms that tell the peer nothing new are not worth a block of the peer's, and wait for a message to go with.
 	if r.told.answered && !r.told.hasNews && r.told.stated == 0 && b.draftOf(r).messages == 0 {
 		return
 	}
-	stated := route.Stated{Reads: reads, Accepts: r.peer.Accept.Stated()}
+	stated := route.Stated{Reads: ownFeatures, Accepts: r.peer.Accept.Stated()}
 	b.draftOf(r).add(&outgoing{message: route.Message{Kind: route.Terms, Body: stated.Encode()}})
-	r.told.stated = reads
+	r.told.stated = ownFeatures
 }
 
 // greet cuts the route's one greeting, once it has had a call. Nothing may follow a rotation in its block (R14).
@@ -95,23 +86,22 @@ func (b *Block) greet(r *peerRoutes, out *Output) {
 		return
 	}
 	r.told.greeted = true
-	b.cut(r, &openSegment{body: route.Greeting(b.settings.reads()), greeting: true}, out)
+	b.cut(r, &openSegment{body: route.Greeting(ownFeatures), greeting: true}, out)
 }
 
 // hearGreeting begins the vetting of a segment.
 func (b *Block) hearGreeting(body []byte) {
 	b.intake.queues.inSegment = 0
 	b.intake.stated, b.intake.loadStated, b.intake.room = false, false, 0
-	if reads, is := route.ReadGreeting(body); is && b.settings.reads() != 0 {
+	if reads, is := route.ReadGreeting(body); is {
 		b.intake.heard.Reads |= reads
 	}
 }
 
-// vetTerms fails under rules 4 as an unknown kind of message does. Terms cost nothing at the intake rate, so a segment
-// may have only one such message.
+// vetTerms lets a segment have only one such message, since terms cost nothing at the intake rate.
 func (b *Block) vetTerms(body []byte) error {
 	stated, err := route.DecodeStated(body)
-	if err != nil || b.intake.stated || !b.settings.reads().Has(route.ReadsTerms) {
+	if err != nil || b.intake.stated {
 		return codec.ErrMalformed
 	}
 	b.intake.stated = true
@@ -145,9 +135,8 @@ func (b *Block) noteRaise(next *registry.Peer) {
 	if r == nil {
 		return
 	}
-	b.noteOldRaise(r, next)
 	b.wakeWaitlist(r)
-	if next.Accept != r.peer.Accept && b.settings.reads() != 0 {
+	if next.Accept != r.peer.Accept {
 		r.told.stated, r.told.hasNews, r.dirty = 0, true, true
 	}
 }

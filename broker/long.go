@@ -89,10 +89,7 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 	if op.Deal {
 		needs, kind = route.ReadsDeals, "deals"
 	}
-	switch {
-	case b.settings.versions.Rules < txn.LongRules:
-		return refuse(event.Unsupported, "%s need rules %d", kind, txn.LongRules)
-	case !b.knows(r, needs):
+	if !b.knows(r, needs) {
 		return b.refuseStranger(r, kind)
 	}
 	whyFull := h.fullOfOpenCalls
@@ -108,7 +105,7 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 // knows reports whether a peer has named a feature. It greets a stranger again from time to time, since a peer under
 // rules 4 forgets a greeting.
 func (b *Block) knows(r *peerRoutes, feature route.Features) bool {
-	if r.told.reads == 0 && b.settings.reads() != 0 && b.nowMs >= b.longTally(r.id).askedMs+askEvery.Milliseconds() {
+	if r.told.reads == 0 && b.nowMs >= b.longTally(r.id).askedMs+askEvery.Milliseconds() {
 		r.told.greeted, r.told.hasNews, r.dirty = false, true, true
 		b.editLongTally(r.id, func(t *longTally) { t.askedMs = b.nowMs })
 	}

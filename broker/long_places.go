@@ -89,7 +89,7 @@ func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
 			calls: taken + reserved[i].calls, bytes: t.places.bytes + reserved[i].bytes,
 			outcomes: t.open - min(t.open, taken),
 		}
-		switch use := h.block.demand(p, &window, size, limits[i], who); {
+		switch use := demand(&window, size, limits[i], who); {
 		case use.calls > limits[i].calls:
 			return fmt.Sprintf("%s to %s is at its limit of %d open long calls", names[i], p.routes.peer.Name,
 				limits[i].calls)

@@ -11,9 +11,6 @@ import (
 // A node keeps every peer's Receiver at hand. The state says which of them were moved by the last block that moved any,
 // so that the node need not read them all again after each block. See journal/registry-entries.md.
 
-// movedRules is the first version of the rules that says so.
-const movedRules = 5
-
 // moves is that record. A mark is a hash of all moves so far, so states with the same one have the same receivers.
 type moves struct {
 	before, mark route.Hash
@@ -62,7 +59,7 @@ func (b *Block) noteMoved(peer string) { b.moved = append(b.moved, peer) }
 
 func (b *Block) saveMoves() {
 	rules := b.settings.versions.Rules
-	if rules < movedRules || len(b.moved) == 0 {
+	if len(b.moved) == 0 {
 		return
 	}
 	slices.Sort(b.moved)

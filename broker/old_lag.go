@@ -7,7 +7,7 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 )
 
-// This is only for a peer that states no backlog, because it or this ledger is under rules 4.
+// This is only for a peer that states no backlog, because it is under rules 4.
 //
 // A window is sized for an outage, so a peer that answers more slowly than it is called would make calls wait
 // for minutes before one was full. The source therefore times receipts, and while a peer is falling behind it

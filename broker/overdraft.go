@@ -4,9 +4,6 @@ package broker
 // So a turn is worth one step and that step's part of the bytes, and a route or pair that takes several turns' worth
 // at once sits out the others (R9). See journal/fair-turns.md.
 
-// overdraftRules is the first version of the rules that counts what a turn takes.
-const overdraftRules = 5
-
 // overdrafts has the turns that each route or pair must still sit out. Most have no entry.
 type overdrafts[T comparable] map[T]uint64
 
@@ -39,8 +36,5 @@ func (b *Block) markFill() fillMark { return fillMark{b.stats.Steps, b.produced}
 
 // overdrawn is how many turns beyond one the work since the mark was worth, by whichever it took more of.
 func (b *Block) overdrawn(since fillMark, turnBytes int) uint64 {
-	if b.settings.versions.Rules < overdraftRules {
-		return 0
-	}
 	return uint64(max(1, b.stats.Steps-since.steps, (b.produced-since.bytes)/turnBytes) - 1)
 }

@@ -60,9 +60,9 @@ type pair struct {
 // pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each.
 const pairSlots = 2
 
-func (p *pair) append(out []byte, rules uint32) []byte {
+func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
-	out = codec.AppendUints(p.appendStanding(p.outbox.append(out), rules), uint64(p.heldSinceMs))
+	out = codec.AppendUints(p.appendStanding(p.outbox.append(out)), uint64(p.heldSinceMs))
 	out = codec.AppendBytes(out, p.holdDetail)
 	for i := range pairSlots {
 		if p.carried[i] != nil {
@@ -278,7 +278,7 @@ func (b *Block) savePair(p *pair) {
 	if p.settling {
 		b.logSettled(p)
 	}
-	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0], b.settings.versions.Rules))
+	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
 	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
 		b.saveWorker(w)
 	}

@@ -6,23 +6,19 @@ import (
 )
 
 // A pair's standing is four numbers of its record: its hold, its slots in use, the settled calls of its oldest run, and
-// allowedMs. Before standingRules they are packed into one, from the lowest bits up. From then on each is a field, and
+// allowedMs. Rules 4 packed them into one, from the lowest bits up. Now each is a field, and
 // they follow fieldsFollow, which was never a hold.
 const (
-	standingRules         = 5
 	holdBits, settledBits = 4, 8
 	fieldsFollow          = 1<<holdBits - 1
 )
 
-func (p *pair) appendStanding(out []byte, rules uint32) []byte {
+func (p *pair) appendStanding(out []byte) []byte {
 	hold, slots, settled, allowedMs := uint64(p.hold), uint64(0), uint64(p.runs.settled), uint64(p.allowedMs)
 	for i := range pairSlots {
 		if p.carried[i] != nil || p.unacked[i].segment > 0 {
 			slots |= 1 << i
 		}
-	}
-	if rules < standingRules {
-		return codec.AppendUints(out, ((allowedMs<<settledBits|settled)<<pairSlots|slots)<<holdBits|hold)
 	}
 	return codec.AppendUints(out, fieldsFollow, hold, slots, settled, allowedMs)
 }

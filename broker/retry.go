@@ -71,9 +71,7 @@ func (b *Block) retryHeld() {
 		r.unasked = r.held.len()
 	}
 	wholeBytes, turnBytes := b.env.Bytes, b.env.turnBytes()
-	if b.settings.versions.Rules >= overdraftRules {
-		b.env.Bytes = min(wholeBytes, b.produced+wholeBytes/4+1)
-	}
+	b.env.Bytes = min(wholeBytes, b.produced+wholeBytes/4+1)
 	b.agenda.holding = b.inTurn(b.agenda.holding, (b.env.Steps+3)/4, turnBytes, func(r *peerRoutes) bool {
 		if p := b.nextTurn(&r.held); b.allowance(p.queuedWork()) == Unlimited {
 			b.retry(p)

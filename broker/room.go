@@ -6,8 +6,6 @@ import "tidewater.example/ferry/internal/wire/route"
 // move theirs into its inboxes. So a ledger has one allowance for all inboxes, and its acks offer each peer a part of
 // what is left. The peer keeps the other calls in its outboxes (R28). See journal/inbox-room.md.
 const (
-	// roomRules is the first version of the rules that counts what the inboxes hold.
-	roomRules = 5
 	// inboxBlocks is the allowance, in blocks' bytes.
 	inboxBlocks = 128
 	// While the inboxes hold under one part in so many of it, peers have only their windows to keep to.
@@ -20,7 +18,7 @@ const (
 
 // noteStored counts a call that is written to an inbox.
 func (b *Block) noteStored(m *route.Message) {
-	if m.Kind == route.Call && b.settings.versions.Rules >= roomRules {
+	if m.Kind == route.Call {
 		b.agenda.stored += loadOf(m)
 	}
 }
@@ -46,14 +44,14 @@ func (b *Block) offeredRoom() uint64 {
 
 // noteUnsealed counts a message that enters its pair's outbox.
 func (b *Block) noteUnsealed(o *outgoing) {
-	if o.message.Kind == route.Call && b.settings.versions.Rules >= roomRules {
+	if o.message.Kind == route.Call {
 		b.calleeOf(o.pair).unsealed += loadOf(&o.message)
 	}
 }
 
 // noteSealed counts one that leaves it, and allows for those of rules 4.
 func (b *Block) noteSealed(o *outgoing) {
-	if o.message.Kind == route.Call && b.settings.versions.Rules >= roomRules {
+	if o.message.Kind == route.Call {
 		callee := b.calleeOf(o.pair)
 		callee.unsealed -= min(callee.unsealed, loadOf(&o.message))
 	}

@@ -27,7 +27,7 @@ func (b *Block) seal(r *peerRoutes, out *Output) {
 	b.admitToRoute(r, b.env.Interval-debt)
 	// Calls that wait for an ack need no block until it comes.
 	sealable := r.unsealed.answers.len() + r.sealableCalls(r.draft.load)
-	if inDebt := b.carryDebt(r, debt); inDebt || sealable > 0 || b.waitlistIsDue(r) {
+	if inDebt := b.carryDebt(r, debt); inDebt || sealable > 0 || r.waitlistIsDue() {
 		b.agenda.sealing = append(b.agenda.sealing, r)
 	}
 	b.stateBacklog(r)

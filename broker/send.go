@@ -184,7 +184,7 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	p.outbound++
 	if waitlisted {
-		b.list(p, size)
+		p.list(size)
 	} else {
 		b.takePlace(p, size)
 	}

@@ -3,9 +3,6 @@ package broker
 // One peer's calls may be on thousands of pairs, and the answers to the other's on one. So wherever pairs take turns,
 // answers have a queue of their own, and every other turn (R9).
 
-// sidesRules is the first version of the rules that uses those queues.
-const sidesRules = 5
-
 // sides decides whose turn it is. A block's height says which side begins.
 type sides struct{ taken uint64 }
 
@@ -23,7 +20,7 @@ type readyPairs struct {
 func (q *readyPairs) len() uint64 { return q.calls.len() + q.answers.len() }
 
 func (b *Block) pushReady(p *pair) {
-	if q := &p.routes.ready; p.source && b.settings.versions.Rules >= sidesRules {
+	if q := &p.routes.ready; p.source {
 		q.answers.push(p)
 	} else {
 		q.calls.push(p)
@@ -48,7 +45,7 @@ type unsealedPairs struct {
 func (q *unsealedPairs) len() uint64 { return q.calls.len() + q.answers.len() + q.parked.len() }
 
 func (b *Block) pushUnsealed(p *pair) {
-	if q := &p.routes.unsealed; !p.source && b.settings.versions.Rules >= sidesRules {
+	if q := &p.routes.unsealed; !p.source {
 		q.answers.push(p.id)
 	} else {
 		q.calls.push(p.id)

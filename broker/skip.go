@@ -44,9 +44,6 @@ func (b *Block) skips(run Run) bool {
 	}
 	target := txn.Target{Network: config.Network, Ledger: config.Ledger}
 	order := copies[len(copies)-1]
-	if b.settings.versions.Rules < registry.AdminRules {
-		copies = copies[len(copies)-1:]
-	}
 	signers, enough := order.Approvers(target, b.skipping.admins, copies)
 	if order.VoidIn(b.settings.Registry) || !enough {
 		delete(b.skipping.orders, call)

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // An appointment starts with one of these. It goes on as a timer, with an index and a pair's id, or with a deal's ID.
@@ -31,8 +30,6 @@ func (t *timer) encode() []byte {
 func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 	b := h.block
 	switch {
-	case b.settings.versions.Rules < txn.LongRules:
-		return errors.New(codeOlderRules)
 	case delay < 0 || delay > limit.TimerDelay || b.service(h.service).handlers.Timer == nil:
 		return errors.New(codeInvalidRequest)
 	case len(payload) > limit.TimerBytes:

@@ -87,7 +87,7 @@ func (b *Block) checkAdmin(signer registry.Key, op *txn.Op) (refusal event.Resul
 
 // noteWithdrawal marks a registry that takes anything away from a token, now or when it expires.
 func (b *Block) noteWithdrawal(next *registry.Registry) {
-	if b.settings.versions.Rules < txn.TokenRules || next.TokensWithdrawn {
+	if next.TokensWithdrawn {
 		return
 	}
 	kept := grantsOf(next)

@@ -12,8 +12,6 @@ import (
 // more than its terms allow (R8). Past a quota the handler waits, unless that cannot help.
 // See journal/handlers-quota.md.
 const (
-	// waitlistRules is the first version of the rules in which that holds for every handler.
-	waitlistRules = 5
 	// One service may list so many of its route's windows for one callee, or as many as the route's gain, and twice
 	// that for all.
 	listedWindows = 2
@@ -39,12 +37,8 @@ type waitlist struct {
 type listed struct{ calls, bytes uint64 }
 
 // list counts a call on its route's waitlist, and against its two services. The pair's shares have been read.
-func (b *Block) list(p *pair, size uint64) {
-	counts := []*listed{&p.routes.waitlist.listed, &p.callee.listed, &p.caller.listed}
-	if b.handlersWait() {
-		counts = counts[:2]
-	}
-	for _, l := range counts {
+func (p *pair) list(size uint64) {
+	for _, l := range [3]*listed{&p.routes.waitlist.listed, &p.callee.listed, &p.caller.listed} {
 		l.calls, l.bytes = l.calls+1, l.bytes+size
 	}
 }
@@ -76,11 +70,8 @@ func (p *pair) waitlisted() uint64 {
 // mayWaitlist reports whether the run may save a call for which there is no room. A callee may hold no more of its
 // caller's quota than is free, so one that is stuck leaves half to the others.
 func (h *handlerContext) mayWaitlist(p *pair, size uint64) bool {
-	if h.block.handlersWait() {
-		return h.mayWaitlistByGain(p, size)
-	}
 	terms, caller, callee := &p.routes.peer.Send, p.caller.listed, p.callee.listed
-	_, shown := h.sentWith(size)
+	shown := h.gainWith(size)
 	windows := p.routes.waitlist.gain.max(shown).max(gain{listedWindows, listedWindows})
 	return h.queued && !h.block.env.Proposal.DiskLow &&
 		caller.calls+callee.calls < 2*windows.calls*terms.RouteCalls &&
@@ -102,20 +93,20 @@ func (b *Block) waitsForList(t *target) bool {
 func (h *handlerContext) mustNotWait(p *pair) bool {
 	b, r := h.block, p.routes
 	patienceMs := standstillTrips * (int64(r.flight.tripMs) + max(b.env.Interval.Milliseconds(), graceMs))
-	return !b.handlersWait() && h.queued && !h.isAside() && !h.stepping.source && !b.env.Proposal.DiskLow &&
+	return h.queued && !h.isAside() && !h.stepping.source && !b.env.Proposal.DiskLow &&
 		p.callee != nil && b.nowMs-p.callee.movedMs > min(patienceMs, silence.Milliseconds()/2) && !b.silent(r)
 }
 
 // noteMove follows a callee's first listed call, and each that gets its place.
 func (b *Block) noteMove(callee *share) {
-	if callee.movedMs = 0; callee.listed.calls > 0 && !b.handlersWait() {
+	if callee.movedMs = 0; callee.listed.calls > 0 {
 		callee.movedMs = b.nowMs
 	}
 }
 
 // wakeWaitlist follows whatever may have made room on a route. A list needs no blocks in between.
 func (b *Block) wakeWaitlist(r *peerRoutes) {
-	if w := &r.waitlist; w.calls > 0 && !w.woken && !b.handlersWait() {
+	if w := &r.waitlist; w.calls > 0 && !w.woken {
 		if w.woken = true; !slices.Contains(b.agenda.sealing, r) {
 			b.agenda.sealing = append(b.agenda.sealing, r)
 		}
@@ -123,8 +114,8 @@ func (b *Block) wakeWaitlist(r *peerRoutes) {
 }
 
 // waitlistIsDue reports whether the next block must try the route's list, whatever it takes in.
-func (b *Block) waitlistIsDue(r *peerRoutes) bool {
-	return r.waitlist.calls > 0 && (r.waitlist.unfinished || b.handlersWait())
+func (r *peerRoutes) waitlistIsDue() bool {
+	return r.waitlist.calls > 0 && r.waitlist.unfinished
 }
 
 // addToWaitlist keeps the message of a call that is being saved.

@@ -110,26 +110,20 @@ type claimant int
 
 const (
 	anApp claimant = iota
-	// unpressedHandler is, under rules 4, that of a pair which is not nearly full itself.
-	unpressedHandler
 	aHandler
 )
 
 func (h *handlerContext) claimant() claimant {
-	switch {
-	case !h.queued:
+	if !h.queued {
 		return anApp
-	case h.block.handlersWait() && !h.stepping.nearlyFull(usage{}):
-		return unpressedHandler
 	}
 	return aHandler
 }
 
 // demand is what a window would hold with a new call of some size, as that call must count it.
-func (b *Block) demand(p *pair, window *usage, size uint64, limit usage, who claimant) usage {
+func demand(window *usage, size uint64, limit usage, who claimant) usage {
 	needs := usage{calls: 1, bytes: size}
-	mayFill := who == aHandler || who == unpressedHandler && window != &p.usage
-	if !mayFill {
+	if who == anApp {
 		needs = usage{calls: limit.calls/handlerParts + 1, bytes: max(size, limit.bytes/handlerParts)}
 	}
 	// Outcomes that wait do not count against a handler, since it may be the one that they wait for.
@@ -147,7 +141,7 @@ func (b *Block) fullWindow(p *pair, size uint64, who claimant) string {
 	names := [4]string{"the pair", "the caller's half of the route", "the callee's half of the route", "the route"}
 	for i, window := range b.windows(p) {
 		limit := usage{calls: maxCalls[i], bytes: maxBytes[i]}
-		use := b.demand(p, window, size, limit, who)
+		use := demand(window, size, limit, who)
 		if use.calls > maxCalls[i] {
 			return fmt.Sprintf("%s to %s is at its limit of %d unsettled calls", names[i],
 				p.routes.peer.Name, maxCalls[i])

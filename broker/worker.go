@@ -75,16 +75,11 @@ func (b *Block) work(op *txn.Op) event.Result {
 	}
 	p, w := b.pair(r, false, route.Pair{From: op.Peer.Service, To: op.Service, Lane: op.Lane}), b.worker(op.Service)
 	b.hear(w, txn.NameOf(op.Round))
-	switch {
-	case op.Kind == txn.Sign:
+	switch op.Kind {
+	case txn.Sign:
 		return b.takeSign(w, p, op)
-	case op.Kind == txn.Ballot:
+	case txn.Ballot:
 		return b.takeBallot(w, p, op)
-	case op.IsSign() && b.settings.versions.Rules < txn.WorkRules:
-		if txn.ShiftOf(op.Round, p.round) == w.Holder && p.done < p.received {
-			b.showSign(p, op.Round)
-		}
-		return event.Result{Code: event.Done}
 	}
 	return b.vote(w, p, op.Round, op.Cast())
 }

@@ -87,17 +87,6 @@ type Message struct {
 	Body []byte
 }
 
-// Needs is what a ledger must read, beyond rules 4, to take a message about a call or a deal.
-func (m *Message) Needs() Features {
-	switch {
-	case m.Leg || m.Kind == Word:
-		return ReadsDeals
-	case m.Long || m.Kind == Ending || m.Reason == contract.Pending:
-		return ReadsLong
-	}
-	return 0
-}
-
 // AppendHead encodes all of the message but its Body, which follows with no length.
 func (m *Message) AppendHead(out []byte) []byte {
 	first := m.Kind
