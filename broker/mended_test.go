@@ -1,8 +1,6 @@
 package broker_test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,9 +8,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -70,13 +66,4 @@ func TestR17ABatchThatNeedsLaterRulesIsNeitherAdmittedNorRun(t *testing.T) {
 	f.unchanged(f.b, raw, txn.ErrLaterRules)
 	f.upgrade(f.b)
 	f.equal(f.pool().Admit(raw).Admission, mempool.Accepted)
-}
-
-func TestD1OneLegMayHaveAllOfADealsPayload(t *testing.T) {
-	f := newDealing(t, brokertest.Terms(), 2)
-	var wrong error
-	if result := f.source.Do(f.deal(strings.Repeat("x", limit.PayloadBytes), ""))[0]; result.Code == event.TooLarge {
-		wrong = errors.New(result.Detail)
-	}
-	openbug.Shows(t, "A leg of nearly 256 KiB is refused", wrong)
 }

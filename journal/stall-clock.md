@@ -15,4 +15,5 @@ record, because a pair's status needs it, and decoding the agenda reads every bu
 
 A gateway says how long a call has been in hand by its own clock, which ran through the outage. Such a hand-over is therefore dated no earlier than the outage's end.
 
-The costs are one more small write in a block that leaves a backlog, and a longer limit on a ledger whose every block is over 5 s late. Deadlines still bound that.
+The costs are one more small write in a block that leaves a backlog, and a longer limit on a ledger whose every block is over 5 s late.
+There the limit is in effect a number of blocks: a Cosmos chain that declares an interval of 1 s and makes a block each 7 s stalls a call after 210 s. Deadlines still bound that.

@@ -1,0 +1,74 @@
+package broker_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Blocks have ten turns for appointments. The calls of a fall due just before b's own timer.
+func TestL6OnePeersPendingCallsDelayNoTimer(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(200)...)
+	f.roundTrip()
+	f.b.Env.Steps = 40
+	f.advance(2 * time.Hour)
+	f.b.Do(f.invocation("after 0"))
+	for range 5 {
+		f.b.Step()
+	}
+	runs, wrong := f.b.View().QueryContract("app", nil)
+	if f.equal(wrong, nil); !strings.Contains(string(runs), "@") {
+		wrong = errors.New("the timer has not fired in five blocks")
+	}
+	openbug.Shows(t, "Many pending calls that end together delay their service's timers and deals", wrong)
+}
+
+// Each ledger fills its long window to the other, and each Abandon insists on a long call back.
+func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
+	callLong := func(ctx contract.Context, to contract.Address) error {
+		_, err := ctx.Send(contract.Request{To: to, Long: true})
+		return err
+	}
+	services := map[string]contract.Contract{"app": {
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Long {
+				return nil, ctx.Defer()
+			}
+			return nil, callLong(ctx, call.From)
+		},
+		Abandon: func(ctx contract.Context, o contract.Outcome) error { return callLong(ctx, o.From) },
+	}}
+	both := brokertest.New(t, smallWindows(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
+	f := &dealing{fixture: &fixture{T: t}, all: both}
+	for i := range 2 * smallWindows().RouteCalls {
+		both[i%2].Do(txn.Op{Kind: txn.Send, Service: "app", Key: fmt.Sprint(i), Peer: appOf(both[1-i%2].Name)})
+		f.rounds(6, both...)
+	}
+	f.wait(time.Hour)
+	f.rounds(10, both...)
+	var wrong error
+	if overdue := both[0].View().Routes()[0].Overdue; overdue > 0 {
+		wrong = fmt.Errorf("%d calls are overdue", overdue)
+	}
+	openbug.Shows(t, "Two ledgers' handlers can wait for each other's long places", wrong)
+}
+
+func TestD1OneLegMayHaveAllOfADealsPayload(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	var wrong error
+	if result := f.source.Do(f.deal(strings.Repeat("x", limit.PayloadBytes), ""))[0]; result.Code == event.TooLarge {
+		wrong = errors.New(result.Detail)
+	}
+	openbug.Shows(t, "A leg of nearly 256 KiB is refused", wrong)
+}
