@@ -60,7 +60,8 @@ func (s service) Attestations(
 			response.Taken = incoming[0].Cursor.Segment
 		}
 		behind = behind || s.behind.Load()
-		response.Unsure, response.Founding = behind || err != nil, !behind && err != nil
+		response.Settled = s.config.IsGone != nil && s.config.IsGone(named)
+		response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
 	}
 	for _, subject := range subjects {
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)
@@ -96,7 +97,7 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 	if err := s.config.Proceed(request.GetWithout()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	s.logger.Warn("not waiting for the members that its operator has named", "members", request.GetWithout())
+	s.logger.Warn("not waiting for the witnesses that its operator has named", "names", request.GetWithout())
 	return &sightingv1.ProceedResponse{}, nil
 }
 
