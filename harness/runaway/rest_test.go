@@ -1,8 +1,10 @@
 package runaway_test
 
 import (
+	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -37,4 +39,16 @@ func TestARestEndsAtItsCallsDeadline(t *testing.T) {
 	o.Expect("call port/echo customs/desk behave --wait 80s --timeout 10m", 0, "executed", "index 3")
 	o.Expect("trace culprit", 0, "expired")
 	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, rests)
+}
+
+func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {
+	o := running(t, "sim")
+	send(o, "hang")
+	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, rests)
+	o.Eventually("call port/echo customs/echo x", "executed")
+	var wrong error
+	if _, stderr, code := o.Try("call", "port/clerk", "customs/desk", "behave", "--wait", "3s"); code != 0 {
+		wrong = fmt.Errorf("another caller's call: %s", stderr)
+	}
+	openbug.Shows(t, "A handler that hangs holds up its whole service", wrong)
 }

@@ -17,7 +17,8 @@ const proveEvery = light.ReviewEvery / 2
 // new operations and ends the requests that wait for blocks, so that their apps turn to another.
 // Operations that it has accepted stay open.
 func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
-	failures, proved := 0, time.Time{}
+	var failing failedProbes
+	var proved time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,24 +28,34 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 		height := g.feed.Height()
 		probe, cancel := context.WithTimeout(ctx, probeWait)
 		var err error
-		if failures > 0 || time.Since(proved) > proveEvery || !g.ledger.Reaches(probe, height) {
+		if !failing.since.IsZero() || time.Since(proved) > proveEvery || !g.ledger.Reaches(probe, height) {
 			proved, err = time.Now(), g.proveContact(probe, height)
 		}
 		cancel()
 		if err == nil || g.feed.Height() > height {
-			failures = 0
+			failing = failedProbes{}
 			g.setContact(nil)
 			// That is the last beat within the wait.
 			quiet.Reset(time.Until(wake.BeatAfter(time.Now().Add(g.quietWait() - wake.Beat))))
 			continue
 		}
-		// One failure may only mean that this process was paused.
-		failures++
-		if failures > 1 && ctx.Err() == nil {
+		if failing.add(time.Now()) && ctx.Err() == nil {
 			g.setContact(err)
 		}
 		quiet.Reset(lastRetry)
 	}
+}
+
+// failedProbes are those since the last that succeeded.
+type failedProbes struct{ since time.Time }
+
+// add reports whether they make an outage. The first may only mean that this process was paused. Others fail at once
+// while one node starts beside another that lies, so they must last as long as a silent ledger is given.
+func (f *failedProbes) add(now time.Time) bool {
+	if f.since.IsZero() {
+		f.since = now
+	}
+	return now.Sub(f.since) >= probeWait
 }
 
 func (g *gateway) proveContact(ctx context.Context, height uint64) error {

@@ -39,11 +39,10 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 	asked, l := time.Now(), &g.leveling
 	ctx, cancel := context.WithTimeout(ctx, readWait)
 	defer cancel()
+	defer context.AfterFunc(g.feed.WhileReached(), cancel)()
 	select {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
-	case <-g.feed.WhileReached().Done():
-		return g.unreachable()
 	case <-ctx.Done():
 		return g.unreachable()
 	}
@@ -99,6 +98,9 @@ func (g *gateway) vet(ctx context.Context, entries []submit.Entry) {
 		}
 	}
 	failure := level(ctx)
+	if failure != nil {
+		failure = level(ctx) // One failure may only mean that this process or a node was paused.
+	}
 	if failure == nil && grantOf(ctx).ended() != nil {
 		failure = cause.Unavailable("the token has changed; send the request again")
 	}

@@ -9,6 +9,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -62,5 +64,36 @@ func TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp(t 
 	status, err := n.Client("port").Withdraw(n.Ctx, "echo", "k")
 	if status.GetStage() != ferryv1.Stage_STAGE_WITHDRAWN {
 		t.Errorf("the revoked token's call is %v: %v", status, err)
+	}
+}
+
+// The gateway is paused while a call waits for it to catch up. Its ledger answers as soon as it wakes.
+func TestAPauseOfTheGatewayRefusesNoCallOnAnOpenStream(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, func(plan *netfile.LedgerPlan) { plan.EmptyBlocks = new(false) })
+	stream, err := port.CallStream(n.Ctx)
+	n.Must(err)
+	defer stream.Close()
+	n.Must(errorOf(stream.Receive()))
+	lasts := func(span time.Duration) {
+		began := time.Now()
+		n.Until("the fault has lasted", func() bool { return time.Since(began) > span })
+	}
+	lasts(limit.GatewayLag + time.Second)
+	n.Pause(n.Process("port.node0"))
+	n.Must(stream.Send(&ferryv1.CallStreamRequest{Calls: echoes("k", 1)}))
+	lasts(200 * time.Millisecond)
+	n.Pause(n.Process("port.gateway0"))
+	lasts(limit.GatewayLag)
+	n.Must(n.Process("port.gateway0").Signal(syscall.SIGCONT))
+	n.Must(n.Process("port.node0").Signal(syscall.SIGCONT))
+	for {
+		response, err := stream.Receive()
+		if n.Must(err); len(response.Answers) > 0 {
+			if answer := response.Answers[0]; answer.Fate != ferryv1.Fate_FATE_SAVED {
+				t.Errorf("the call got %v", answer)
+			}
+			return
+		}
 	}
 }

@@ -157,7 +157,7 @@ func checkPayloads(proven *proof.Proven, files []string) error {
 func (v verified) write(w io.Writer) {
 	verdict := ending(v.Verdict, v.Reason)
 	if v.Agreed {
-		verdict += ", by agreement"
+		verdict += ", by a settlement"
 	}
 	if v.Waived {
 		verdict += ", handler waived"
@@ -169,6 +169,10 @@ func (v verified) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
 		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
 	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
+	if v.Agreed {
+		fmt.Fprintf(w, "note\tthe admins of %s entered this outcome; it proves neither what the destination did, nor "+
+			"that its admin agreed\n", v.Pair.Source())
+	}
 	if writeLegs(w, v.Deal); v.Parent != nil {
 		fmt.Fprintf(w, "parent\t%s\n", v.Parent)
 	}

@@ -119,8 +119,9 @@ func TestAFileThatMissedARotationDoesNotVouchForItsValidators(t *testing.T) {
 func TestAProofWithAnImpossibleNameIsRefused(t *testing.T) {
 	f := newForger(testnet.Running(t))
 	possible := "verify " + f.resign(time.Now(), strings.NewReplacer("echo", "ohce"))
-	f.Expect(possible+bySignaturesAlone(f.Operator), 0, "port/ohce -> customs/ohce")
 	f.Expect(possible, 1, "the ledger made no such block")
+	f.Stop("port.gateway0", "port.node0")
+	f.Expect(possible+bySignaturesAlone(f.Operator), 0, "port/ohce -> customs/ohce")
 	for _, edit := range [][]string{{"echo", "\x1b[2K"}, {"customs", "bank/x "}} {
 		f.Expect("verify "+f.resign(time.Now(), strings.NewReplacer(edit...)), 1, "NOT proven", "cannot be a name")
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -173,16 +174,23 @@ func TestS2OneAttestationOutweighsALiarAndANodeThatIsCutOff(t *testing.T) {
 // A splitter sends so many megabytes ahead of the last block's events.
 type splitter struct {
 	*replica
+	own          *chain
 	pieces, sent atomic.Int64
+	// showLast lets it have the last block, and done is called once it has sent the pieces or been cut off.
+	showLast, done func()
 }
 
 func (s *splitter) Follow(
 	ctx context.Context, request *ledgerv1.FollowRequest, stream ledgerv1connect.LedgerServiceFollowServerStream,
 ) error {
 	piece := &ledgerv1.FollowResponse{More: true, Block: &ledgerv1.Block{Logs: make([]byte, 1<<20)}}
-	own := replica{chain: s.chain}
+	own := replica{chain: s.own}
 	own.lie.Store(new(lie(func(_ context.Context, _ *chain, block *ledgerv1.Block) (err error) {
-		for left := s.pieces.Load(); block.Height == chainLength && left > 0 && err == nil; left-- {
+		if block.Height < chainLength {
+			return nil
+		}
+		defer s.done()
+		for left := s.pieces.Load(); left > 0 && err == nil; left-- {
 			block.Logs, err = nil, stream.Send(piece)
 			s.sent.Add(1)
 		}
@@ -203,7 +211,15 @@ func TestOneNodeCannotMakeAClientHoldMuchMoreThanTheTrueBlock(t *testing.T) {
 			c.attest(last, periodOf(chainLength))
 			all := make([]*splitter, 4)
 			for i := range all {
-				all[i] = &splitter{replica: &replica{chain: c}}
+				// The ledger is quiet until the node in use is done, so that node owes no block.
+				own, gate := &chain{t: t, validators: c.validators, blocks: c.blocks}, make(chan struct{})
+				own.shown = append(slices.Clone(c.shown[:chainLength]), gate)
+				all[i] = &splitter{replica: &replica{chain: c}, own: own}
+				all[i].showLast, all[i].done = sync.OnceFunc(func() { close(gate) }), func() {
+					for _, s := range all {
+						s.showLast()
+					}
+				}
 				all[i].pieces.Store(megabytes.others)
 			}
 			nodes := serve(t, attached, all...)
@@ -216,6 +232,7 @@ func TestOneNodeCannotMakeAClientHoldMuchMoreThanTheTrueBlock(t *testing.T) {
 				if block.Height == chainLength-1 {
 					inUse = all[slices.Index(nodes, client.Node())]
 					inUse.pieces.Store(megabytes.inUse)
+					inUse.showLast()
 				}
 			})
 			if sent := inUse.sent.Load(); sent > 8*lone {

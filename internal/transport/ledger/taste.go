@@ -145,7 +145,7 @@ func (c *Client) taste(ctx context.Context, request *ledgerv1.QueryRequest) (int
 func (c *Client) tasteAt(
 	ctx context.Context, node int, id route.Hash, request *ledgerv1.QueryRequest,
 ) (answer queryAnswer, after tasting, err error) {
-	err = c.ping(ctx, node)
+	err = c.ping(ctx, node, request.GetMinHeight())
 	after = c.tastings.change(id, func(t *tasting) {
 		if err == nil {
 			t.give(node)
@@ -171,20 +171,21 @@ func (c *Client) tasteAt(
 	}), err
 }
 
-// ping asks whether a node is up, so that one which was down already is not taken to have died of the input.
-func (c *Client) ping(ctx context.Context, node int) error {
+// ping asks whether a node is up and has reached a height. One that fails a query after that may have died of it.
+func (c *Client) ping(ctx context.Context, node int, height uint64) error {
 	waiting, cancel := context.WithTimeout(ctx, patience+c.costOfMoving())
 	defer cancel()
-	_, err := c.nodes[node].service.Info(waiting, &ledgerv1.InfoRequest{})
+	info, err := c.nodes[node].service.Info(waiting, &ledgerv1.InfoRequest{})
 	if waiting.Err() != nil && ctx.Err() == nil {
 		c.nodes[node].choked.Store(new(time.Now()))
+	}
+	if err == nil && info.Height < height {
+		return connect.Errorf(connect.CodeUnavailable, "%s has only reached block %d", c.nodes[node].Name, info.Height)
 	}
 	return err
 }
 
 // mayStillRun reports whether a node's failure leaves it open that the handler runs on there, or has ended it.
 func mayStillRun(err error) bool {
-	said, coded := errors.AsType[*connect.Error](err)
-	leftBehind := []connect.Code{connect.CodeFailedPrecondition, connect.CodeCanceled, connect.CodeDeadlineExceeded}
-	return err != nil && (!coded || !said.IsRemote() || slices.Contains(leftBehind, said.Code()))
+	return err != nil && (!Refusal(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition)
 }
