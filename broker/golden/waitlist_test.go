@@ -1,6 +1,10 @@
 package golden_test
 
 import (
+	"fmt"
+	"strings"
+
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -18,9 +22,11 @@ func firstCallsOverflow(w *world, change func(a *brokertest.Ledger) registry.Cha
 	}
 	s := w.stage("ab", handlers)
 	s.do(s.a, s.op(txn.Invoke, ""))
-	s.a.PartOf = 1
+	var made *broker.Block
+	s.a.PartOf, s.a.Begun = 1, func(b *broker.Block) { made = b }
 	s.step(s.a, s.a.Sign("gateway", s.op(txn.Withdraw, "")),
 		s.a.Sign("admin", txn.Op{Kind: txn.Admin, Body: change(s.a).Encode()}))
+	s.mends(strings.Contains(fmt.Sprint(made.Audit(s.a.State)), `"b".waitlist.`), true, false)
 	s.rounds(5)
 	s.mends([]any{s.ran(s.a, "Callback"), routeOf(s.a, s.b).Frozen != ""}, []any{0, true}, []any{40, false})
 }
