@@ -22,9 +22,9 @@ var printedOrder = regexp.MustCompile("`ferry (admin skip [^`]+)`")
 
 var stuckNodes = regexp.MustCompile(`on (\d) of its (\d) nodes: "([^"]+, in block )(\d+")`)
 
-// awaitStuck returns doctor's report once every node of a ledger has hung in a handler, and the nodes that must be
-// there still. One that hung in a block which then lost to another has started afresh, and may not meet the call again.
-func awaitStuck(o *testnet.Operator, words string) (report string, stuck []*launch.Process) {
+// awaitStuck returns doctor's report once every node of a ledger has hung in a handler. One that hung in a block which
+// then lost to another has started afresh, and may not meet the call again.
+func awaitStuck(o *testnet.Operator, words string) (report string) {
 	o.Helper()
 	until(o, "doctor", func() string {
 		report, _, _ = o.Try("doctor")
@@ -32,7 +32,7 @@ func awaitStuck(o *testnet.Operator, words string) (report string, stuck []*laun
 		if found == nil {
 			return ""
 		}
-		stuck = slices.DeleteFunc(nodes(o), func(node *launch.Process) bool {
+		stuck := slices.DeleteFunc(nodes(o), func(node *launch.Process) bool {
 			log, left := logOf(o, node), `be rid of a handler" process=`+node.Name+` handler="`+found[3]
 			return strings.Contains(log, left) && !strings.Contains(log, left+found[4])
 		})
@@ -42,13 +42,13 @@ func awaitStuck(o *testnet.Operator, words string) (report string, stuck []*laun
 		}
 		return report
 	}, words)
-	return report, stuck
+	return report
 }
 
 // obey waits for doctor to find a ledger stuck, and runs the command that it prints.
 func obey(o *testnet.Operator, call string) (command string) {
 	o.Helper()
-	report, _ := awaitStuck(o, call+"`")
+	report := awaitStuck(o, call+"`")
 	command = printedOrder.FindStringSubmatch(report)[1]
 	o.Expect(command, 0, "recorded by")
 	return command
@@ -138,7 +138,7 @@ func ending(node *launch.Process) string {
 func TestANodeThatMissedTheOrderFollowsTheBlockThatHoldsIt(t *testing.T) {
 	o := running(t, "comet")
 	send(o, "hang")
-	report, _ := awaitStuck(o, culprit)
+	report := awaitStuck(o, culprit)
 	absent := nodes(o)[0]
 	absent.Kill()
 	o.Expect(printedOrder.FindStringSubmatch(report)[1], 0, "recorded by 3 of 4")

@@ -2,11 +2,11 @@
 
 `TestLiarsCauseNoWrongAnswerAndNoRefusal` twice had calls refused on a crowded machine: 38, and 70 of 4,782. It had not kept the reason, and **that failure was never repeated**, so these causes are the likeliest and are not proved.
 
-I ran its scenario over 50 times, at a load of 60 and with processes paused at random for up to 5 s. No call was refused. A build that logged near misses showed which rule came closest:
+I ran its scenario over 60 times, at a load of 60 and with processes paused at random for up to 5 s. No call was refused. A build that logged near misses showed which rule came closest:
 
 | Rule that refuses calls | Nearest miss |
 |---|---|
-| A gateway that is in doubt must catch up within 3 s | Over 2.5 s, and over half a second 14 times |
+| A gateway that is in doubt must catch up within 3 s | Over 2.5 s, and over half a second 21 times |
 | A `Send` handler proves slow in eight runs | Two runs |
 | Two failed probes are an outage | No probe failed |
 | A flow is overloaded | No queue reached half the length |
