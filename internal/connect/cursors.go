@@ -8,8 +8,9 @@ import (
 	"tidewater.example/ferry/client"
 )
 
-// idleBlocks is how far a stored cursor may fall behind while there is nothing to store with it.
-const idleBlocks = 256
+// idleBlocks is how far a stored cursor may fall behind while there is nothing to store with it. That is well within
+// the blocks that nodes keep, so a restart needs no archive.
+const idleBlocks = 32
 
 // A Past names the kinds of a service's calls that a member's system must hear of.
 type Past struct {
@@ -29,6 +30,13 @@ var (
 // connector cannot tell a system that still needs it from one to which another program has applied it, so the operator
 // must.
 func (cfg *Config) First(ctx context.Context, c *client.Client, past Past) (*ferryv1.Cursor, error) {
+	// A listing takes any name, but a stream only that of a service.
+	for _, err := range c.Outcomes(ctx, &ferryv1.OutcomesRequest{Services: []string{cfg.Service}, Live: true}) {
+		if err == nil {
+			break
+		}
+		return nil, err
+	}
 	info, err := c.Info(ctx)
 	switch {
 	case err != nil:

@@ -4,14 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
 )
 
-const notSaved = "not_saved"
+const (
+	notSaved = "not_saved"
+	// Answers that have come wait so long for those behind them, with which they would share a statement.
+	recordAfter = 100 * time.Millisecond
+	// A row that has waited so long for its answer is a problem.
+	reportAfter = 15 * time.Second
+)
 
 // answer is what the ledger made of a row. With an error the row stays in the outbox.
 type answer struct {
@@ -21,15 +29,45 @@ type answer struct {
 	err                     error
 }
 
-// land waits for a page's answers, and records them. It fails unless every call is saved.
+// land records a page's answers as they come. It fails unless every call is saved.
 func (l *line) land(ctx context.Context, page []flight) error {
+	for len(page) > 0 {
+		var answers []answer
+		var broken error
+		gathered := make(chan struct{})
+		go func() { answers, broken = l.gather(ctx, page); close(gathered) }()
+		select {
+		case <-gathered:
+		case <-time.After(reportAfter):
+			l.report(ctx, l.sending, fmt.Errorf("the ledger has not taken a row in %v: it is out of reach, or has no "+
+				"room for the row's peer", reportAfter))
+			<-gathered
+		}
+		failed := l.record(ctx, page, answers)
+		for _, a := range answers {
+			failed = cmp.Or(failed, a.err)
+		}
+		if failed == nil {
+			l.sending.Clear()
+		}
+		if err := cmp.Or(failed, broken); err != nil {
+			return err
+		}
+		page = page[len(answers):]
+	}
+	return nil
+}
+
+// gather returns the answers to a page's first rows, of which it waits for one at least. It also says why the chain of
+// calls is broken, if it is.
+func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken error) {
+	page = page[:answered(ctx, page)]
 	answers := make([]answer, len(page))
 	var asking sync.WaitGroup
 	ask := func(request func()) {
 		l.requests <- struct{}{}
 		asking.Go(func() { request(); <-l.requests })
 	}
-	var broken error
 	for i, f := range page {
 		a := &answers[i]
 		var saved client.Saved
@@ -60,14 +98,25 @@ func (l *line) land(ctx context.Context, page []flight) error {
 		}
 	}
 	asking.Wait()
-	failed := l.record(ctx, page, answers)
-	for _, a := range answers {
-		failed = cmp.Or(failed, a.err)
+	return answers, broken
+}
+
+// answered waits for a page's first call, and counts the rows before any whose answer does not soon follow.
+func answered(ctx context.Context, page []flight) int {
+	if first := page[0].pending; first != nil {
+		_, _ = first.Wait(ctx) // It gives the same answer again.
 	}
-	if failed == nil {
-		l.sending.Clear()
+	brief, cancel := context.WithTimeout(ctx, recordAfter)
+	defer cancel()
+	for i, f := range page[1:] {
+		if f.pending == nil {
+			continue
+		}
+		if _, err := f.pending.Wait(brief); err != nil && brief.Err() != nil {
+			return i + 1
+		}
 	}
-	return cmp.Or(failed, broken)
+	return len(page)
 }
 
 // order passes on a cancel or a completion.

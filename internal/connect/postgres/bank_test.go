@@ -6,17 +6,28 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { testnet.Main(m, nil) }
+func TestMain(m *testing.M) {
+	// A repeater follows each of its calls that has a result with an empty one.
+	repeat := func(ctx contract.Context, outcome contract.Outcome) (err error) {
+		if len(outcome.Result) > 0 {
+			_, err = ctx.Send(contract.Request{To: outcome.To, Timeout: time.Hour})
+		}
+		return err
+	}
+	testnet.Main(m, map[string]contract.Contract{"repeater": {Callback: repeat}})
+}
 
 // A bank is a ledger with the service bank, and a database with the example's schema.
 type bank struct {

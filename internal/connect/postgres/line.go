@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"sync"
 	"time"
 
@@ -34,6 +35,10 @@ type line struct {
 	name  string
 	pair  *ferryv1.Pair
 	woken chan struct{}
+	// requests has a value for each withdrawal, cancel, completion or look-up that is in flight for the pair's peer.
+	requests chan struct{}
+	// unsent has the rows that are cleared to leave. It belongs to next.
+	unsent []row
 	// sending belongs to run, and to land while a chain lasts.
 	sending *connect.Setback
 
@@ -80,11 +85,20 @@ type flight struct {
 }
 
 func (o *outbox) startLine(ctx context.Context, name string) (*line, error) {
-	pair, _, err := connect.ParsePair(name)
+	pair, incoming, err := connect.ParsePair(name)
 	if err != nil {
 		return nil, err
 	}
-	l := &line{outbox: o, name: name, pair: pair, woken: make(chan struct{}, 1), unread: nothing}
+	peer := path.Dir(pair.To)
+	if incoming {
+		peer = path.Dir(pair.From)
+	}
+	if o.peers[peer] == nil {
+		o.peers[peer] = make(chan struct{}, maxRequests)
+	}
+	l := &line{
+		outbox: o, name: name, pair: pair, woken: make(chan struct{}, 1), requests: o.peers[peer], unread: nothing,
+	}
 	o.lines.Go(func() { l.run(ctx) })
 	return l, nil
 }
@@ -105,7 +119,7 @@ func (l *line) tell(first int64, snapshot string) {
 func (l *line) run(ctx context.Context) {
 	l.sending = l.setback(l.name, "sending")
 	for careful := false; ctx.Err() == nil; careful = true {
-		l.flying = map[int64]bool{}
+		l.flying, l.unsent = map[int64]bool{}, nil
 		if err := l.chain(ctx, careful); !errors.Is(err, errRefused) {
 			l.fail(ctx, l.sending, err)
 		}
@@ -161,30 +175,35 @@ func (l *line) chain(ctx context.Context, careful bool) error {
 	return group.Wait()
 }
 
-// next waits for rows, and sends the calls among them.
-func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page []flight, _ error) {
-	for len(page) == 0 {
+// next waits for rows, and sends the calls among them. A page ends at a call for which the client has no room yet, so
+// that the answers to those before it are recorded.
+func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page []flight, err error) {
+	for len(l.unsent) == 0 {
 		select {
 		case <-l.woken:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		rows, err := l.read(ctx, most)
-		if err == nil && len(rows) > 0 {
-			err = l.clear(ctx, rows)
+		if l.unsent, err = l.read(ctx, most); err == nil && len(l.unsent) > 0 {
+			err = l.clear(ctx, l.unsent)
 		}
 		if err != nil {
 			return nil, err
 		}
-		for _, r := range rows {
-			f := flight{row: r}
-			if r.Verb == "call" {
-				f.pending, f.err = sender.Send(ctx, r.call(l.pair))
-				f.Body, f.LegBodies = nil, nil
-			}
-			page = append(page, f)
-		}
 	}
+	brief, cancel := context.WithTimeout(ctx, recordAfter)
+	defer cancel()
+	for patience := ctx; len(l.unsent) > 0; patience = brief {
+		f := flight{row: l.unsent[0]}
+		if f.Verb == "call" {
+			if f.pending, f.err = sender.Send(patience, f.call(l.pair)); f.err != nil && patience.Err() != nil {
+				return page, ctx.Err()
+			}
+			f.Body, f.LegBodies = nil, nil
+		}
+		page, l.unsent = append(page, f), l.unsent[1:]
+	}
+	l.unsent = nil
 	return page, ctx.Err()
 }
 

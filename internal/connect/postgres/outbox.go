@@ -20,11 +20,12 @@ type outbox struct {
 	*term
 	// ledger is closed with the outbox, which ends the resends of its calls.
 	ledger *client.Client
-	// requests has a value for each withdrawal, cancel, completion or look-up in flight.
-	requests chan struct{}
-	lines    sync.WaitGroup
+	// peers has the requests of each other ledger's lines. Those for a ledger that is away may wait for long.
+	peers map[string]chan struct{}
+	lines sync.WaitGroup
 }
 
+// maxRequests is for each peer.
 const maxRequests = 1024
 
 // startSending works on a share until stop is called.
@@ -44,7 +45,7 @@ func (t *term) send(ctx context.Context, s share) error {
 	if err != nil {
 		return err
 	}
-	o := &outbox{term: t, ledger: ledger, requests: make(chan struct{}, maxRequests)}
+	o := &outbox{term: t, ledger: ledger, peers: map[string]chan struct{}{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() { cancel(); o.lines.Wait(); ledger.Close() }()
 

@@ -11,9 +11,15 @@ func (t *term) setback(pair, kind string) *connect.Setback {
 	return &connect.Setback{Pair: pair, Kind: kind, Retries: t.retries}
 }
 
-// fail records a failure where the app and doctor see it, and waits until the next try is due. If that cannot be done,
-// the fault is not the pair's: the database is gone, or this copy is fenced.
+// fail reports a failure, and waits until the next try is due.
 func (t *term) fail(ctx context.Context, s *connect.Setback, failure error) {
+	t.report(ctx, s, failure)
+	s.Wait(ctx)
+}
+
+// report records a failure where the app and doctor see it. If that cannot be done, the fault is not the pair's: the
+// database is gone, or this copy is fenced.
+func (t *term) report(ctx context.Context, s *connect.Setback, failure error) {
 	const report = "SELECT ferry.fence($1), ferry.report($2, $3, $4)"
 	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(failure.Error()))
 	switch {
@@ -22,7 +28,6 @@ func (t *term) fail(ctx context.Context, s *connect.Setback, failure error) {
 		t.end(err)
 	default:
 		s.Note(t.Logger, failure)
-		s.Wait(ctx)
 	}
 }
 

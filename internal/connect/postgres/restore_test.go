@@ -278,3 +278,21 @@ func TestPaymentsBalanceThroughRestoresOfEveryKind(t *testing.T) {
 	b.is("SELECT count(*) FROM ferry.calls", fmt.Sprint(b.saved("north/bank")))
 	b.becomes(problems, "")
 }
+
+func TestASecondMoveToTheConnectorRepeatsNothingThatAnotherProgramApplied(t *testing.T) {
+	b := south(t)
+	b.connect()
+	trial := b.server.Backup()
+	b.send(payment(0, "bob", 300))("executed")
+	b.becomes(accounts, "ann 1000 0, bob 1300 0")
+	info, err := b.Client("south").Info(b.Ctx)
+	b.Must(err)
+	b.fallBack(trial)
+	b.exec("UPDATE bank.accounts SET cents = 1300 WHERE name = 'bob'")
+	from := fmt.Sprint("--from-block=", info.Height+1)
+	b.refusesToStart("ferry.cursors", from, "--serve", "bank")
+	b.exec("DELETE FROM ferry.cursors")
+	b.connect(from)
+	b.send(payment(0, "bob", 5))("executed")
+	b.becomes(accounts, "ann 1000 0, bob 1305 0")
+}

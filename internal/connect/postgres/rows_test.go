@@ -1,9 +1,13 @@
 package postgres_test
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestRowsLeaveAsTheyWereInsertedAndNotAsTheirStatementsEnded(t *testing.T) {
@@ -84,4 +88,72 @@ func TestARowThatIsCancelledBeforeItLeavesIsNeverSent(t *testing.T) {
 	b.is("SELECT key, index, outcome, reason FROM ferry.calls ORDER BY 1", "a 1 executed <nil>, "+
 		"b <nil> not_saved cancelled, c 2 executed <nil>, later 2 rolled_back cancelled, sent 1 rolled_back cancelled")
 	b.becomes(problems, "")
+}
+
+func TestARowThatWaitsForRoomWithholdsNoEarlierAnswer(t *testing.T) {
+	t.Parallel()
+	north := ledger("north")
+	north.Terms.PairCalls = 16
+	b := open(testnet.Start(t, north, ledger("south")), "south")
+	b.connect()
+	// Nothing serves north/bank.
+	b.exec("INSERT INTO ferry.calls (key, destination) SELECT n, 'north/bank' FROM generate_series(1, 100) n")
+	b.becomes("SELECT count(index) >= 16 FROM ferry.calls", "true")
+	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = '1'")
+	b.becomes("SELECT outcome FROM ferry.calls WHERE key = '1'", "rolled_back")
+	b.becomes(problems, "south/bank to north/bank lane 0 sending")
+}
+
+func TestCompletionsForAnAbsentPeerHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	const calls = 1400
+	plan := ledger("south")
+	plan.Terms.PairBytes, plan.Terms.RouteBytes = 1<<20, 2<<20
+	b := open(testnet.Start(t, ledger("north"), plan, ledger("east")), "south")
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.connect()
+	call := client.Call{From: "bank", To: "south/bank", Long: true}
+	ends, sender := b.send(call), b.Client("east").NewSender()
+	for n := range calls {
+		call.Lane = uint8(n % 4)
+		_, err := sender.Send(b.Ctx, call)
+		b.Must(err)
+	}
+	b.becomes("SELECT count(*) - 1 FROM ferry.incoming WHERE pending", fmt.Sprint(calls))
+	b.Process("east.node0").Kill()
+	const complete = "SELECT ferry.complete(id, ferry.accept($1)) FROM ferry.incoming WHERE source = $2"
+	b.exec(complete, strconv.Quote(strings.Repeat("x", 8000)), "east/bank")
+	b.becomes(fmt.Sprintf("SELECT count(*) < %d FROM ferry.incoming", calls), "true")
+	b.exec(complete, "7", "north/bank")
+	ends("executed 7")
+}
+
+func TestACallThatAHandlerMakesIsNoStray(t *testing.T) {
+	t.Parallel()
+	b := open(testnet.Start(t, ledger("north"), testnet.Ledger("south", [2]string{"bank", "repeater"})), "south")
+	b.connect("--serve", "")
+	b.exec("INSERT INTO ferry.calls (key, destination, payload) VALUES ('a', 'north/echo', '1')")
+	b.becomes(order, "a")
+	b.exec(insert("b"))
+	b.becomes("SELECT index, outcome FROM ferry.calls WHERE key = 'b'", "3 executed")
+	b.is("SELECT key FROM ferry.strays", "")
+}
+
+func TestAMistypedServiceLeavesNothingBehind(t *testing.T) {
+	b := south(t)
+	if _, said, code := b.Try("connect", "postgres", "south/bnak", "--database", b.server.Database()); code != 1 {
+		t.Fatalf("it ended with %d and %q", code, said)
+	}
+	b.is("SELECT name FROM ferry.services UNION SELECT service FROM ferry.cursors", "")
+}
+
+func TestAQuietServicesCursorsStayAmongTheBlocksThatNodesKeep(t *testing.T) {
+	const kept = 96
+	b := south(t)
+	b.exec(`CREATE TABLE steps (stream text, blocks bigint);
+		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql
+		AS $$ BEGIN INSERT INTO steps VALUES (NEW.stream, NEW.height - OLD.height); RETURN NULL; END $$;
+		CREATE TRIGGER note AFTER UPDATE ON ferry.cursors FOR EACH ROW EXECUTE FUNCTION note()`)
+	b.connect()
+	b.becomes(fmt.Sprintf("SELECT min(blocks) < %d FROM steps GROUP BY stream", kept), "true, true")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -43,7 +44,8 @@ func (t *term) findCursors(ctx context.Context, conn *pgx.Conn) error {
 			names, heights = append(names, s.name), append(heights, stored.GetHeight())
 		case err == nil && i == 0 && from > 0 && (from < began || from > stored.Height):
 			err = fmt.Errorf("--from-block %d cannot be followed, since the database has taken the %s from block %d "+
-				"up to block %d: leave it out to go on from there", from, s.name, began, stored.Height)
+				"up to block %d: if another program has applied the later ones, delete the service's rows of "+
+				"ferry.cursors, and otherwise leave the flag out", from, s.name, began, stored.Height)
 		}
 		if err != nil {
 			return err
@@ -125,6 +127,9 @@ func (t *term) awaitVerdicts(ctx context.Context) error {
 	return err
 }
 
+// handlersKey is that of a call which the service's contract has made. No row is missing for it.
+var handlersKey = regexp.MustCompile(`^~\d`)
+
 func (t *term) takeOutcomes(ctx context.Context) error {
 	if t.Serve != "" {
 		if err := t.awaitVerdicts(ctx); err != nil {
@@ -134,6 +139,9 @@ func (t *term) takeOutcomes(ctx context.Context) error {
 	return t.FollowOutcomes(ctx, t.client, t.outcomes.taken.Load(), func(res *ferryv1.OutcomesResponse) error {
 		var e events
 		for _, o := range res.Outcomes {
+			if handlersKey.MatchString(o.Key) {
+				continue
+			}
 			e.add(connect.Outgoing(o.Pair), o.Key, &ferryv1.Decision{
 				Height: res.Height, Position: o.Position, Index: o.Index, Verdict: o.Verdict, Reason: o.Reason,
 				Result: o.Result,

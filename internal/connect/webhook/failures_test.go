@@ -2,9 +2,12 @@ package webhook_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/connect"
 )
 
 func TestTheStatusAloneAnswersAVerdict(t *testing.T) {
@@ -35,4 +38,31 @@ func TestAnOffersTroubleEndsWithItsCall(t *testing.T) {
 	_, err = port.Cancel(d.Ctx, "echo", saved.Key)
 	d.Must(err)
 	d.Eventually("doctor", "Found 0 problems")
+}
+
+func TestANewCallIsOfferedWhileOldVerdictsAreDelivered(t *testing.T) {
+	t.Parallel()
+	const calls = 400
+	d := newDesk(t)
+	d.start("hook", "--from-block", "1")
+	port := d.Client("port")
+	sender := port.NewSender()
+	for range calls {
+		_, err := sender.Send(d.Ctx, client.Call{From: "echo", To: "customs/desk"})
+		d.Must(err)
+	}
+	d.Until("all has come", func() bool { return d.count() == 2*calls })
+	var repeats atomic.Int64
+	d.interfere(func(_ http.ResponseWriter, e *event) bool {
+		if e.Type == "call.verdict" {
+			connect.Sleep(d.Ctx, 200*time.Millisecond) // The service is slow.
+			repeats.Add(1)
+		}
+		return false
+	})
+	d.Revive("hook")
+	d.Until("the pair is behind", func() bool { return repeats.Load() > 10 })
+	if status := d.call(port, 0, "new"); string(status.Result) != "cleared" {
+		t.Errorf("the new call ended as %v", status)
+	}
 }
