@@ -11,8 +11,9 @@ import (
 
 const (
 	// maxIdleBlocks is how far the stored cursor may fall behind while no call is decided. It bounds
-	// what a restart reads again, without a commit for every empty block.
-	maxIdleBlocks = 256
+	// what a restart reads again, without a commit for every empty block. It is well within the blocks
+	// that nodes keep, so a restart needs no archive.
+	maxIdleBlocks = 32
 	// maxUncommitted bounds the responses that wait for Commit. Each has about 128 KiB at most.
 	maxUncommitted = 256
 	// reportEvery spaces the reports of what has been applied.

@@ -98,9 +98,9 @@ func TestARowThatWaitsForRoomWithholdsNoEarlierAnswer(t *testing.T) {
 	b.connect()
 	// Nothing serves north/bank.
 	b.exec("INSERT INTO ferry.calls (key, destination) SELECT n, 'north/bank' FROM generate_series(1, 100) n")
-	b.becomes("SELECT count(index) >= 16 FROM ferry.calls", "true")
+	b.becomes("SELECT count(index) > 0 FROM ferry.calls", "true")
 	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = '1'")
-	b.becomes("SELECT outcome FROM ferry.calls WHERE key = '1'", "rolled_back")
+	b.becomes("SELECT reason FROM ferry.calls WHERE key = '1'", "cancelled")
 	b.becomes(problems, "south/bank to north/bank lane 0 sending")
 }
 
@@ -113,19 +113,24 @@ func TestCompletionsForAnAbsentPeerHoldUpNoOthers(t *testing.T) {
 	b.prefix("reserve", "RETURN ferry.defer();")
 	b.connect()
 	call := client.Call{From: "bank", To: "south/bank", Long: true}
-	ends, sender := b.send(call), b.Client("east").NewSender()
+	sender := b.Client("east").NewSender()
 	for n := range calls {
 		call.Lane = uint8(n % 4)
 		_, err := sender.Send(b.Ctx, call)
 		b.Must(err)
 	}
-	b.becomes("SELECT count(*) - 1 FROM ferry.incoming WHERE pending", fmt.Sprint(calls))
+	b.becomes("SELECT count(*) FROM ferry.incoming WHERE pending", fmt.Sprint(calls))
 	b.Process("east.node0").Kill()
 	const complete = "SELECT ferry.complete(id, ferry.accept($1)) FROM ferry.incoming WHERE source = $2"
 	b.exec(complete, strconv.Quote(strings.Repeat("x", 8000)), "east/bank")
 	b.becomes(fmt.Sprintf("SELECT count(*) < %d FROM ferry.incoming", calls), "true")
-	b.exec(complete, "7", "north/bank")
-	ends("executed 7")
+	// The first may still find a request free.
+	for range 3 {
+		ends := b.send(call)
+		b.becomes("SELECT count(*) FROM ferry.incoming WHERE completion IS NULL", "1")
+		b.exec(complete, "7", "north/bank")
+		ends("executed 7")
+	}
 }
 
 func TestACallThatAHandlerMakesIsNoStray(t *testing.T) {

@@ -2,6 +2,8 @@ package webhook_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,6 +62,7 @@ func TestANewCallIsOfferedWhileOldVerdictsAreDelivered(t *testing.T) {
 		}
 		return false
 	})
+	d.Must(os.RemoveAll(filepath.Join(d.Layout.Data, "webhooks")))
 	d.Revive("hook")
 	d.Until("the pair is behind", func() bool { return repeats.Load() > 10 })
 	if status := d.call(port, 0, "new"); string(status.Result) != "cleared" {
