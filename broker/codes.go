@@ -16,6 +16,7 @@ const (
 	codeResultTooLarge = "result_too_large"
 	codeWritesTooLarge = "writes_too_large"
 	codePanic          = "panic"
+	codeMissingHandler = "missing_handler"
 	codeSkipped        = "skipped"
 	// The Go runtime's own words for a panic may change with its version.
 	codeRuntimeError = "runtime_error"
@@ -27,7 +28,6 @@ const (
 	codeWindowFull      = "window_full"
 	codePeerFrozen      = "peer_frozen"
 	codeUnsupported     = "unsupported"
-	codeOlderRules      = "older_rules"
 	codeTooManyTimers   = "too_many_timers"
 	codePeerClosed      = "peer_closed"
 

@@ -30,7 +30,7 @@ type pair struct {
 	// remarks counts the pair's remark records, so that most calls need not look for one.
 	remarks     uint64
 	hold        ferryv1.Hold
-	heldSinceMs int64
+	heldSinceMs int64 // by the stall clock
 	holdDetail  string
 	outbox      queue
 	// number names a source's pair in the records of keys. Its calls up to lastPlain were saved before it had one.
@@ -60,9 +60,9 @@ type pair struct {
 // pairSlots is how many of either a pair has room for. Its record flags those in use with a bit each.
 const pairSlots = 2
 
-func (p *pair) append(out []byte, rules uint32) []byte {
+func (p *pair) append(out []byte) []byte {
 	out = p.usage.append(codec.AppendUints(out, p.outbound, p.received, p.done, p.rollback, p.round, p.remarks))
-	out = codec.AppendUints(p.appendStanding(p.outbox.append(out), rules), uint64(p.heldSinceMs))
+	out = codec.AppendUints(p.appendStanding(p.outbox.append(out)), uint64(p.heldSinceMs))
 	out = codec.AppendBytes(out, p.holdDetail)
 	for i := range pairSlots {
 		if p.carried[i] != nil {
@@ -231,7 +231,7 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 		p.remarks--
 	}
 	if reason != contract.Executed && reason != contract.Pending {
-		p.rollback = p.done
+		p.rollback = max(p.rollback, p.done)
 	}
 	if p.held() {
 		b.agenda.blocked -= p.received - p.done
@@ -241,6 +241,14 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 	b.agenda.backlog--
 	b.stats.Steps++
 	b.touch(p)
+}
+
+// countLateRollback follows the end of a call that was pending (R1).
+func (b *Block) countLateRollback(p *pair, index uint64, reason contract.Reason) {
+	if reason != contract.Executed && b.settings.mended() {
+		p.rollback = max(p.rollback, index)
+		b.touch(p)
+	}
 }
 
 // holdUp records why the head cannot move. The time held counts from the first hold of this kind.
@@ -253,7 +261,7 @@ func (b *Block) holdUp(p *pair, hold ferryv1.Hold, detail string) {
 		b.agenda.held++
 	}
 	if p.hold != hold {
-		p.heldSinceMs = b.nowMs
+		p.heldSinceMs = b.stall().nowMs
 	}
 	p.hold, p.holdDetail = hold, detail
 	b.touch(p)
@@ -270,7 +278,7 @@ func (b *Block) savePair(p *pair) {
 	if p.settling {
 		b.logSettled(p)
 	}
-	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0], b.settings.versions.Rules))
+	b.set(b.keys.plain(tagPair, p.id), p.append(b.value[:0]))
 	if w := b.decoded.workers[p.name.To]; w != nil && w.dirty {
 		b.saveWorker(w)
 	}

@@ -8,7 +8,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // An appointment starts with one of these. It goes on as a timer, with an index and a pair's id, or with a deal's ID.
@@ -31,8 +30,6 @@ func (t *timer) encode() []byte {
 func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 	b := h.block
 	switch {
-	case b.settings.versions.Rules < txn.LongRules:
-		return errors.New(codeOlderRules)
 	case delay < 0 || delay > limit.TimerDelay || b.service(h.service).handlers.Timer == nil:
 		return errors.New(codeInvalidRequest)
 	case len(payload) > limit.TimerBytes:
@@ -55,30 +52,39 @@ func (h *handlerContext) After(delay time.Duration, payload []byte) error {
 }
 
 // setTimer never has one fire in the same block, so a timer that sets another cannot fill that.
-func (b *Block) setTimer(service string, t *timer) {
+func (b *Block) setTimer(service string, t *timer, atMs int64) slot {
 	c, all := b.calendarOf(service), b.schedule()
 	if t.number == 0 {
 		all.lastTimer++
 		t.number = all.lastTimer
 	}
 	c.timers++
-	b.appoint(c, max(t.dueMs, b.nowMs+1), t.encode())
+	return b.appoint(c, max(atMs, b.nowMs+1), t.encode())
 }
 
 // fire runs a timer's handler. One that is not ready is asked again in the next second (L6).
 func (b *Block) fire(c *calendar, t *timer) {
 	c.timers--
+	b.forgetFailure(c.service, t.number)
+	switch failed := b.runTimer(c, t); {
+	case failed == nil || failed == skipped:
+	case failed.notReady && failed != missing:
+		b.setTimer(c.service, t, t.dueMs)
+	// A call that has ended is never pending again, so a timer that was to complete it has nothing left to do.
+	case b.settings.mended() && !failed.notPending:
+		b.retryTimer(c.service, t, failed)
+	}
+}
+
+func (b *Block) runTimer(c *calendar, t *timer) *failure {
 	service := b.service(c.service)
 	if service == nil || service.handlers.Timer == nil {
-		return
+		return missing
 	}
 	h := b.openAside(Run{Service: c.service, Handler: "Timer", Pair: b.ownPair(c.service), Index: t.number}, true)
-	failed := h.run(func() error {
+	return h.run(func() error {
 		return service.handlers.Timer(h, contract.Timer{Due: time.UnixMilli(t.dueMs).UTC(), Payload: h.lend(t.payload)})
 	})
-	if failed != nil && failed.notReady {
-		b.setTimer(c.service, t)
-	}
 }
 
 // appointmentParts gives appointments one part in so many of a block.
@@ -93,11 +99,15 @@ func (b *Block) appointmentsClaim() uint64 {
 }
 
 // keepAppointments has the services take turns. One that has had a turn goes behind those that have not.
-func (b *Block) keepAppointments() {
+func (b *Block) keepAppointments(ofLimited bool) {
 	all, mostBytes := b.schedule(), b.produced+b.env.Bytes/appointmentParts
 	for b.appointmentTurns > 0 && !b.full() && b.produced <= mostBytes {
 		at := slices.IndexFunc(all.calendars, func(c *calendar) bool {
-			return b.isDue(c) && b.allowance(Work{Service: c.service}) != Spent
+			if !b.isDue(c) {
+				return false
+			}
+			allowance := b.allowance(Work{Service: c.service})
+			return allowance == Unlimited || allowance == Limited && ofLimited
 		})
 		if at < 0 {
 			return
