@@ -83,6 +83,7 @@ func (b *ballot) tryAfter(before *trial, c *content) {
 			return
 		}
 		t.began.Store(new(time.Now()))
+		wakeDriver() // It must set its alarm for an overrun, and nothing else need come until the trial has ended.
 		b.host.Attempting(&t.Attempt)
 		defer b.host.Attempting(nil)
 		e := b.chain.executor
