@@ -27,8 +27,9 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 // makeChange applies a change that has its approvals, whole or not at all.
 func (b *Block) makeChange(change registry.Change, field string) event.Result {
 	var err error
+	change, holds := b.settings.Rebased(change)
 	switch {
-	case change.Basis != nil && *change.Basis != b.settings.BasisOf(change):
+	case !holds:
 		return refuse(event.Conflict, "what the change would overwrite is not as its admin read it")
 	case change.DropRecord == b.broker.config.Ledger:
 		err = errors.New("a ledger keeps its own record")
@@ -70,6 +71,11 @@ func (b *Block) register(change registry.Change, field string) error {
 	}
 	if service := change.SetService; service != nil && !b.settings.HasContract(service.Contract) {
 		return fmt.Errorf("no contract %.80q is in force", service.Contract)
+	}
+	if relay := change.SetRelay; relay != nil && b.settings.mended() {
+		if err := b.settings.CheckListed(*relay); err != nil {
+			return err
+		}
 	}
 	if peer := change.SetPeer; peer != nil {
 		if err := b.broker.checkPeer(peer); err != nil {

@@ -77,7 +77,29 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 		entry.Standing = registry.Made
 		b.writeLog(&entry)
 	}
+	if b.settings.mended() && !result.Code.Refusal() {
+		b.overtake(change)
+	}
 	return result
+}
+
+// overtake follows a change that was made. It lapses those that wait with the same subject, and voids for good the
+// signatures of a key that is no admin's any more.
+func (b *Block) overtake(made registry.Change) {
+	ledger := b.broker.config.Ledger
+	subject := made.Subject(ledger)
+	for _, p := range b.proposals() {
+		entry := b.logEntry(p.number)
+		change, _, err := registry.DecodeChange(entry.Change)
+		mustDecode("waiting change", err)
+		signers := len(entry.Signers())
+		switch b.voidFormer(&entry); {
+		case change.Subject(ledger) == subject:
+			b.conclude(&entry, registry.Lapsed)
+		case len(entry.Signers()) < signers:
+			b.writeLog(&entry)
+		}
+	}
 }
 
 // await records a change that lacks approvals.

@@ -5,10 +5,8 @@ import (
 	"sort"
 
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 )
-
-// maxResealed bounds the seals that one block makes again for one route.
-const maxResealed = 1024
 
 // askReseal has End seal a route's waiting segments again. A peer that has replaced this ledger's trust
 // root by hand could otherwise never take those that the former validators attested (R14).
@@ -43,7 +41,7 @@ func (b *Block) reseal(r *peerRoutes, out *Output) {
 		return // this block's validators are leaving too
 	}
 	last := b.lastOfFormerValidators(r)
-	for number := last; number > r.acked.Segment && last-number < maxResealed; number-- {
+	for number := last; number > r.acked.Segment && last-number < registry.MostResealed; number-- {
 		record := b.segmentRecord(r, number)
 		record.height, record.position = b.env.Height, uint64(len(out.Statements))
 		b.set(b.keys.numbered(tagSegment, r.id, number), record.append(b.value[:0]))

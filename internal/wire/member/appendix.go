@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ type Appendix struct {
 	// stand for that record and all later ones.
 	First        [32]byte
 	Endorsements []Endorsement
+	// Seen has the numbers of the other members' records that the ledger had when it last endorsed, by name.
+	Seen map[string]uint64
 }
 
 // Endorsement says that a member has approved a newcomer, and has all that another needs to do the same (R20).
@@ -72,7 +75,23 @@ func (r *Record) Appendix() (a Appendix) {
 	if err != nil || in.Err() != nil {
 		return Appendix{}
 	}
+	if in.Len() > 0 {
+		a.Seen = readSeen(&in)
+	}
 	return a
+}
+
+// readSeen returns nil for a garbled list. That must not spoil the rest, since rules 5 pass over these bytes.
+func readSeen(in *codec.Reader) map[string]uint64 {
+	seen := map[string]uint64{}
+	for range in.UpTo(uint64(in.Len())) {
+		name := in.Text()
+		seen[name] = in.Uint()
+	}
+	if in.Err() != nil {
+		return nil
+	}
+	return seen
 }
 
 // Endorses reports whether the appendix has an endorsement of a member.
@@ -89,6 +108,12 @@ func (r *Record) Append(a Appendix) {
 	for _, e := range a.Endorsements {
 		raw = codec.AppendBytes(codec.AppendBytes(raw, e.Record.Encode()), e.Root.Encode())
 		raw = codec.AppendUints(codec.AppendUints(raw, uint64(e.UntilMs)), e.Accepts[:]...)
+	}
+	if len(a.Endorsements) > 0 && len(a.Seen) > 0 {
+		raw = codec.AppendUints(raw, uint64(len(a.Seen)))
+		for _, name := range slices.Sorted(maps.Keys(a.Seen)) {
+			raw = codec.AppendUints(codec.AppendBytes(raw, name), a.Seen[name])
+		}
 	}
 	r.Description = base64.StdEncoding.AppendEncode(append(slices.Clip(r.Description), appendixMark...), raw)
 }

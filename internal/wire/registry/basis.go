@@ -4,12 +4,22 @@ import "crypto/sha256"
 
 const basisDomain = "ferry/basis/v1"
 
-// BasisOf is the digest of the entry that a change would overwrite, or of null if there is none.
+// BasisOf is the digest of the entry that a change would overwrite, or of null if there is none. From MendedRules on,
+// that leaves out a peer's Send, which the peer itself can raise.
 func (r *Registry) BasisOf(change Change) Key {
+	return r.basisOf(change, r.InForce().Rules < MendedRules)
+}
+
+func (r *Registry) basisOf(change Change, withSend bool) Key {
 	var old any
 	switch {
 	case change.SetPeer != nil:
-		old = named(r.Peers, change.SetPeer.Name)
+		peer := r.Peer(change.SetPeer.Name)
+		if peer != nil && !withSend {
+			peer = new(*peer)
+			peer.Send = Terms{}
+		}
+		old = peer
 	case change.SetService != nil:
 		old = named(r.Services, change.SetService.Name)
 	case change.SetToken != nil:
@@ -20,6 +30,23 @@ func (r *Registry) BasisOf(change Change) Key {
 		old = r.Root
 	}
 	return sha256.Sum256(append([]byte(basisDomain), mustMarshal(old)...))
+}
+
+// Rebased reports whether a change's basis holds, which may be from before the ledger's upgrade. It returns the change
+// with any terms that its peer has raised meanwhile.
+func (r *Registry) Rebased(change Change) (_ Change, holds bool) {
+	if change.Basis == nil || *change.Basis == r.basisOf(change, true) {
+		return change, true
+	} else if *change.Basis != r.BasisOf(change) {
+		return change, false
+	}
+	// The two digests differ only for a registered peer.
+	change.SetPeer = new(*change.SetPeer)
+	raised := r.Peer(change.SetPeer.Name).Send.Stated()
+	for i, term := range change.SetPeer.Send.fields() {
+		*term = max(*term, raised[i])
+	}
+	return change, true
 }
 
 // Bind ties a change to the registry that it was derived from. All that it copied from there is then

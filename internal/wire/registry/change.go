@@ -73,6 +73,9 @@ type Change struct {
 	Approves uint64 `json:"approves,omitempty"`
 }
 
+// MostResealed bounds the seals that one block makes again for one route.
+const MostResealed = 1024
+
 // Trust replaces a peer's trust root, whatever its rotations have made of the one that was registered.
 type Trust struct {
 	Peer string          `json:"peer"`

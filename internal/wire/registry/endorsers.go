@@ -69,7 +69,7 @@ func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed 
 	var names []string
 	given := map[string][]member.Endorsement{}
 	for _, endorser := range r.Endorsers.Members {
-		if r.Unheeded(endorser, frozen) != "" {
+		if r.Unheeded(endorser, frozen) != "" || r.isBehind(endorser, frozen) {
 			continue
 		}
 		for _, e := range r.Member(endorser).Appendix().Endorsements {
@@ -85,6 +85,16 @@ func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed 
 		}
 	}
 	return agreed
+}
+
+// isBehind reports whether an endorser has seen a later record of another than this ledger has. That one may withdraw
+// an endorsement, which then never stood together with this endorser's.
+func (r *Registry) isBehind(endorser string, frozen func(peer string) bool) bool {
+	seen := r.Member(endorser).Appendix().Seen
+	return r.InForce().Rules >= MendedRules && slices.ContainsFunc(r.Endorsers.Members, func(other string) bool {
+		return r.Unheeded(other, frozen) == "" && r.Member(other).Number < seen[other] &&
+			len(r.Member(other).Appendix().Endorsements) > 0
+	})
 }
 
 // agreement finds none if two different parties each have enough endorsements under one name.

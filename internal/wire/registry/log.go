@@ -15,7 +15,8 @@ const (
 // Standing is what has become of an entry of the log.
 type Standing string
 
-// A change is Refused if it was no longer valid when its last approval came, and Lapsed if that did not come in time.
+// A change is Refused if it was no longer valid when its last approval came. It is Lapsed if that did not come in time,
+// or before another change to its Subject.
 const (
 	Waiting   Standing = "waiting"
 	Made      Standing = "made"
@@ -84,4 +85,14 @@ func (e LogEntry) At(timeMs int64) LogEntry {
 		e.Standing = Lapsed
 	}
 	return e
+}
+
+// WithoutUnmadeRecord blanks the signature of a member's record that the entry has not made. Peers take a signed record
+// from anyone, so whoever can read it can give it effect.
+func (e LogEntry) WithoutUnmadeRecord() *LogEntry {
+	if change, _, _ := DecodeChange(e.Change); change.SetMember != nil && e.Standing != Made {
+		clear(change.SetMember.Signature[:])
+		e.Change = change.Encode()
+	}
+	return &e
 }

@@ -40,6 +40,17 @@ func (r *Registry) Takes(ledger string, record *member.Record) error {
 	return nil
 }
 
+// CheckListed refuses a member's relay that is not in its record, where its key may have been replaced.
+func (r *Registry) CheckListed(relay Node) error {
+	for _, record := range r.Members {
+		if member.Owns(record.Name, relay.Name) &&
+			!slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key}) {
+			return fmt.Errorf("the record of %s has no relay %.80s with that key", record.Name, relay.Name)
+		}
+	}
+	return nil
+}
+
 // onlyLeaves reports whether a record takes its member further on its way out, and brings no relay.
 func onlyLeaves(held, record *member.Record) bool {
 	isNew := func(relay member.Relay) bool { return !slices.Contains(held.Relays, relay) }
