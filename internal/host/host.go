@@ -84,6 +84,8 @@ type Config struct {
 	GossipLag func() time.Duration
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
+	// Retire, if set, deletes those that have lost their seats.
+	Retire Retire
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
 	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.
@@ -139,6 +141,8 @@ type Host struct {
 	sightings  *sighting.Book
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}
+	// mayRetire has a value when retireForEver should look.
+	mayRetire chan struct{}
 	// readers are the goroutines that receive from Carry streams, fetch keys and write the sightings.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc
@@ -159,7 +163,7 @@ func New(config Config) (*Host, error) {
 		return nil, fmt.Errorf("read the decryption keys: %w", err)
 	}
 	h := &Host{
-		config: config, ring: ring, acknowledging: make(chan struct{}, 1),
+		config: config, ring: ring, acknowledging: make(chan struct{}, 1), mayRetire: make(chan struct{}, 1),
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,
@@ -195,6 +199,7 @@ func New(config Config) (*Host, error) {
 	h.stopRing = stop
 	h.sightings = sighting.Open(h.sightingConfig(), config.Logger)
 	h.readers.Go(func() { h.releaseForEver(ctx) })
+	h.readers.Go(func() { h.retireForEver(ctx) })
 	h.readers.Go(func() { h.sightings.Run(ctx) })
 	h.readers.Go(func() { h.sightings.Borrow(ctx, config.Verifiers) })
 	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
@@ -245,6 +250,7 @@ func (h *Host) Start(final Final, tip State) {
 func (h *Host) SetServing(serving bool) {
 	h.streams.paused.Store(!serving)
 	h.review()
+	wake.Raise(h.mayRetire)
 }
 
 // Close unloads the host for good. The engine calls it last, after its server has returned, and

@@ -127,6 +127,7 @@ func (h *Host) Publish(p *Publication) {
 	h.feed.publish(p.heads, p.pushes)
 	h.ring.SetFinal(p.key.Public)
 	h.announceKey()
+	h.noteSuccessors(p, last == nil)
 	h.counts.published(p.block)
 	h.history.Published(p.block)
 	if last != nil {

@@ -95,6 +95,8 @@ type Config struct {
 	Key ed25519.PrivateKey
 	// ValidatorKeys is a directory of this node's validator keys. No other node may hold one of them.
 	ValidatorKeys string
+	// Retire, if set, deletes those that have lost their seats.
+	Retire host.Retire
 	// Watermark is a file beside the keys, outside DataDir. The last signature is kept in its directory too.
 	Watermark string
 	// Trace, if set, is the path of the watermark's trace, on a file system in memory.

@@ -187,6 +187,7 @@ func (n *node) openHost() (err error) {
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
 		Validators: n.heldValidators,
+		Retire:     cfg.Retire,
 		Cuts:       n.plan.slots,
 		CutsAtOnce: n.plan.cutsAtOnce,
 		Reads:      reads,

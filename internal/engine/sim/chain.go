@@ -96,7 +96,7 @@ func (c *chain) open() (err error) {
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
-		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger,
+		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger, Retire: c.Retire,
 		Keyring:   keyring.Config{Dir: c.DecryptionKeys},
 		Sightings: c.Sightings, Unstarted: c.finalState,
 		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,

@@ -69,6 +69,8 @@ type Config struct {
 	// Validators returns every validator key that this process holds. It is called at the start, and
 	// when the admin asks for a rotation.
 	Validators func() ([]ed25519.PrivateKey, error)
+	// Retire, if set, deletes those that have lost their seats.
+	Retire host.Retire
 
 	// Key is the server's TLS key. Run closes Listener.
 	Key      ed25519.PrivateKey

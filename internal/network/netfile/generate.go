@@ -15,7 +15,7 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-// AppToken names the token that Generate makes for each ledger, scoped to all its services.
+// AppToken names the token that Generate makes for each ledger.
 const AppToken = "app"
 
 // Plan is what Generate makes a network from.
@@ -40,6 +40,8 @@ type LedgerPlan struct {
 	Ledger
 	ValidatorCount int // 4 if zero
 	GatewayCount   int // 1 if zero
+	// AppServices are those as which AppToken may act. If nil it may act as any, even one that is added later.
+	AppServices []string
 	// Chain is the first content of each node's table of that name.
 	Chain map[string]string
 	// Attach, if set, completes an attached ledger that has its nodes. newAddress gives one on a node's host.
@@ -142,7 +144,10 @@ func (s *secrets) ledger(plan LedgerPlan, hosts *hosts) (Ledger, error) {
 
 	token := identity.NewToken()
 	s.tokens[s.layout.Token(l.Name, AppToken)] = token
-	l.Tokens = append([]Token{{AppToken, identity.HashToken(token), []string{"*"}}}, l.Tokens...)
+	if plan.AppServices == nil {
+		plan.AppServices = []string{"*"}
+	}
+	l.Tokens = append([]Token{{AppToken, identity.HashToken(token), plan.AppServices}}, l.Tokens...)
 	return l, hosts.err
 }
 

@@ -63,7 +63,7 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey) (held bool, err error) {
 	for node := l.Holder(ledger, key); node >= 0 && err == nil; node = l.Holder(ledger, key) {
 		dir := l.SigningKeys(ledger, node)
-		held, err = true, errors.Join(os.Remove(keyFile(dir, key)), identity.SyncDir(dir))
+		held, err = true, errors.Join(os.RemoveAll(keyFile(dir, key)), identity.SyncDir(dir))
 	}
 	return held, err
 }

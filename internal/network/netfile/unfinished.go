@@ -1,50 +1,61 @@
 package netfile
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// Unfinished is the file by which a command remembers that it has begun a kind of change. The caller keeps other
-// commands out.
+// Unfinished is the file by which a command remembers what it has proposed. The caller keeps other commands out.
 type Unfinished string
 
+// Proposed is what an Unfinished holds.
+type Proposed struct {
+	// Arguments tell a repeat from a corrected command.
+	Arguments string `json:"arguments"`
+	// Change is what was signed, after the block at Height.
+	Change json.RawMessage `json:"change"`
+	Height uint64          `json:"height"`
+}
+
 // Unfinished does no I/O.
-func (l Layout) Unfinished(ledger, change string) Unfinished {
-	return Unfinished(filepath.Join(recordsDir(l.File), ledger+"."+change+".unfinished"))
+func (l Layout) Unfinished(ledger, command string) Unfinished {
+	return Unfinished(filepath.Join(recordsDir(l.File), url.QueryEscape(ledger+" "+command)+".proposed"))
 }
 
-// Begin notes the ledger's height before the change is signed.
-func (u Unfinished) Begin(height uint64) error {
-	return writePublic(string(u), strconv.AppendUint(nil, height, 10))
+// Begin comes before the change is signed.
+func (u Unfinished) Begin(proposed Proposed) error {
+	encoded, err := json.Marshal(proposed)
+	if err != nil {
+		return err
+	}
+	return writePublic(string(u), encoded)
 }
 
-// Since returns the height that Begin was given, unless End has followed.
-func (u Unfinished) Since() (height uint64, begun bool, _ error) {
+// Read returns what Begin was given, or nil if End has followed.
+func (u Unfinished) Read() (proposed *Proposed, _ error) {
 	noted, err := os.ReadFile(string(u))
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, false, nil
+		return nil, nil
 	} else if err != nil {
-		return 0, false, err
+		return nil, err
 	}
-	if height, err = strconv.ParseUint(string(noted), 10, 64); err != nil {
-		return 0, false, fmt.Errorf("%s has no height, so delete it: %w", u, err)
+	if err := json.Unmarshal(noted, &proposed); err != nil {
+		return nil, fmt.Errorf("%s is damaged, so delete it: %w", u, err)
 	}
-	return height, true, nil
+	return proposed, nil
 }
 
 // End has the command's next run make a change of its own.
 func (u Unfinished) End() error {
-	if err := os.Remove(string(u)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+	if !Has(string(u)) {
+		return nil // Its directory may be read-only.
 	}
-	return identity.SyncDir(filepath.Dir(string(u)))
+	return errors.Join(os.Remove(string(u)), identity.SyncDir(filepath.Dir(string(u))))
 }

@@ -285,10 +285,10 @@ func (c *checker) key(field string, key identity.PublicKey) {
 
 func (c *checker) address(field, address string) {
 	host, port, err := net.SplitHostPort(address)
-	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 ||
-		!validHost(host) {
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 || !validHost(host) {
 		c.addf(field, "%.80q is not an address that others can reach: want host:port, such as 127.0.0.1:7001", address)
 		return
 	}
-	c.unique(field, "address", address)
+	c.unique(field, "address", net.JoinHostPort(strings.ToLower(host), strconv.FormatUint(number, 10)))
 }

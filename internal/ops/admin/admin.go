@@ -25,7 +25,6 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -96,6 +95,8 @@ func (a *Admin) Latest(ctx context.Context) (*registry.Registry, error) {
 	return a.Current(ctx)
 }
 
+func isRefusal(err error) bool { return errors.As(err, new(*ledger.RefusedError)) }
+
 func refusedAs(err error, code event.Code) bool {
 	refused, is := errors.AsType[*ledger.RefusedError](err)
 	return is && refused.Code == code
@@ -109,27 +110,33 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	if err != nil {
 		return 0, err
 	}
-	change, err := edit(current)
+	change, err := a.derive(ctx, current, edit)
 	if err != nil || change == (registry.Change{}) {
 		return 0, err
 	}
+	return a.Admin(ctx, change)
+}
+
+// derive returns the change that Apply signs, which is zero if the registry shows it already.
+func (a *Admin) derive(
+	ctx context.Context, current *registry.Registry, edit func(*registry.Registry) (registry.Change, error),
+) (none registry.Change, _ error) {
+	change, err := edit(current)
+	if err != nil || change == none {
+		return none, err
+	}
 	if rules := current.InForce().Rules; rules < change.Rules() {
-		return 0, hint.Next(fmt.Errorf("this needs rules %d, and ledger %s has rules %d", change.Rules(), a.Ledger.Name,
-			rules), "run `ferry admin upgrade %s`", a.Ledger.Name)
+		return none, hint.Next(fmt.Errorf("this needs rules %d, and ledger %s has rules %d", change.Rules(),
+			a.Ledger.Name, rules), "run `ferry admin upgrade %s`", a.Ledger.Name)
 	}
 	next, err := current.With(change)
 	if err != nil {
-		return 0, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
+		return none, fmt.Errorf("ledger %s: %w", a.Ledger.Name, err)
 	}
 	if reflect.DeepEqual(next, current) {
-		return 0, nil
+		return none, nil
 	}
-	if record := change.SetMember; record != nil && record.Name == a.Ledger.Name {
-		if err := a.checkRecord(ctx, current, record); err != nil {
-			return 0, err
-		}
-	}
-	return a.Admin(ctx, current.Bind(change))
+	return current.Bind(change), a.check(ctx, current, change)
 }
 
 // Set is Apply for a change that does not depend on the registry.
@@ -137,18 +144,15 @@ func (a *Admin) Set(ctx context.Context, change registry.Change) (uint64, error)
 	return a.Apply(ctx, func(*registry.Registry) (registry.Change, error) { return change, nil })
 }
 
-// unless makes a change that the registry does not show. A refusal counts for nothing if the ledger has it already.
-func (a *Admin) unless(ctx context.Context, change registry.Change, already func() bool) (uint64, error) {
-	height, err := a.Admin(ctx, change)
-	if errors.As(err, new(*ledger.RefusedError)) && already() {
-		return 0, nil
-	}
-	return height, err
+// Trust replaces a peer's trust root.
+func (a *Admin) Trust(ctx context.Context, trust registry.Trust) (uint64, error) {
+	return a.unless(ctx, "trust "+trust.Peer, registry.Change{Trust: &trust}, func() bool { return false })
 }
 
 // Waive skips one outcome's handler (R6). The height is zero if the outcome was applied under an earlier waiver.
 func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
-	return a.unless(ctx, registry.Change{Waive: &w}, func() bool {
+	name := fmt.Sprintf("waive %s %d", w.Peer, w.Index)
+	return a.unless(ctx, name, registry.Change{Waive: &w}, func() bool {
 		if w.Leg {
 			return false // A leg that has ended leaves no sign of its waiver.
 		}
@@ -213,21 +217,9 @@ func (a *Admin) AddPeer(ctx context.Context, peer *netfile.Ledger, verified *rou
 	})
 }
 
-// AddRelay registers a relay of the roster. A member's must be in its record as the ledger has that, since this
-// machine's may be older, with a key that has been replaced.
+// AddRelay registers a relay of the roster.
 func (a *Admin) AddRelay(ctx context.Context, relay netfile.Relay) (uint64, error) {
-	return a.Apply(ctx, func(r *registry.Registry) (registry.Change, error) {
-		for _, record := range r.Members {
-			if member.Owns(record.Name, relay.Name) &&
-				!slices.Contains(record.Relays, member.Relay{Name: relay.Name, Key: relay.Key}) {
-				return registry.Change{}, hint.Next(
-					fmt.Errorf("the record of %s on %s has no relay %s with that key", record.Name, a.Ledger.Name,
-						relay.Name),
-					"get the latest records with `ferry member approve` of %s, and run this again", record.Name)
-			}
-		}
-		return registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}}, nil
-	})
+	return a.Set(ctx, registry.Change{SetRelay: &registry.Node{Name: relay.Name, Key: registry.Key(relay.Key)}})
 }
 
 // RemoveRelay takes a relay's right to read and deliver away, if it has it.

@@ -72,10 +72,18 @@ func (a *Admin) Thaw(ctx context.Context, peer string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return a.unless(ctx, registry.Change{Thaw: &registry.Thaw{Peer: peer, AheadMs: aheadMs}}, func() bool {
+	isThawed := func() bool {
 		now, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
 		return err == nil && slices.ContainsFunc(now.GetRoutes(), func(r *ferryv1.RouteStatus) bool {
 			return r.GetPeer() == peer && r.GetFrozen() == ""
 		})
-	})
+	}
+	if _, err := a.Latest(ctx); err != nil || isThawed() {
+		return 0, err
+	}
+	height, err := a.Admin(ctx, registry.Change{Thaw: &registry.Thaw{Peer: peer, AheadMs: aheadMs}})
+	if isRefusal(err) && isThawed() {
+		return 0, nil
+	}
+	return height, err
 }

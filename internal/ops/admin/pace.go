@@ -30,8 +30,9 @@ func (a *Admin) SetPace(ctx context.Context, plan registry.PacePlan) (uint64, er
 			"run `ferry admin upgrade %s`", a.Ledger.Name)
 	}
 	now := a.PaceIn(current)
-	plan.Pace = plan.Or(now)
-	if planned := current.PacePlan; planned == nil && plan.Pace == now || planned != nil && *planned == plan {
+	// The broker fills in the rest when it makes the change, which may be a day later.
+	whole := registry.PacePlan{Height: plan.Height, Pace: plan.Or(now)}
+	if planned := current.PacePlan; planned == nil && whole.Pace == now || planned != nil && *planned == whole {
 		return 0, nil
 	}
 	return a.Admin(ctx, registry.Change{SetPace: &plan})

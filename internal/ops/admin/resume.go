@@ -1,60 +1,115 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// A Renewal is a kind of change that makes new keys each time, by its field in registry.Change. The registry cannot
-// show whether a command's work is done, so a run that ends before its approval leaves a note for the next.
-type Renewal string
+// A Command is one of which the registry cannot show whether its work is done, as when it makes new keys each time. A
+// run that needs approvals notes what it signs, and the next reads that entry of the log.
+type Command struct {
+	// Name says what it acts on. A machine keeps one note for each.
+	Name      string
+	Arguments string
+}
 
-// The renewals.
+// The names of the commands that make new keys.
 const (
-	Rotation     Renewal = "rotate"
-	Reencryption Renewal = "retire_key"
+	Rotation     = "rotate"
+	Reencryption = "reencrypt"
 )
 
-// Resume takes up a wanted renewal that an unfinished run has signed, if that still waits or was made within a day. It
-// returns the height at which that is final, or else zero, and the caller makes its own. The caller owes a Finish.
-func (a *Admin) Resume(
-	ctx context.Context, current *registry.Registry, kind Renewal, wanted func(registry.Change) bool,
-) (registry.Change, uint64, error) {
-	note := a.layout.Unfinished(a.Ledger.Name, string(kind))
-	since, begun, err := note.Since()
-	if err != nil || !begun && current.Need() == 1 {
-		return registry.Change{}, 0, err
+// Done is a change that has taken effect. It is zero if there was nothing to change.
+type Done struct {
+	registry.Change
+	Height uint64
+	// Earlier says that an earlier run proposed it.
+	Earlier bool
+}
+
+// Once sees through what an unfinished run of the command has proposed, or else the change that derive gives for the
+// latest registry. The caller owes a Finish.
+func (a *Admin) Once(
+	ctx context.Context, command Command, derive func(*registry.Registry) (registry.Change, error),
+) (done Done, _ error) {
+	current, err := a.Latest(ctx)
+	if err != nil {
+		return done, err
 	}
 	now, err := a.Info(ctx, &ledgerv1.InfoRequest{})
 	if err != nil {
-		return registry.Change{}, 0, err
-	} else if !begun {
-		return registry.Change{}, 0, note.Begin(now.GetHeight())
+		return done, err
 	}
-	own := registry.Key(identity.Public(a.Key()))
-	for entry, err := range a.Log(ctx, 1) {
-		if err != nil {
-			return registry.Change{}, 0, err
-		}
-		change, field, _ := registry.DecodeChange(entry.Change) // An order to skip has no change.
-		switch {
-		case field != string(kind) || entry.Height <= since || !entry.SignedBy(own) || !wanted(change):
-		case entry.Standing == registry.Waiting:
-			change.Approves = entry.Number
-			height, err := a.Admin(ctx, change)
-			return change, height, err
-		case entry.Standing == registry.Made && now.GetTimeUnixMs()-entry.TimeMs < registry.ProposalLife.Milliseconds():
-			return change, entry.Height, nil
-		}
+	note := a.layout.Unfinished(a.Ledger.Name, command.Name)
+	proposed, err := note.Read()
+	if proposed != nil && proposed.Arguments == command.Arguments {
+		done, err = a.resume(ctx, current, proposed, now.GetTimeUnixMs())
 	}
-	return registry.Change{}, 0, note.Begin(now.GetHeight())
+	if err != nil || done.Earlier {
+		return done, err
+	}
+	if done.Change, err = derive(current); err != nil || done.Change == (registry.Change{}) {
+		return done, err
+	}
+	if current.Need() > 1 {
+		err = note.Begin(netfile.Proposed{Arguments: command.Arguments, Change: done.Encode(), Height: now.GetHeight()})
+	}
+	if err == nil {
+		done.Height, err = a.Admin(ctx, done.Change)
+	}
+	return done, err
 }
 
-// Finish says that all the work of a renewal is done.
-func (r Renewal) Finish(layout netfile.Layout, ledger string) error {
-	return layout.Unfinished(ledger, string(r)).End()
+// resume takes up a proposal that still waits, or that was made within a day and still stands.
+func (a *Admin) resume(
+	ctx context.Context, current *registry.Registry, proposed *netfile.Proposed, nowMs int64,
+) (Done, error) {
+	acts, err := a.acts(ctx)
+	at := slices.IndexFunc(acts, func(own act) bool {
+		return own.Height > proposed.Height && bytes.Equal(own.Change, proposed.Change)
+	})
+	if err != nil || at < 0 {
+		return Done{}, err
+	}
+	switch own := acts[at]; {
+	case own.Standing == registry.Waiting && a.checkNotOvertaken(acts, own) == nil:
+		approval, err := a.approval(ctx, current, own)
+		if err != nil {
+			return Done{}, err
+		}
+		height, err := a.Admin(ctx, approval)
+		return Done{own.change, height, true}, err
+	case own.Standing == registry.Made && nowMs-own.TimeMs < registry.ProposalLife.Milliseconds():
+		// A record shares its subject with a rotation, and leaves the validators as they are.
+		later := a.madeSince(acts, own.Height+1, own.change.Subject(a.Ledger.Name))
+		if !slices.ContainsFunc(later, func(other act) bool { return other.change.SetMember == nil }) {
+			return Done{own.change, own.Height, true}, nil
+		}
+	}
+	return Done{}, nil
+}
+
+// Finish says that all of a command's work is done.
+func (c Command) Finish(layout netfile.Layout, ledger string) error {
+	return layout.Unfinished(ledger, c.Name).End()
+}
+
+// unless is Once for a command that has nothing more to do. It makes a change unless the ledger has it already.
+func (a *Admin) unless(ctx context.Context, name string, change registry.Change, already func() bool) (uint64, error) {
+	command := Command{name, string(change.Encode())}
+	done, err := a.Once(ctx, command, func(*registry.Registry) (registry.Change, error) {
+		if already() {
+			return registry.Change{}, nil
+		}
+		return change, nil
+	})
+	if err != nil && (!isRefusal(err) || !already()) {
+		return 0, err
+	}
+	return done.Height, command.Finish(a.layout, a.Ledger.Name)
 }

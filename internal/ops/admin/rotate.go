@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -31,37 +30,31 @@ func (a *Admin) Successors(current *registry.Registry, replace int) (_ []identit
 // Their nodes must have the private keys already. The height is zero if the same rotation, as from a run that was cut
 // short, came first.
 func (a *Admin) Rotate(ctx context.Context, from *registry.Registry, validators []identity.PublicKey) (uint64, error) {
-	if a.Ledger.Traits().Consensus {
-		if err := a.checkValidators(ctx, from, validators); err != nil {
-			return 0, err
+	change, err := a.RotationTo(ctx, from, validators)
+	if err != nil {
+		return 0, err
+	}
+	height, err := a.Admin(ctx, change)
+	return height, a.UnlessSeated(ctx, change, err)
+}
+
+// RotationTo returns the change that Rotate signs.
+func (a *Admin) RotationTo(
+	ctx context.Context, from *registry.Registry, validators []identity.PublicKey,
+) (registry.Change, error) {
+	change := from.Bind(registry.Change{Rotate: new(a.network.TrustRoot(a.Ledger, validators))})
+	return change, a.check(ctx, from, change)
+}
+
+// UnlessSeated returns the failure of a rotation, unless it was refused and its validators are in office.
+func (a *Admin) UnlessSeated(ctx context.Context, rotation registry.Change, failure error) error {
+	if isRefusal(failure) && rotation.Rotate != nil {
+		if current, err := a.Current(ctx); err == nil && current.Root.Equal(*rotation.Rotate) {
+			return nil
 		}
 	}
-	root := a.network.TrustRoot(a.Ledger, validators)
-	return a.unless(ctx, from.Bind(registry.Change{Rotate: &root}), func() bool {
-		current, err := a.Current(ctx)
-		return err == nil && current.Root.Equal(root)
-	})
+	return failure
 }
-
-// ResumeRotation is Resume for a rotation to some validators, or to any if those are nil. It takes up none that the
-// network file has, or that another has overtaken.
-func (a *Admin) ResumeRotation(
-	ctx context.Context, current *registry.Registry, validators []identity.PublicKey,
-) ([]identity.PublicKey, uint64, error) {
-	change, height, err := a.Resume(ctx, current, Rotation, func(c registry.Change) bool {
-		return (validators == nil || c.Rotate.Equal(a.network.TrustRoot(a.Ledger, validators))) &&
-			!c.Rotate.Equal(a.network.TrustRoot(a.Ledger, a.Ledger.LatestValidators())) &&
-			(c.Rotate.Equal(current.Root) || c.Basis != nil && *c.Basis == current.BasisOf(c))
-	})
-	if height == 0 {
-		return nil, 0, err
-	}
-	return ValidatorsOf(&registry.Registry{Root: *change.Rotate}), height, nil
-}
-
-// syncedRotationRules is the first version of the rules under which every node syncs a rotation's attestation. Before
-// that, one that loses power may have to sign the block again, with a retired key.
-const syncedRotationRules = 5
 
 // DeleteRetired deletes from this machine the keys of the ledger's former validators, and returns those that it
 // deleted. It deletes none while a node may still need them.
@@ -70,14 +63,19 @@ func (a *Admin) DeleteRetired(
 ) (deleted []identity.PublicKey, _ error) {
 	// This takes a block, so a quorum of the present validators has stored the rotation's attestation.
 	current, err := a.Latest(ctx)
-	if err != nil || current.InForce().Rules < syncedRotationRules {
+	if err != nil {
 		return nil, err
 	}
-	former = slices.Concat(former, a.Ledger.Validators)
-	for _, rotation := range a.Ledger.Rotations {
-		former = append(former, rotation.Validators...)
+	seated, err := a.everSeated(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, key := range Without(former, ValidatorsOf(current)) {
+	// A rotation that became final just now has keys in the log that are not yet in current.
+	latest, err := a.Current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range Without(slices.Concat(former, seated), append(ValidatorsOf(current), ValidatorsOf(latest)...)) {
 		held, err := a.layout.DeleteValidator(a.Ledger, key)
 		if err != nil {
 			return deleted, err
@@ -91,17 +89,4 @@ func (a *Admin) DeleteRetired(
 // Without returns the keys that are not among the others.
 func Without(keys, others []identity.PublicKey) []identity.PublicKey {
 	return slices.DeleteFunc(slices.Clone(keys), func(k identity.PublicKey) bool { return slices.Contains(others, k) })
-}
-
-// Reseal has the present validators attest all that waits for a peer. The height is zero if they already do.
-func (a *Admin) Reseal(ctx context.Context, peer string) (last uint64, _ error) {
-	for {
-		height, err := a.Admin(ctx, registry.Change{Reseal: peer})
-		if refusedAs(err, event.TooLate) {
-			return last, nil
-		} else if err != nil {
-			return 0, err
-		}
-		last = height
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -31,7 +30,7 @@ type Seats struct {
 	elsewhere []string
 	// away names the silent nodes that are known to have had a key.
 	away map[identity.PublicKey][]string
-	// used has the keys that the network file knows to have had a seat. Any of them may have leaked.
+	// used has the keys that are known to have had a seat. Any of them may have leaked.
 	used []identity.PublicKey
 }
 
@@ -41,16 +40,28 @@ func (a *Admin) Seats(ctx context.Context) (*Seats, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.seats(ctx, current, a.Ledger.Nodes), nil
+	seats := a.seats(ctx, current, a.Ledger.Nodes)
+	seats.used, err = a.everSeated(ctx)
+	return seats, err
+}
+
+// everSeated lists the validator keys in the network file and in the log, which also has other machines' rotations.
+func (a *Admin) everSeated(ctx context.Context) (keys []identity.PublicKey, _ error) {
+	for _, root := range a.Ledger.Roots() {
+		keys = append(keys, directory.KeysOf(root)...)
+	}
+	made, err := a.Made(ctx)
+	for _, change := range made {
+		if change.Rotate != nil {
+			keys = append(keys, directory.KeysOf(*change.Rotate)...)
+		}
+	}
+	return keys, err
 }
 
 func (a *Admin) seats(ctx context.Context, current *registry.Registry, nodes []netfile.Node) *Seats {
 	seats := &Seats{
 		Validators: ValidatorsOf(current), Registry: current, held: map[string][]identity.PublicKey{}, nodes: nodes,
-	}
-	seats.used = slices.Clone(a.Ledger.Validators)
-	for _, rotation := range a.Ledger.Rotations {
-		seats.used = append(seats.used, rotation.Validators...)
 	}
 	// A node that fails has no entry.
 	answers, _ := directory.AskEach(ctx, nodes, a.config.Key, askForKeys)
@@ -91,12 +102,7 @@ func askForKeys(ctx context.Context, link *directory.Link) (*memberv1.Validators
 }
 
 // ValidatorsOf lists a ledger's own validators.
-func ValidatorsOf(r *registry.Registry) (validators []identity.PublicKey) {
-	for _, key := range quorum.Validators(r.Root.Data) {
-		validators = append(validators, identity.PublicKey(key))
-	}
-	return validators
-}
+func ValidatorsOf(r *registry.Registry) []identity.PublicKey { return directory.KeysOf(r.Root) }
 
 // Of returns the place in Validators of a node's key, or -1 if every key is another node's.
 func (s *Seats) Of(node string) (int, error) {

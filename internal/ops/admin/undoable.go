@@ -21,12 +21,18 @@ import (
 // running node or a key file bears it out, and refuse a change after which the ledger would then stop.
 
 // checkRecord is for a record of the ledger's own nodes. An error that more nodes' answers would end is Unavailable.
-func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, record *member.Record) error {
-	name := a.Ledger.Name
-	present, next := a.network.Ledger(name).Nodes, a.network.With(record).Ledger(name).Nodes
+// proposed says that another run has checked it, on a machine that may have had more key files.
+func (a *Admin) checkRecord(
+	ctx context.Context, current *registry.Registry, record *member.Record, proposed bool,
+) error {
+	name, network := a.Ledger.Name, a.network
+	if held := current.Member(name); held != nil {
+		network = network.With(held)
+	}
+	present, next := network.Ledger(name), network.With(record).Ledger(name).Nodes
 	// Until a record is published, the nodes go by their own files, which may differ from this machine's.
 	published := current.Member(name) != nil && current.Member(name).Number > 0
-	if published && slices.EqualFunc(present, next, netfile.Node.Same) {
+	if published && slices.EqualFunc(present.Nodes, next, netfile.Node.Same) {
 		return nil
 	}
 	// Enough nodes must answer for the admin to believe them. Of two adapters one must do, or no second could be added.
@@ -34,18 +40,10 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 	if a.Ledger.Traits().Consensus {
 		needed, signers = 0, light.SetOf(current.Root).Quorum()
 	}
-	// A node that cannot take its new address keeps the former, so it counts at either.
-	var spared []netfile.Node
-	count := 0
-	for _, node := range next {
-		old := a.network.Ledger(name).Node(node.Name)
-		if old == nil || old.ConsensusAddress != node.ConsensusAddress || !a.mayHaveKey(*old, node.Key) {
-			continue
-		}
-		spared, count = append(spared, node), count+1
-		if !node.Same(*old) {
-			spared = append(spared, *old)
-		}
+	spared, count := sparedBy(present, next, a.hasKeyFile)
+	if proposed && count < max(needed, signers) {
+		// Its proposer would have been refused without the new key's file.
+		spared, count = sparedBy(present, next, func(netfile.Node) bool { return true })
 	}
 	if count < max(needed, signers) {
 		return hint.Next(
@@ -69,21 +67,58 @@ func (a *Admin) checkRecord(ctx context.Context, current *registry.Registry, rec
 			"nothing was sent: start, correct or replace the nodes that do not run at the addresses listed: %s",
 			hint.Some(seats.silent()))
 	}
+	if proposed && signers > 0 {
+		return a.checkUnseated(ctx, current, present.Nodes, next)
+	}
 	return nil
 }
 
-// mayHaveKey reports whether a key is a node's present one, or that in its key file on this machine.
-func (a *Admin) mayHaveKey(node netfile.Node, key identity.PublicKey) bool {
-	if key == node.Key {
-		return true
+// sparedBy returns the entries of the nodes that a mistake in the next list could not stop, and how many nodes those
+// are. One that cannot take its new address keeps the former, so it counts at either.
+func sparedBy(
+	present *netfile.Ledger, next []netfile.Node, hasKey func(netfile.Node) bool,
+) (spared []netfile.Node, count int) {
+	for _, node := range next {
+		old := present.Node(node.Name)
+		if old == nil || old.ConsensusAddress != node.ConsensusAddress || old.Key != node.Key && !hasKey(node) {
+			continue
+		}
+		spared, count = append(spared, node), count+1
+		if !node.Same(*old) {
+			spared = append(spared, *old)
+		}
 	}
-	_, err := identity.LoadKeyFor(a.layout.ProcessKey(node.Name), key)
+	return spared, count
+}
+
+// hasKeyFile reports whether a node's key is that in its key file on this machine.
+func (a *Admin) hasKeyFile(node netfile.Node) bool {
+	_, err := identity.LoadKeyFor(a.layout.ProcessKey(node.Name), node.Key)
 	return err == nil
 }
 
+// checkUnseated refuses a list of nodes that leaves out a validator.
+func (a *Admin) checkUnseated(ctx context.Context, current *registry.Registry, present, next []netfile.Node) error {
+	for _, node := range present {
+		if slices.ContainsFunc(next, func(staying netfile.Node) bool { return staying.Name == node.Name }) {
+			continue
+		}
+		if seat, err := a.seats(ctx, current, present).Of(node.Name); err != nil {
+			return hint.Next(connect.Errorf(connect.CodeUnavailable, "%v", err),
+				"nothing was sent: start the other nodes")
+		} else if seat >= 0 {
+			return hint.Next(fmt.Errorf("this change removes %s, which is a validator now", node.Name),
+				"nothing was sent: put another node in its place with `ferry admin node add --replace`")
+		}
+	}
+	return nil
+}
+
 // checkValidators is for a rotation of a CometBFT ledger. Each new key must be a different node's: a mistyped one
-// would leave the ledger with no validator to spare.
-func (a *Admin) checkValidators(ctx context.Context, current *registry.Registry, next []identity.PublicKey) error {
+// would leave the ledger with no validator to spare. proposed is as for checkRecord.
+func (a *Admin) checkValidators(
+	ctx context.Context, current *registry.Registry, next []identity.PublicKey, proposed bool,
+) error {
 	seats := a.seats(ctx, current, a.Ledger.Nodes)
 	seated := map[string]bool{}
 	for _, key := range next {
@@ -99,6 +134,7 @@ func (a *Admin) checkValidators(ctx context.Context, current *registry.Registry,
 			return hint.Next(fmt.Errorf("%s holds two of the keys, and would sign with one alone", holders[0]),
 				"nothing was sent: give one key of each node")
 		case slices.Contains(seats.Validators, key):
+		case len(seats.silent()) > 0 && proposed: // Its proposer has seen that the key is no slip.
 		case len(seats.silent()) > 0:
 			return hint.Next(connect.Errorf(connect.CodeUnavailable, "no running node holds validator key %s", key),
 				"nothing was sent: check the key, and start %s", hint.Some(seats.silent()))

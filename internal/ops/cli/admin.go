@@ -27,6 +27,8 @@ type session struct {
 	network *netfile.Network
 	draft   *netfile.Draft
 	result  adminResult
+	// staged says that draft has changes which are to be saved once a ledger has them.
+	staged bool
 }
 
 // adminResult is what every admin's command prints.
@@ -103,12 +105,13 @@ func (a *app) readCommand(
 ) *cobra.Command {
 	wait := cmd.Flags().Duration("wait", usualWait, "how long to wait for the whole answer")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
+		defer cancel()
+		network = a.upToDate(ctx, network, args, *wait)
 		l, err := findLedger(network, args[0])
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
-		defer cancel()
 		return a.withAdmin(network, l, func(client *admin.Admin) error {
 			_, err := patiently(ctx, func() (any, error) { return nil, run(ctx, client, args) })
 			return err
@@ -146,9 +149,15 @@ func (a *app) changeCommand(
 					e.Detail)
 			}
 		})
-		s := &session{a, cmd, network, draft, adminResult{Changes: []applied{}, Details: map[string]any{}}}
+		s := &session{
+			app: a, cmd: cmd, network: a.upToDate(ctx, network, args, *wait), draft: draft,
+			result: adminResult{Changes: []applied{}, Details: map[string]any{}},
+		}
 		for err = errOvertaken; errors.Is(err, errOvertaken); {
 			err = run(ctx, s, args)
+		}
+		if s.staged && (err == nil || len(s.result.Changes) > 0) {
+			err = errors.Join(err, s.save())
 		}
 		if err != nil {
 			if len(s.result.Changes) == 0 {
@@ -243,11 +252,17 @@ func onLedgers(cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
-// chosen lists the ledgers that --ledger selects.
+// chosen lists the ledgers that --ledger selects. Only a member that has no ledger gets none.
 func (s *session) chosen() (ledgers []*netfile.Ledger, err error) {
 	names, _ := s.cmd.Flags().GetStringSlice("ledger") // onLedgers defines it
 	if len(names) == 0 {
-		return admin.Held(s.network, s.layout()), nil
+		ledgers = admin.Held(s.network, s.layout())
+		if len(ledgers) == 0 && !slices.ContainsFunc(s.network.Members, func(m netfile.Member) bool {
+			return s.network.Ledger(m.Name) == nil && netfile.Has(s.layout().RecordKey(m.Name))
+		}) {
+			return nil, s.noAdminKey()
+		}
+		return ledgers, nil
 	}
 	for _, name := range names {
 		l, err := findLedger(s.network, name)
@@ -259,8 +274,20 @@ func (s *session) chosen() (ledgers []*netfile.Ledger, err error) {
 	return ledgers, nil
 }
 
+// stage has the command go by the draft, which it has changed. The file follows only once a ledger has the change,
+// since that may never be approved.
+func (s *session) stage() (err error) {
+	if err := s.draft.Validate(); err != nil {
+		return hint.Next(err, "this command has not changed the network file: put the cause right and run it again")
+	}
+	s.staged = true
+	s.network, err = s.draft.Current()
+	return err
+}
+
 // save writes the network file, which the command has changed.
 func (s *session) save() (err error) {
+	s.staged = false
 	if err := s.draft.Save(); err != nil {
 		return hint.Next(err, "this command has not changed the network file: put the cause right and run it again")
 	}

@@ -2,9 +2,9 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,14 +36,29 @@ func (a *app) adminLogCommand() *cobra.Command {
 				entries = append(entries, entry)
 			}
 		}
-		return printLog(cmd, entries...)
+		return printLog(ctx, cmd, client, entries...)
 	})
 }
 
-func printLog(cmd *cobra.Command, entries ...registry.LogEntry) error {
-	return Print(cmd, map[string]any{"entries": entries}, func(w io.Writer) {
+// logLine is an entry with the words by which an approver goes.
+type logLine struct {
+	registry.LogEntry
+	Description string `json:"description"`
+}
+
+func printLog(ctx context.Context, cmd *cobra.Command, client *admin.Admin, entries ...registry.LogEntry) (err error) {
+	current, lines := new(registry.Registry), []logLine{}
+	if slices.ContainsFunc(entries, func(e registry.LogEntry) bool { return e.Standing == registry.Waiting }) {
+		if current, err = client.Current(ctx); err != nil {
+			return err
+		}
+	}
+	for _, entry := range entries {
+		lines = append(lines, logLine{entry, admin.Describe(entry, current)})
+	}
+	return Print(cmd, map[string]any{"entries": lines}, func(w io.Writer) {
 		fmt.Fprintln(w, "NUMBER\tTIME\tHEIGHT\tSTANDING\tSIGNERS\tCHANGE")
-		for _, entry := range entries {
+		for _, entry := range lines {
 			var signers []string
 			for _, signature := range entry.Signatures {
 				if signature.Void {
@@ -54,22 +69,9 @@ func printLog(cmd *cobra.Command, entries ...registry.LogEntry) error {
 			fmt.Fprintf(w, "%d\t%s\t%d\t%s\t%s\t%s\n", entry.Number,
 				time.UnixMilli(entry.TimeMs).UTC().Format(time.RFC3339), entry.Height, entry.Standing,
 				inspect.Data(strings.Join(signers, ", ")).Printable(),
-				inspect.Data(describeEntry(entry)).Printable())
+				inspect.Data(entry.Description).Printable())
 		}
 	})
-}
-
-// describeEntry leaves out no part of a change, since an approver goes by it.
-func describeEntry(entry registry.LogEntry) string {
-	if entry.Skip != "" {
-		return "skip " + entry.Skip
-	}
-	var fields map[string]json.RawMessage
-	_, field, err := registry.DecodeChange(entry.Change)
-	if err == nil && json.Unmarshal(entry.Change, &fields) == nil {
-		return strings.ReplaceAll(field, "_", " ") + " " + string(fields[field])
-	}
-	return string(entry.Change)
 }
 
 func (a *app) adminApproveCommand() *cobra.Command {
@@ -77,7 +79,8 @@ func (a *app) adminApproveCommand() *cobra.Command {
 		Use:   "approve LEDGER NUMBER",
 		Short: "Sign a change that another admin has proposed",
 		Long: "Sign a change that another admin has proposed. Read it first with `ferry admin log LEDGER --waiting`. " +
-			"It takes effect with the last signature that it needs, and lapses after a day without.",
+			"It takes effect with the last signature that it needs. It lapses after a day without, or once another " +
+			"change is made to the same thing.",
 		Args: Arguments(2, 2),
 	}
 	withdraw := cmd.Flags().Bool("withdraw", false, "take your own signature back from a change that still waits")
@@ -99,6 +102,6 @@ func (a *app) adminApproveCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("that is final, but change %d cannot be read now: %w", number, err)
 		}
-		return printLog(cmd, entry)
+		return printLog(ctx, cmd, client, entry)
 	})
 }

@@ -109,10 +109,6 @@ func (s *session) passSeat(ctx context.Context, ledger, from, to string) error {
 		present = validators
 	}
 	// An earlier run may have been cut short between the rotation and this.
-	l := s.draft.Ledger(ledger)
-	if s.network.TrustRoot(l, l.LatestValidators()).Equal(s.network.TrustRoot(l, present)) {
-		return nil
-	}
 	return s.noteRotation(ledger, present)
 }
 
@@ -228,6 +224,15 @@ func noNode(l *netfile.Ledger, name string) error {
 
 // nodeKeys makes the keys of a new node on this machine, unless they are here, and returns its TLS key.
 func (a *app) nodeKeys(l *netfile.Ledger, name string) (identity.PublicKey, error) {
+	// A file that was fetched from another ledger has this one's validators of that day, and so another genesis.
+	if record := netfile.Kept(a.layout().File, l.Name); record != nil && len(l.Validators) > 0 {
+		part, err := netfile.PartOf(record)
+		if err == nil && len(part.Ledgers) > 0 && !part.Ledgers[0].GenesisRoot().Equal(l.GenesisRoot()) {
+			return identity.PublicKey{}, hint.Next(
+				fmt.Errorf("%s lacks the first validators of %s, so no node could join by it", a.layout().File, l.Name),
+				"run `ferry member fetch` in a new directory, with the address of a node of %s itself", l.Name)
+		}
+	}
 	key, err := a.processKey(name, identity.PublicKey{})
 	if err != nil || l.Traits().Attached {
 		return key, err

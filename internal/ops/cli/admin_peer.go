@@ -161,7 +161,7 @@ A planned rotation needs none of this: it travels on the route.`,
 		s.result.Next = fmt.Sprintf("if %[1]s has rotated, its admin runs `ferry admin peer reseal %[1]s %[2]s`",
 			peer.Name, args[0])
 		return s.on(args[0], "replace the trust root of "+peer.Name, func(client *admin.Admin) (uint64, error) {
-			return client.Admin(ctx, registry.Change{Trust: &registry.Trust{Peer: peer.Name, Root: root}})
+			return client.Trust(ctx, registry.Trust{Peer: peer.Name, Root: root})
 		})
 	})
 }

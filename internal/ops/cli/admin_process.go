@@ -70,7 +70,7 @@ func (a *app) relayAddCommand() *cobra.Command {
 				return err
 			}
 			s.draft.Relays = append(s.draft.Relays, relay)
-			if err := s.save(); err != nil {
+			if err := s.stage(); err != nil {
 				return err
 			}
 		} else if !key.IsZero() && *key != known.Key {
@@ -93,7 +93,7 @@ func (s *session) publishRelay(
 	ctx context.Context, owner string, relay netfile.Relay, key identity.PublicKey, old string,
 ) error {
 	s.result.Next = fmt.Sprintf("run `ferry relay%s %s`", s.pathFlags(), relay.Name)
-	return s.publish(ctx, owner, "add relay "+relay.Name, func(next *draftRecord) (err error) {
+	if err := s.publish(ctx, owner, "add relay "+relay.Name, func(next *draftRecord) (err error) {
 		known, replaced := next.Relay(relay.Name), next.Relay(old)
 		switch {
 		case old != "" && replaced == nil && known == nil:
@@ -115,6 +115,16 @@ func (s *session) publishRelay(
 		next.Relays = append(slices.DeleteFunc(next.Relays, func(r netfile.Relay) bool {
 			return r.Name == old || r.Name == relay.Name
 		}), relay)
+		return err
+	}); err != nil || s.network.Ledger(owner) == nil {
+		return err
+	}
+	// A record never brings back a relay that an admin has shut out by hand.
+	return s.asAdmin(owner, func(client *admin.Admin) error {
+		height, err := patiently(ctx, func() (uint64, error) { return client.AddRelay(ctx, relay) })
+		if height > 0 {
+			s.result.Changes = append(s.result.Changes, applied{owner, "let " + relay.Name + " back in", height})
+		}
 		return err
 	})
 }
@@ -139,9 +149,15 @@ func (a *app) relayRemoveCommand() *cobra.Command {
 					"`ferry validate` lists the relays"))
 			})
 		}
-		// The roster goes first, so that other relays have taken its routes when it loses them.
+		if foreign != nil && len(ledgers) == 0 {
+			return foreign
+		} else if own := s.network.Owner(args[0]); foreign != nil && s.administers(own) &&
+			!cmd.Flags().Changed("ledger") {
+			return hint.Next(fmt.Errorf("only the record key of %s can end the access of %s to other ledgers", own,
+				args[0]), "run this where that key is; `--ledger %s` shuts the relay out of that ledger alone", own)
+		}
 		if foreign == nil && s.draft.RemoveRelay(args[0]) {
-			if err := s.save(); err != nil {
+			if err := s.stage(); err != nil {
 				return err
 			}
 		}

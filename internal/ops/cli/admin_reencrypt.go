@@ -21,26 +21,16 @@ is in flight, so no call is lost. A lost key, and the key of nodes that leave, a
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		var earlier uint64
-		if err := s.on(args[0], "replace the encryption key", func(client *admin.Admin) (uint64, error) {
-			// Latest takes a block, and only a change that needs approvals is ever resumed.
-			current, err := client.Current(ctx)
-			if err == nil && current.Need() > 1 {
-				current, err = client.Latest(ctx)
-			}
+		var done admin.Done
+		command := admin.Command{Name: admin.Reencryption}
+		if err := s.on(args[0], "replace the encryption key", func(client *admin.Admin) (_ uint64, err error) {
+			done, err = client.Once(ctx, command, func(*registry.Registry) (registry.Change, error) {
+				return registry.Change{RetireKey: true}, nil
+			})
 			if err != nil {
 				return 0, err
 			}
-			_, earlier, err = client.Resume(ctx, current, admin.Reencryption,
-				func(registry.Change) bool { return true })
-			retired := earlier
-			if err == nil && retired == 0 {
-				retired, err = client.Admin(ctx, registry.Change{RetireKey: true})
-			}
-			if err != nil {
-				return 0, err
-			}
-			key, height, err := client.KeyAfter(ctx, retired)
+			key, height, err := client.KeyAfter(ctx, done.Height)
 			if err == nil {
 				s.result.Details["encryption_key"] = key
 			}
@@ -48,6 +38,6 @@ is in flight, so no call is lost. A lost key, and the key of nodes that leave, a
 		}); err != nil {
 			return err
 		}
-		return s.finishRenewal(args[0], admin.Reencryption, earlier)
+		return s.finishRenewal(args[0], command, done)
 	})
 }

@@ -51,6 +51,12 @@ add this admin's signature to the order in FILE. Either way the network file get
 		if err := s.verifiers().CheckRoot(root); err != nil {
 			return usageError{err}
 		}
+		for key := range order.Signatures {
+			if !order.SignedBy(key) {
+				return hint.Next(fmt.Errorf("%s is not what key %s signed", args[1], key),
+					"nothing was signed: get the order as it was written, or write a new one")
+			}
+		}
 		sign := func(client *admin.Admin) error { order.Sign(client.Key()); return nil }
 		if err := s.asAdmin(l.Name, sign); err != nil {
 			return err

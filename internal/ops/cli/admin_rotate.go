@@ -11,7 +11,9 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func (a *app) rotateCommand() *cobra.Command {
@@ -23,7 +25,8 @@ func (a *app) rotateCommand() *cobra.Command {
 By default the new keys are made here, which must be where the ledger's nodes run. For nodes on other
 machines, run "ferry member key NODE" on each, and give the whole new set with --validators.
 
-Retired keys can still forge old blocks, so those on this machine are deleted, and any others are named.`,
+Retired keys can still forge old blocks, so those on this machine are deleted, and any others are named.
+Each node also deletes its own, unless its keys are read-only.`,
 		Args: Arguments(1, 1),
 	}
 	replace := cmd.Flags().Int("replace", 0, "how many validators get new keys (default all)")
@@ -42,66 +45,72 @@ Retired keys can still forge old blocks, so those on this machine are deleted, a
 				return err
 			}
 		}
-		var earlier uint64
-		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (uint64, error) {
-			current, err := client.Latest(ctx)
-			if err != nil {
-				return 0, err
-			}
-			former = admin.ValidatorsOf(current)
-			var resumed []identity.PublicKey
-			if resumed, earlier, err = client.ResumeRotation(ctx, current, validators); earlier > 0 || err != nil {
-				if validators = resumed; slices.Equal(former, resumed) {
-					former = client.Ledger.LatestValidators()
+		var done admin.Done
+		var here []identity.PublicKey
+		command := admin.Command{Name: admin.Rotation, Arguments: fmt.Sprintln(*replace, validators)}
+		if err := s.on(args[0], "rotate validators", func(client *admin.Admin) (_ uint64, err error) {
+			former = client.Ledger.LatestValidators()
+			derive := func(current *registry.Registry) (_ registry.Change, err error) {
+				former = admin.ValidatorsOf(current)
+				here = slices.DeleteFunc(slices.Clone(former), func(key identity.PublicKey) bool {
+					return s.layout().Holder(client.Ledger, key) < 0
+				})
+				if validators == nil {
+					validators, err = client.Successors(current, *replace)
 				}
-				return earlier, err
-			}
-			if validators == nil {
-				validators, err = client.Successors(current, *replace)
 				if errors.Is(err, netfile.ErrKeyElsewhere) {
-					return 0, hint.Next(err,
-						"run `ferry member key NODE` where each node runs, and give the whole new set with "+
-							"--validators")
-				} else if err != nil {
-					return 0, err
+					err = hint.Next(err, "run `ferry member key NODE` where each node runs, and give the whole new "+
+						"set with --validators")
 				}
+				if err != nil {
+					return registry.Change{}, err
+				}
+				return patiently(ctx, func() (registry.Change, error) {
+					return client.RotationTo(ctx, current, validators)
+				})
 			}
-			height, err := patiently(ctx, func() (uint64, error) { return client.Rotate(ctx, current, validators) })
+			done, err = client.Once(ctx, command, derive)
+			err = client.UnlessSeated(ctx, done.Change, err)
 			if err != nil && ctx.Err() != nil && hint.Of(err) == "" {
 				return 0, hint.Next(err,
 					"the rotation may still take effect, but the network file lacks it: rotate again before another "+
 						"member joins")
 			}
-			return height, err
+			return done.Height, err
 		}); err != nil {
 			return err
+		}
+		if done.Earlier {
+			validators = directory.KeysOf(*done.Rotate)
 		}
 		if err := s.noteRotation(args[0], validators); err != nil {
 			return err
 		}
-		s.retireKeys(ctx, args[0], admin.Without(former, validators))
-		return s.finishRenewal(args[0], admin.Rotation, earlier)
+		s.retireKeys(ctx, args[0], admin.Without(former, validators), admin.Without(here, validators))
+		return s.finishRenewal(args[0], command, done)
 	})
 }
 
-// finishRenewal takes the height of an earlier run's change, if that is what this one has seen through.
-func (s *session) finishRenewal(ledger string, kind admin.Renewal, earlier uint64) error {
-	if earlier > 0 {
+// finishRenewal ends a command that makes new keys.
+func (s *session) finishRenewal(ledger string, command admin.Command, done admin.Done) error {
+	if done.Earlier {
 		s.result.Details["note"] = "this command has finished what an earlier run proposed; for newer keys, " +
 			"run it again"
 	}
-	return kind.Finish(s.layout(), ledger)
+	return command.Finish(s.layout(), ledger)
 }
 
 // retireKeys deletes the retired keys that it can, and names the rest. It fails nothing: the rotation is final, and
-// running the command again would make another.
-func (s *session) retireKeys(ctx context.Context, ledger string, retired []identity.PublicKey) {
+// running the command again would make another. Some were here before it, and their nodes may have been quicker.
+func (s *session) retireKeys(ctx context.Context, ledger string, retired, wereHere []identity.PublicKey) {
 	var deleted []identity.PublicKey
 	if err := s.asAdmin(ledger, func(client *admin.Admin) (err error) {
 		deleted, err = client.DeleteRetired(ctx, retired)
 		return err
 	}); err != nil {
 		s.result.Details["not_deleted_because"] = err.Error()
+	} else {
+		deleted = append(deleted, admin.Without(wereHere, deleted)...)
 	}
 	if len(deleted) > 0 {
 		s.result.Details["retired_keys_deleted"] = deleted
@@ -109,15 +118,18 @@ func (s *session) retireKeys(ctx context.Context, ledger string, retired []ident
 	s.result.Next = "back up the new keys, and delete the retired ones from your backups"
 	if left := admin.Without(retired, deleted); len(left) > 0 {
 		s.result.Details["retired_keys_left"] = left
-		s.result.Next += "; on each machine that has one left, run `sync` and delete validators/KEY.key, since a " +
-			"retired key can still forge old blocks"
+		s.result.Next += "; a running node deletes its own, but where one is down or its keys are read-only, run " +
+			"`sync` and delete validators/KEY.key, since a retired key can still forge old blocks"
 	}
 }
 
 // noteRotation puts a ledger's new validators in the network file, for those who join later and for proofs.
 func (s *session) noteRotation(ledger string, validators []identity.PublicKey) error {
 	l := s.draft.Ledger(ledger)
-	l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.draft.NextEdition(), Validators: validators})
 	s.result.Details["validators"] = validators
+	if s.network.TrustRoot(l, l.LatestValidators()).Equal(s.network.TrustRoot(l, validators)) {
+		return nil
+	}
+	l.Rotations = append(l.Rotations, netfile.Rotation{Edition: s.draft.NextEdition(), Validators: validators})
 	return s.save()
 }

@@ -29,12 +29,11 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 	cmd.Flags().Func("hash", "register the SHA-256, in `hex`, of a token that the app made itself",
 		func(text string) error { return hash.UnmarshalText([]byte(text)) })
 	var expiresMs *int64
-	var isLife bool
+	var expires string
 	cmd.Flags().Func("expires", "refuse it from this `time` on: a date, an RFC 3339 time, a duration such as 720h, or "+
 		"never (default as it was, or else never)", func(text string) (err error) {
-		_, notDuration := time.ParseDuration(text)
+		expires = text
 		expiresMs, err = parseExpiry(text)
-		isLife = notDuration == nil
 		return err
 	})
 	return a.changeCommand(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -45,8 +44,9 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 			return usageError{errors.New("give the token's --services")}
 		}
 		path := s.layout().Token(args[0], args[1])
+		command := admin.Command{Name: "token " + args[1], Arguments: fmt.Sprintln(*services, hash, expires)}
 		return s.on(args[0], "set token "+args[1], func(client *admin.Admin) (uint64, error) {
-			height, err := client.SetToken(ctx, func(r *registry.Registry) (token registry.Token, err error) {
+			edit := func(r *registry.Registry) (token registry.Token, err error) {
 				for _, name := range *services {
 					if name != "*" && r.Service(name) == nil {
 						return token, fmt.Errorf("ledger %s has no service %q", args[0], name)
@@ -56,24 +56,24 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 					hash, err = tokenFor(path, r.Token(args[1]))
 				}
 				token = registry.Token{Name: args[1], Hash: registry.Key(hash), Services: *services}
-				old := r.Token(args[1])
-				// A run that finishes an earlier one would otherwise count the token's life afresh, as another change.
-				finishes := isLife && old != nil && old.ExpiresMs != 0 &&
-					holdsToken(path+identity.PendingSuffix, identity.TokenHash(old.Hash))
-				if expiresMs != nil && !finishes {
+				if expiresMs != nil {
 					token.ExpiresMs = *expiresMs
-				} else if old != nil {
+				} else if old := r.Token(args[1]); old != nil {
 					token.ExpiresMs = old.ExpiresMs
 				}
 				return token, err
-			})
+			}
+			token, height, err := client.SetToken(ctx, command, edit)
+			hash := identity.TokenHash(token.Hash)
 			if err == nil && holdsToken(path+identity.PendingSuffix, hash) {
 				err = identity.Confirm(path)
 			}
-			if err == nil && holdsToken(path, hash) {
+			if err != nil {
+				return 0, err
+			} else if holdsToken(path, hash) {
 				s.result.Details["token_file"] = path
 			}
-			return height, err
+			return height, command.Finish(s.layout(), args[0])
 		})
 	})
 }
@@ -133,7 +133,8 @@ func (a *app) tokenRemoveCommand() *cobra.Command {
 		return s.on(args[0], "remove token "+args[1], func(client *admin.Admin) (uint64, error) {
 			path := s.layout().Token(args[0], args[1])
 			pending := path + identity.PendingSuffix
-			height, err := client.RemoveToken(ctx, args[1], netfile.Has(path) || netfile.Has(pending))
+			height, err := client.Remove(ctx, registry.Change{RemoveToken: args[1]},
+				netfile.Has(path) || netfile.Has(pending))
 			if err != nil {
 				return 0, err
 			}

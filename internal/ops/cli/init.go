@@ -93,7 +93,14 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 		}
 	}
 	for i := range plan.Ledgers {
-		a.startAtNewest(&plan.Ledgers[i].Ledger)
+		ledger := &plan.Ledgers[i]
+		a.startAtNewest(&ledger.Ledger)
+		// On real hosts, a token that was handed to the first app must not cover services that come later.
+		if len(plan.Hosts) > 0 {
+			for _, service := range ledger.Services {
+				ledger.AppServices = append(ledger.AppServices, service.Name)
+			}
+		}
 	}
 	adapter.Plan(&plan, a.Engines)
 	return plan, nil
@@ -133,7 +140,11 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 			if err != nil {
 				return err
 			}
-			plan, err := a.buildPlan(&flags, ledgers, []string{"*"})
+			var callers []string
+			if len(flags.plan.Hosts) == 0 {
+				callers = []string{"*"} // A network on loopback is a trial, and every ledger in it is the user's own.
+			}
+			plan, err := a.buildPlan(&flags, ledgers, callers)
 			if err != nil {
 				return err
 			}
@@ -152,6 +163,10 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 						a.pathFlags())
 				} else {
 					fmt.Fprintf(w, "Start it:\tferry up%s\n", a.pathFlags())
+				}
+				if callers == nil && len(flags.services) > 0 {
+					fmt.Fprintf(w, "Allow your services' callers:\tferry admin caller add%s LEDGER/SERVICE CALLER\n",
+						a.pathFlags())
 				}
 				if len(ledgers) > 1 {
 					fmt.Fprintf(w, "Then call:\tferry call%s %s/echo %s/echo hello\n", a.pathFlags(),

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -23,5 +25,31 @@ func TestLedgersOnHostsAreReplicatedUnlessToldOtherwise(t *testing.T) {
 		if l := o.Network().Ledger("port"); l.Engine != want.engine || len(l.Nodes) != want.nodes {
 			t.Errorf("init %s makes a %s ledger of %d nodes, want %v", flags, l.Engine, len(l.Nodes), want)
 		}
+	}
+}
+
+func TestServicesOnHostsStartClosed(t *testing.T) {
+	t.Parallel()
+	for flags, want := range map[string]string{"--hosts a,b,c,d": "[] [echo desk]", "": "[*] [*]"} {
+		o := testnet.New(t)
+		o.Expect("init --base-port 7000 --service desk=worker "+flags, 0)
+		if l := o.Network().Ledger("port"); fmt.Sprint(l.Services[1].Callers, l.Tokens[0].Services) != want {
+			t.Errorf("init %s gives the services %v and the tokens %v", flags, l.Services, l.Tokens)
+		}
+	}
+}
+
+func TestAFieldInAnotherCaseIsUnknown(t *testing.T) {
+	t.Parallel()
+	o := testnet.New(t)
+	o.OK("init", "--hosts", "Quay,b", "--sites", "Quay=north", "--base-port", "7000")
+	sound := readFile(o, o.Layout.File)
+	o.Expect("validate", 0)
+	for _, c := range [][3]string{
+		{"callers = ['*']", "callers = [], CALLERS = ['*']", "services[0].CALLERS: unknown field"},
+		{"'b:7000'", "'quay:07000'", "already used"},
+	} {
+		o.Must(os.WriteFile(o.Layout.File, []byte(strings.Replace(sound, c[0], c[1], 1)), 0o600))
+		o.Expect("validate", 1, c[2])
 	}
 }

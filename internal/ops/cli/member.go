@@ -171,20 +171,26 @@ Each present member runs this on its own copy of the network file. It is safe to
 		Args: Arguments(1, 1),
 	}
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
-		member, err := addMember(s.draft.Network, args[0], s.draft.NextEdition())
-		if err != nil {
-			return err
-		}
 		ledgers, err := s.chosen()
 		if err != nil {
 			return err
 		}
-		if err := s.save(); err != nil {
+		known := slices.Clone(s.network.Members)
+		member, err := addMember(s.draft.Network, args[0], s.draft.NextEdition())
+		if err != nil {
 			return err
 		}
 		// If the newcomer's keys are here too, its ledgers have all this in their genesis.
 		for _, l := range member.Ledgers {
 			ledgers = without(ledgers, l.Name)
+		}
+		for _, m := range member.Members {
+			if err := s.checkNotDropped(ctx, known, ledgers, m.Name); err != nil {
+				return err
+			}
+		}
+		if err := s.stage(); err != nil {
+			return err
 		}
 		var failures []error
 		for _, l := range member.Ledgers {
@@ -201,8 +207,9 @@ Each present member runs this on its own copy of the network file. It is safe to
 		}
 		for _, m := range member.Members {
 			// This file stands for a record with its own edition in it, which only a ledger that starts from it has.
+			// One under a key that has been replaced is refused.
 			record := s.network.Record(m.Name)
-			if record.Number == 0 && !s.administers(m.Name) {
+			if record.Number == 0 && !s.administers(m.Name) || record.Key != m.Key {
 				record = member.Record(m.Name)
 			}
 			failures = append(failures, s.approve(ctx, ledgers, record, (*admin.Admin).Approve))
@@ -211,37 +218,6 @@ Each present member runs this on its own copy of the network file. It is safe to
 			a.pathFlags())
 		return errors.Join(failures...)
 	})
-}
-
-func (a *app) memberExportCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "export FILE",
-		Short: "Write your ledgers and relays as they are now, for a newcomer",
-		Long: `Write your ledgers and relays as they are now, for a newcomer to assemble its network file from.
-
-Do not rotate validators between "ferry member add" and this: your route to the newcomer starts
-with the set in the file.`,
-		Args: Arguments(1, 1),
-		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
-			if _, err := os.Stat(args[0]); !errors.Is(err, fs.ErrNotExist) {
-				return hint.Next(cmp.Or(err, fmt.Errorf("%s exists", args[0])), "give a new file's name")
-			}
-			share := network.Share(a.layout())
-			if len(share.Processes()) == 0 {
-				return hint.Next(fmt.Errorf("%s holds the key of no ledger or relay", a.layout().Keys),
-					"name the keys directory with --keys")
-			}
-			if err := share.Write(args[0]); err != nil {
-				return err
-			}
-			return Print(cmd, map[string]any{
-				"member": args[0], "ledgers": len(share.Ledgers), "relays": len(share.Relays),
-			}, func(w io.Writer) {
-				fmt.Fprintf(w, "Wrote %s, which is public: %s and %s.\n", args[0], count(len(share.Ledgers), "ledger"),
-					count(len(share.Relays), "relay"))
-			})
-		}),
-	}
 }
 
 func (a *app) memberKeyCommand() *cobra.Command {

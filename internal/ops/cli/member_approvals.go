@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 )
 
@@ -36,6 +37,9 @@ func (a *app) memberApprovalsCommand() *cobra.Command {
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 			if err := netfile.CheckName(args[0]); err != nil {
 				return usageError{err}
+			}
+			if held := admin.Held(network, a.layout()); len(held) > 0 {
+				network = a.inquiry(network, held[0].Name).Trusting(cmd.Context())
 			}
 			approvals, network := directory.AskApprovals(cmd.Context(), network, args[0])
 			result := approvalsResult{args[0], approvals, endorsementsOf(network, args[0])}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,14 +43,16 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 				"give --replace-key only if that very member has told you of a new key: a name is never "+
 					"given to another")
 		}
-		if err := s.admit(entry); err != nil {
-			return hint.Next(err, "nothing was registered: take this up with %s", record.Name)
-		}
 		ledgers, err := s.chosen()
+		if ledgers = without(ledgers, record.Name); err == nil && !*replace {
+			err = s.checkNotDropped(ctx, s.network.Members, ledgers, record.Name)
+		}
 		if err != nil {
 			return err
 		}
-		ledgers = without(ledgers, record.Name)
+		if err := s.admit(entry); err != nil {
+			return hint.Next(err, "nothing was registered: take this up with %s", record.Name)
+		}
 		s.result.Details["member"] = record.Name
 		if peer := s.network.Ledger(record.Name); peer != nil {
 			if err := s.onEach(ledgers, "add peer "+peer.Name, func(client *admin.Admin) (uint64, error) {
@@ -128,7 +129,10 @@ func (s *session) admit(entry directory.Entry) error {
 	if s.draft.Member(name) != nil {
 		part.Members, part.Relays = nil, nil
 	}
-	return errors.Join(s.draft.Add(part, s.draft.NextEdition()), s.save())
+	if err := s.draft.Add(part, s.draft.NextEdition()); err != nil {
+		return err
+	}
+	return s.stage()
 }
 
 // noteApprovedRoot corrects the validators that an earlier run left in the file, if this one has registered others.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -50,10 +51,18 @@ Withdrawing one does not remove the newcomer from a ledger that has admitted it.
 		s.result.Details["until"] = time.UnixMilli(endorsement.UntilMs).UTC().Format(time.RFC3339)
 		s.result.Next = fmt.Sprintf("see who has admitted it with `ferry member approvals%s %s`", a.pathFlags(), name)
 		return s.publish(ctx, own, "endorse "+name, func(next *draftRecord) error {
-			if at := slices.IndexFunc(next.Endorsements, isOf); at >= 0 {
-				next.Endorsements[at] = endorsement
-			} else {
+			if at := slices.IndexFunc(next.Endorsements, isOf); at < 0 {
 				next.Endorsements = append(next.Endorsements, endorsement)
+			} else if reflect.DeepEqual(next.Endorsements[at], endorsement) {
+				return nil
+			} else {
+				next.Endorsements[at] = endorsement
+			}
+			next.Seen = map[string]uint64{}
+			for _, record := range s.network.Records() {
+				if record.Name != own && record.Number > 0 {
+					next.Seen[record.Name] = record.Number
+				}
 			}
 			return nil
 		})

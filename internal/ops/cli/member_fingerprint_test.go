@@ -2,7 +2,9 @@ package cli_test
 
 import (
 	"bytes"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -66,4 +68,32 @@ func TestANewcomerByFilesHasTheFoundersFingerprint(t *testing.T) {
 	fingerprintAt := func(o *testnet.Operator) string { return strings.Fields(rollOf(o))[1] }
 	port.Eventually("member list", fingerprintAt(customs))
 	bank.Eventually("member list", fingerprintAt(customs))
+}
+
+func TestANewcomerIsTheSameByItsFileAndByItsNode(t *testing.T) {
+	port, bank := twoMembers(t)
+	ship, approve := joined(t, "ship", rollOf(port), testnet.Quick...)
+	port.Expect(approve, 0)
+	bank.Expect("member add "+filepath.Join(ship.Layout.Dir, "ship.member.toml"), 0)
+	bank.Expect("member list", 0, strings.Fields(rollOf(port))[1])
+}
+
+func TestAFirstRecordKeepsTheFingerprintAfterAnEdit(t *testing.T) {
+	port := soleMember(t)
+	second := colleague(port, "second", "admin")
+	before := regexp.MustCompile(`join.: .*`).FindString(port.OK("member", "list"))
+	shareRecordKey(port, second)
+	edited := strings.Replace(readFile(port, port.Layout.File), "block_ms =", "site = 'quay'\nblock_ms =", 1)
+	port.Must(os.WriteFile(second.Layout.File, []byte(edited), 0o600))
+	second.Expect("member publish port", 0, "record: 1")
+	port.Expect("member list", 0, strings.Fields(before)[2])
+}
+
+func TestNobodyJoinsAtARetiredMembersAddress(t *testing.T) {
+	port, bank := twoMembers(t)
+	bank.Expect("member retire bank", 0)
+	_, first, _ := strings.Cut(bank.Network().Ledger("bank").Nodes[0].Address, ":")
+	port.Eventually("member list", "retired")
+	testnet.New(t).Expect("member join mint "+rollOf(port)+" --hosts 127.0.0.1 --engine sim --base-port "+first, 1,
+		"clashes with bank, which is retired")
 }

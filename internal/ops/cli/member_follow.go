@@ -2,10 +2,11 @@ package cli
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -24,14 +25,7 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	refresh := func(network *netfile.Network) *netfile.Network {
-		ctx, cancel := context.WithTimeout(ctx, followEvery/2)
-		defer cancel()
-		request := &memberv1.ExchangeRequest{Held: directory.Held(network)}
-		own := directory.Of(network, network.Ledger(held[0].Name)).KeptIn(a.layout())
-		// The command reports a ledger that does not answer, and needs no copy to read one that does.
-		answers, _ := directory.Exchange(ctx, own, nil, request)
-		_ = directory.Keep(a.layout().File, network, answers.Records())
-		return network.With(answers.Records()...)
+		return a.refreshed(ctx, network, held[0].Name, followEvery/2)
 	}
 	current = network
 	if len(network.Members) > 0 {
@@ -44,6 +38,37 @@ func (a *app) followRecords(ctx context.Context, network *netfile.Network) (curr
 		}
 	})
 	return current, func() { cancel(); following.Wait() }
+}
+
+// refreshed returns the network with the records that one of this machine's own ledgers has now, and keeps them. The
+// command reports a ledger that does not answer, and needs no copy to read one that does.
+func (a *app) refreshed(
+	ctx context.Context, network *netfile.Network, own string, patience time.Duration,
+) *netfile.Network {
+	inquiry := a.inquiry(network, own)
+	inquiry.Held, inquiry.Patience = directory.Held(network), patience
+	records := inquiry.Reachable(ctx)
+	_ = directory.Keep(a.layout().File, network, records)
+	return network.With(records...)
+}
+
+func (a *app) inquiry(network *netfile.Network, own string) directory.Inquiry {
+	return directory.Inquiry{Network: network, Layout: a.layout(), Ledger: own}
+}
+
+// upToDate is refreshed for a command that has so long for all its work. It asks the ledger in the first argument if
+// that one's key is here, and else the first whose key is.
+func (a *app) upToDate(
+	ctx context.Context, network *netfile.Network, args []string, wait time.Duration,
+) *netfile.Network {
+	held := admin.Held(network, a.layout())
+	if len(held) == 0 {
+		return network
+	}
+	named := slices.IndexFunc(held, func(l *netfile.Ledger) bool {
+		return len(args) > 0 && strings.HasPrefix(args[0]+"/", l.Name+"/")
+	})
+	return a.refreshed(ctx, network, held[max(named, 0)].Name, min(wait/4, followEvery))
 }
 
 // rollPatience is short, since the address may be mistyped.

@@ -28,7 +28,7 @@ func TestNoRepeatedCommandBringsBackAReplacedKey(t *testing.T) {
 	port.Eventually("admin show port", next.String())
 
 	port.Expect(add+forgetRecords(port), 0)
-	port.Expect("admin relay add bank.relay-0"+forgetRecords(port), 1, "has no relay bank.relay-0 with that key")
+	port.Expect("admin relay add bank.relay-0"+forgetRecords(port), 0, "already so", "key: "+next.String())
 
 	approveIn(bank.OK("member", "publish", "bank", "--new-key"))
 	port.Expect(approveIn(bank.OK("member", "publish", "bank", "--new-key"))+" --replace-key", 0)

@@ -48,6 +48,7 @@ unless you trust that one to name the rest. To edit your terms or services first
 				"choose another name: one is never used twice")
 		}
 		flags.plan.Name = roll.Entries[0].Record.Network
+		everyone := roll.Records()
 		roll.Entries = slices.DeleteFunc(roll.Entries, func(e directory.Entry) bool {
 			return e.Record.Standing != member.Active || slices.Contains(*leftOut, e.Record.Name)
 		})
@@ -66,6 +67,10 @@ unless you trust that one to name the rest. To edit your terms or services first
 		if _, err := addMember(network, a.memberFile(name), network.NextEdition()); err != nil {
 			return err
 		}
+		if err := checkAddressesUnused(network.Part(name), everyone); err != nil {
+			return hint.Next(err, "members' network files keep every address for good: give yours other ports in %s, "+
+				"and run this again", a.memberFile(name))
+		}
 		if network, err = create(path, network, roll); err != nil {
 			return hint.Next(err, "put it right in %s, or leave a member out with --without, and run this again",
 				a.memberFile(name))
@@ -76,6 +81,9 @@ unless you trust that one to name the rest. To edit your terms or services first
 				"send it to each member, for `ferry member add`")
 		}
 		own := directory.Entry{Record: network.Record(name), Root: network.TrustRoot(l, l.Validators)}
+		if err := standFor(a.memberFile(name), own.Record); err != nil {
+			return err
+		}
 		result := map[string]any{
 			"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address,
 			"fingerprint": own.ExactFingerprint(), "stable_fingerprint": own.Fingerprint(),
@@ -89,6 +97,32 @@ unless you trust that one to name the rest. To edit your terms or services first
 		})
 	}
 	return cmd
+}
+
+// checkAddressesUnused refuses a newcomer's part if a member that has left had one of its addresses. Nobody could
+// approve it. The network's own checks cover the active members.
+func checkAddressesUnused(own *netfile.Network, records []*member.Record) error {
+	for _, record := range records {
+		part, err := netfile.PartOf(record)
+		if err != nil || record.Standing == member.Active {
+			continue
+		}
+		if err := errors.Join(part.Add(own, 0), part.Validate()); err != nil {
+			return fmt.Errorf("it clashes with %s, which is %v: %w", record.Name, record.Standing, err)
+		}
+	}
+	return nil
+}
+
+// standFor makes a member's file stand for the first record that its ledger has, so that those who add the file and
+// those who approve a node hold the same.
+func standFor(file string, first *member.Record) error {
+	draft, err := netfile.Edit(file)
+	if err != nil {
+		return err
+	}
+	draft.StandFor(first)
+	return draft.Save()
 }
 
 func (a *app) memberFetchCommand() *cobra.Command {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -29,8 +27,6 @@ type draftRecord struct {
 	*netfile.Network
 	member.Appendix
 	Standing member.Standing
-	// NewKey allows a record key other than the approved one.
-	NewKey bool
 }
 
 func (a *app) memberPublishCommand() *cobra.Command {
@@ -58,21 +54,19 @@ Either way, each other member then approves the key with "ferry member approve".
 			return err
 		}
 		approved := s.network.Member(name)
-		key, err := identity.LoadKey(path)
-		if *newKey && err == nil && approved != nil && approved.Key == identity.Public(key) {
-			if err = os.Remove(path); err == nil {
-				err = fs.ErrNotExist
-			}
+		signing, err := path, error(nil)
+		if *newKey {
+			signing, err = s.nextRecordKey(ctx, name)
+		} else if approved == nil && !netfile.Has(path) {
+			_, err = identity.CreateKey(path)
 		}
-		if errors.Is(err, fs.ErrNotExist) && (*newKey || approved == nil) {
-			if _, err := identity.CreateKey(path); err != nil {
-				return err
-			}
+		if err == nil {
+			err = s.publishUnder(ctx, signing, name, "publish the record", func(*draftRecord) error { return nil })
 		}
-		if err := s.publish(ctx, name, "publish the record", func(next *draftRecord) error {
-			next.NewKey = *newKey
-			return nil
-		}); err != nil {
+		if err == nil && *newKey {
+			err = identity.Confirm(path)
+		}
+		if err != nil {
 			return err
 		}
 		if approved != nil && !*newKey || s.network.Ledger(name) == nil {
@@ -85,6 +79,28 @@ Either way, each other member then approves the key with "ferry member approve".
 		s.result.Next = "back up " + path + ", and have each other member run: " + line
 		return err
 	})
+}
+
+// nextRecordKey returns the file of the key that is to replace a member's record key, which stays until then. It keeps
+// that of an unfinished run, but not one that the ledger has since replaced, as from an old backup.
+func (s *session) nextRecordKey(ctx context.Context, name string) (string, error) {
+	path := s.layout().RecordKey(name)
+	if found, err := identity.LoadKey(path + identity.PendingSuffix); err == nil && s.network.Ledger(name) != nil {
+		isUnder := func(record *member.Record) bool { return record != nil && record.Key == identity.Public(found) }
+		if err := s.asAdmin(name, func(client *admin.Admin) error {
+			made, err := client.Made(ctx)
+			if !slices.ContainsFunc(made, func(c registry.Change) bool { return isUnder(c.SetMember) }) {
+				return err
+			}
+			if current, err := client.Latest(ctx); err != nil || isUnder(current.Member(name)) {
+				return err
+			}
+			return os.Remove(path + identity.PendingSuffix)
+		}); err != nil {
+			return "", err
+		}
+	}
+	return identity.Propose(path, identity.EncodeKey(identity.NewKey()))
 }
 
 // administers reports whether a ledger's admin key is here.
@@ -105,15 +121,28 @@ func (s *session) publisher(process string) (string, error) {
 }
 
 // catchUp learns the records that a member's own ledger has.
-func (s *session) catchUp(ctx context.Context, name string) (err error) {
-	if l := s.network.Ledger(name); l != nil {
+func (s *session) catchUp(ctx context.Context, name string) error {
+	_, err := s.heldRecord(ctx, name)
+	return err
+}
+
+// heldRecord is catchUp, and returns the member's own. The first may differ from that which the file now stands for.
+func (s *session) heldRecord(ctx context.Context, name string) (*member.Record, error) {
+	var records []*member.Record
+	if s.network.Ledger(name) != nil {
 		// A ledger that cannot be reached here may be on the move, and enter tells if it has a later record.
-		own := directory.Of(s.network, l).KeptIn(s.layout())
-		if answers, err := directory.Exchange(ctx, own, nil, new(memberv1.ExchangeRequest)); err == nil {
-			return s.keep(answers.Records()...)
+		records = s.inquiry(s.network, name).Records(ctx)
+	}
+	if err := s.keep(records...); err != nil {
+		return nil, err
+	}
+	held := s.network.Record(name)
+	for _, record := range records {
+		if record.Name == name && held != nil && held.Number == 0 && record.Key == held.Key {
+			return record, nil
 		}
 	}
-	return nil
+	return held, nil
 }
 
 // keep stores approved records on this machine.
@@ -128,15 +157,21 @@ func (s *session) keep(records ...*member.Record) (err error) {
 // publish signs a member's next record, enters it on the member's own ledger, and offers it to all others.
 // An edit that changes nothing offers the present record again.
 func (s *session) publish(ctx context.Context, name, change string, edit func(*draftRecord) error) error {
-	key, err := identity.LoadKey(s.layout().RecordKey(name))
+	return s.publishUnder(ctx, s.layout().RecordKey(name), name, change, edit)
+}
+
+// publishUnder is publish with the key in a file. Only one that is pending may be another than the approved key.
+func (s *session) publishUnder(ctx context.Context, keyFile, name, change string, edit func(*draftRecord) error) error {
+	key, err := identity.LoadKey(keyFile)
 	if err != nil {
 		return hint.Next(fmt.Errorf("the record key of %s: %w", name, err),
 			"run this where that key is; `ferry member publish --help` tells how to make one")
 	}
-	if err := s.catchUp(ctx, name); err != nil {
+	held, err := s.heldRecord(ctx, name)
+	if err != nil {
 		return err
 	}
-	held, next := s.network.Record(name), &draftRecord{Network: s.network.Part(name)}
+	next := &draftRecord{Network: s.network.Part(name)}
 	if held != nil {
 		next.Standing = held.Standing
 	}
@@ -163,7 +198,7 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 			next.Endorsements[0].Record.Name)
 	}
 	if held != nil {
-		if held.Key != identity.Public(key) && !next.NewKey {
+		if held.Key != identity.Public(key) && keyFile == s.layout().RecordKey(name) {
 			return hint.Next(fmt.Errorf("%s is not the record key that the network has for %s",
 				s.layout().RecordKey(name), name),
 				"restore that key, or run `ferry member publish%s %s --new-key`", s.pathFlags(), name)
@@ -178,6 +213,7 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	if _, err := member.Decode(record.Encode()); err != nil {
 		return err
 	}
+	peers := s.inquiry(s.network, name).Trusting(ctx) // The record may move the nodes.
 	if err := s.enter(ctx, record, change); err != nil {
 		return err
 	}
@@ -186,7 +222,7 @@ func (s *session) publish(ctx context.Context, name, change string, edit func(*d
 	}
 	s.result.Details["record"] = record.Number
 	delete(s.result.Details, "not_yet_at")
-	if missed := directory.Push(ctx, s.network, record, key); len(missed) > 0 {
+	if missed := directory.Push(ctx, peers.With(record), record, key); len(missed) > 0 {
 		s.result.Details["not_yet_at"] = missed
 	}
 	return nil

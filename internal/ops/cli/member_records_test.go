@@ -175,9 +175,8 @@ func TestUpStartsARelayThatIsAdded(t *testing.T) {
 }
 
 func TestExportHasRelaysWhoseKeysHaveMoved(t *testing.T) {
-	port, _ := founded(t, func(*netfile.Network) {})
-	port.Must(os.RemoveAll(filepath.Join(port.Layout.Keys, "processes")))
+	port, _ := twoMembers(t)
 	file := filepath.Join(t.TempDir(), "port.toml")
-	port.Expect("member export "+file, 0, "1 ledger and 1 relay")
+	port.Expect("member export "+file+" --keys "+adminKeyOnly(port, "port"), 0, "1 ledger and 1 relay")
 	port.Expect("validate "+file, 0, "port.relay-0")
 }

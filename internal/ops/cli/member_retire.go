@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -71,10 +72,14 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	if err != nil {
 		return err
 	}
+	if gone, err = s.withSettled(ctx, name, gone); err != nil {
+		return err
+	}
+	network := s.inquiry(s.network, name).Trusting(ctx)
 	isGone := func(peer string) bool { return slices.Contains(gone, peer) }
 	request := &memberv1.ExchangeRequest{Offers: [][]byte{s.network.Record(name).Encode()}, Retiring: name}
 	askPeers := func() error {
-		if peers := slices.DeleteFunc(directory.Survey(ctx, s.network, name, key, request,
+		if peers := slices.DeleteFunc(directory.Survey(ctx, network, name, key, request,
 			(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
 			return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, "+
 				"as one that has suspended it may not: %s", name, hint.Some(peers))
@@ -95,4 +100,25 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	}
 	// A leg of this member's last deal may have reached its ledger only since that was asked.
 	return askPeers()
+}
+
+// withSettled adds the peers whose routes a settlement has closed. It fails if this machine cannot ask any other peer
+// of the ledger, which may have been approved elsewhere.
+func (s *session) withSettled(ctx context.Context, name string, gone []string) ([]string, error) {
+	if s.network.Ledger(name) == nil {
+		return gone, nil
+	}
+	err := s.asAdmin(name, func(client *admin.Admin) error {
+		routes, err := client.Routes(ctx, &ledgerv1.RoutesRequest{})
+		for _, route := range routes.GetRoutes() {
+			if peer := route.GetPeer(); route.GetGone() {
+				gone = append(slices.Clip(gone), peer)
+			} else if s.network.Ledger(peer) == nil && !slices.Contains(gone, peer) {
+				return fmt.Errorf("this machine cannot ask the peer %s, whose nodes it does not know: fetch them with "+
+					"`ferry member approve`", peer)
+			}
+		}
+		return err
+	})
+	return gone, err
 }

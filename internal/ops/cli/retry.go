@@ -3,10 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -19,8 +21,13 @@ const (
 // patiently repeats a request, which must be safe to repeat, while nobody is available and ctx lasts. The
 // nodes may be starting.
 func patiently[Answer any](ctx context.Context, ask func() (Answer, error)) (Answer, error) {
-	for {
+	for last := error(nil); ; {
 		answer, err := ask()
+		// The reason for which nothing was sent says more than that a further try ran out of time.
+		if err != nil && ctx.Err() != nil && hint.Of(last) != "" {
+			return answer, fmt.Errorf("%w; before that: %s (%s)", err, last.Error(), hint.Of(last))
+		}
+		last = err
 		if connect.CodeOf(err) != connect.CodeUnavailable || !wake.Sleep(ctx, askAgainAfter) {
 			return answer, err
 		}

@@ -84,6 +84,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		if err := json.Unmarshal(encoded, &untrusted); err != nil {
 			return hint.Next(fmt.Errorf("%s is not a proof: %w", args[0], err), "make one with `ferry proof`")
 		}
+		network = a.upToDate(cmd.Context(), network, nil, rollPatience)
 		source := network.Ledger(untrusted.Ledger)
 		if source == nil {
 			return hint.Next(fmt.Errorf("the network file has no ledger %.64q", untrusted.Ledger),

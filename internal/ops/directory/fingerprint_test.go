@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -27,4 +30,16 @@ func TestAFingerprintStandsOnlyForTheMembersOwnRecords(t *testing.T) {
 			t.Errorf("%s: found is %v", name, found)
 		}
 	}
+}
+
+func TestAFingerprintOutlastsTheRenewalOfARoot(t *testing.T) {
+	record := &member.Record{Network: "net", Name: "bank"}
+	root := cosmos.Root{ExpiresMs: 1000, ChainID: "bank", Validators: []cosmos.Validator{{Key: [32]byte{1}, Power: 1}}}
+	sent := Entry{record, root.TrustRoot()}.Fingerprint()
+	root.ExpiresMs, root.After = 2000, 9
+	var wrong error
+	if now := (Entry{record, root.TrustRoot()}).Fingerprint(); now != sent {
+		wrong = fmt.Errorf("the fingerprint went from %s to %s", sent, now)
+	}
+	openbug.Shows(t, "A Cosmos chain's fingerprint changes whenever it renews its trust root", wrong)
 }

@@ -99,14 +99,19 @@ func (e Entry) Part() (*netfile.Network, error) {
 		if l.TrustRoot != nil {
 			l.TrustRoot.Data = e.Root.Data
 		} else if !part.TrustRoot(l, l.Validators).Equal(e.Root) { // A root lacks the record's order.
-			l.Validators = nil
-			for _, key := range quorum.Validators(e.Root.Data) {
-				l.Validators = append(l.Validators, identity.PublicKey(key))
-			}
+			l.Validators = KeysOf(e.Root)
 		}
 		if !part.TrustRoot(l, l.Validators).Equal(e.Root) {
 			return nil, fmt.Errorf("the ledger that %s describes is not one whose trust root is registered", l.Name)
 		}
 	}
 	return part, nil
+}
+
+// KeysOf lists the validators in the trust root of one of Ferry's own engines.
+func KeysOf(root route.TrustRoot) (validators []identity.PublicKey) {
+	for _, key := range quorum.Validators(root.Data) {
+		validators = append(validators, identity.PublicKey(key))
+	}
+	return validators
 }

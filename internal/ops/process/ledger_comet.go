@@ -30,6 +30,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	}
 	cfg.Nodes, cfg.Later = cometNodes(p.place()), ofNodes(p, cometNodes)
 	cfg.Key, cfg.ValidatorKeys = p.PrivateKey, p.Layout.SigningKeys(l, p.Index)
+	cfg.Retire = p.deleteRetired
 	cfg.Keyring, cfg.History, cfg.Sightings = keyringOf(p), past, sightingsOf(p)
 	cfg.Sources, cfg.Trace = sourcesOf(p, past, past.Siblings), traceOf(p)
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)

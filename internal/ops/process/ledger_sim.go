@@ -32,6 +32,7 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		DecryptionKeys: p.Layout.DecryptionKeys(p.Name),
 		Watermark:      p.Layout.Watermark(p.Name),
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
+		Retire:         p.deleteRetired,
 		Key:            p.PrivateKey, Listener: p.Listener,
 		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) }, Stuck: p.Stuck,
 		Waiting: func(reason string) {

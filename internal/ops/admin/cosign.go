@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// A late approval does what a fresh command would, or nothing. See journal/late-approvals.md.
+
+// Cosign signs the change that waits under a number. It does not wait for further approvals.
+func (a *Admin) Cosign(ctx context.Context, number uint64) error {
+	entry, err := a.Entry(ctx, number)
+	if err != nil || entry.Standing == registry.Made {
+		return err
+	}
+	if entry.Standing != registry.Waiting {
+		return hint.Next(
+			fmt.Errorf("change %d of %s is %s, and waits for no approval", number, a.Ledger.Name, entry.Standing),
+			"if it is still wanted, have its proposer run the command again")
+	}
+	waiting := act{LogEntry: entry}
+	if waiting.change, _, err = registry.DecodeChange(entry.Change); err != nil {
+		return fmt.Errorf("this program cannot read change %d: %w", number, err)
+	}
+	current, err := a.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	acts, err := a.acts(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.checkNotOvertaken(acts, waiting); err != nil {
+		return hint.Next(err, "nothing was signed: have its signers run `ferry admin approve %s %d --withdraw`, and "+
+			"propose it again if it is still wanted", a.Ledger.Name, number)
+	}
+	approval, err := a.approval(ctx, current, waiting)
+	if err == nil {
+		_, _, err = a.Sign(ctx, approval)
+	}
+	return err
+}
+
+// checkNotOvertaken does for what was made under rules 5 what later rules have the broker do.
+func (a *Admin) checkNotOvertaken(acts []act, waiting act) error {
+	for _, signature := range waiting.Signatures {
+		// Nothing but a repeat of its proposer's command moves the height of a change with one signature.
+		if len(waiting.Signatures) == 1 {
+			signature.Height = waiting.Height
+		}
+		subjects := []string{waiting.change.Subject(a.Ledger.Name)}
+		if !signature.Void {
+			subjects = append(subjects, registry.KeySubject(signature.Name))
+		}
+		for _, subject := range subjects {
+			for _, made := range a.madeSince(acts, signature.Height, subject) {
+				if made.Number != waiting.Number {
+					return fmt.Errorf("change %d was signed before change %d was made to %.200s", waiting.Number,
+						made.Number, subject)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// approval returns what to sign for a waiting change, if that passes its proposer's checks now.
+func (a *Admin) approval(ctx context.Context, current *registry.Registry, waiting act) (registry.Change, error) {
+	change := waiting.change
+	change.Approves = waiting.Number
+	return change, a.check(ctx, current, change)
+}
+
+// check has the checks that every signer of a change makes, which are those that the broker cannot be left to make.
+func (a *Admin) check(ctx context.Context, current *registry.Registry, change registry.Change) error {
+	switch {
+	case change.SetMember != nil && change.SetMember.Name == a.Ledger.Name:
+		return a.checkRecord(ctx, current, change.SetMember, change.Approves != 0)
+	case change.Rotate != nil && a.Ledger.Traits().Consensus:
+		return a.checkValidators(ctx, current, directory.KeysOf(*change.Rotate), change.Approves != 0)
+	case change.SetRelay != nil:
+		return hint.Next(current.CheckListed(*change.SetRelay),
+			"get that member's latest record with `ferry member approve`, and add the relay again")
+	}
+	return nil
+}
