@@ -1,0 +1,9 @@
+# Nodes kept their retired keys
+
+An independent tester, a model, rotated four validators on separate machines. All four retired keys stayed on the disks.
+
+Only `admin rotate` deleted keys, on its own machine.
+
+A node now deletes those of its keys that a former set had, once it serves a block of the new set. It waits until it serves, since a later block might seat a key again. It acts once for each rotation, so that an operator can put a key back for a recovery. The cost is that a recovery from before a rotation now always needs that step. A node with read-only keys logs an error, which `doctor` does not report.
+
+`TestANodeDeletesItsRetiredKeys` in `internal/ops/cli` fails without the fix.
