@@ -42,6 +42,9 @@ func (h *History) ExpectHole(height uint64) error {
 func (h *History) tendAndNote(ctx context.Context, span uint64) error {
 	was := h.due.get(span)
 	cause := h.tend(ctx, span)
+	if archive.IsLoss(cause) && h.isDropped(span) && h.learnFormer(ctx, span) {
+		cause = h.tend(ctx, span)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -79,10 +82,14 @@ func (h *History) tendDue(ctx context.Context) error {
 				return err
 			}
 		}
+		// The patrol may have mended the last of them.
+		if err := h.finishMove(); err != nil {
+			return err
+		}
 		var again <-chan time.Time
 		if len(spans) > 0 {
 			again = time.After(rest)
-			if err := errors.Join(h.finishMove(), h.notes.flush()); err != nil {
+			if err := h.notes.flush(); err != nil {
 				return err
 			}
 		}
