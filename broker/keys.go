@@ -15,7 +15,7 @@ const (
 	tagBody        = 'b' // peer, segment: its messages, until acked
 	tagCall        = 'c' // pair, index: the source's records of a run of open calls
 	tagDebt        = 'd' // peer: the time that its last segments still cost at the intake rate
-	tagEvidence    = 'e' // peer, height: the delivery that froze the peer
+	tagEvidence    = 'e' // peer, height: the delivery that froze the peer; peer: its clock's lead then
 	tagPardon      = 'f' // peer: what its last thaw forgave
 	tagWaitingPair = 'g' // peer, position: a pair with waitlisted calls
 	tagHeld        = 'h' // peer, position: a pair whose head cannot move
@@ -60,6 +60,9 @@ const (
 	tagLegPayload  = '6' // deal: that leg's payload
 	tagAdminLog    = '@' // see admin_log.go
 	tagAgreed      = '7' // pair, index: a settlement gave the call its outcome, until that is applied
+	tagFailedTimer = '8' // service: how many of its timers have failed; service, number: the slot of one
+	tagLongPlace   = '9' // pair, index: the bytes of a long call that its destination may still have open
+	tagGap         = '3' // service, second, position: the other end of a gap among its appointments
 	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
 	tagSessions    = 'Y' // position: a session that waits to be forgotten
 )
@@ -70,6 +73,7 @@ var (
 	registryHashKey = []byte("H")
 	agendaKey       = []byte("A")
 	clockKey        = []byte("C")
+	stallKey        = []byte("2")
 	movedKey        = []byte("I")
 	scheduleKey     = []byte("Z")
 	ownKeyKey       = []byte("E")
