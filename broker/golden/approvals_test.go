@@ -1,6 +1,7 @@
 package golden_test
 
 import (
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -103,4 +104,16 @@ func withdrawalThatComesLate(w *world) {
 	w.mends(admittedAfter("c", 2, afterWithdrawal), true, false)
 	w.mends(admittedAfter("b", 3, member.Appendix{}), true, false)
 	w.is(admittedAfter("b", 4, member.Appendix{Endorsements: endorsed}), true)
+}
+
+func reseatInTheLog(w *world) {
+	w.requireTwoAdmins()
+	w.propose("admin", registry.Change{SetMember: signedRecord("a", "a", 1, member.Appendix{})})
+	_, root := brokertest.Validators("reseated")
+	notThird := func(key registry.Key) bool { return key != keyOfAdmin("third", "third").SetKey.Key }
+	w.a.Begun = func(block *broker.Block) { w.is(block.Reseat(root, notThird), nil) }
+	w.step(w.a)
+	_, last := w.a.View().AdminLog(1, 0)
+	w.mends(new(w.logEntry(last)).Signers(), "[admin]", "[admin second]")
+	w.mends(w.logEntry(4).Standing, registry.Waiting, registry.Lapsed)
 }

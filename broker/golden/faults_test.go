@@ -8,6 +8,7 @@ var faults = map[string]story{
 	"key that is put back":        {play: keyThatIsPutBack},
 	"raise before a suspension":   {play: raiseBeforeASuspension},
 	"relay that its record lacks": {play: relayThatItsRecordLacks},
+	"reseat":                      {play: reseatInTheLog},
 	"withdrawal that comes late":  {play: withdrawalThatComesLate},
 
 	"waitlist at a rotation":   {waitlistAtARotation, smallWindows},

@@ -130,7 +130,7 @@ func (e *estate) rotate() {
 	e.machines[0].newKey()
 	e.Decode(e.OK("admin", "rotate", "port", "--validators", e.validators(), "--json"), &e.rotation)
 	e.call()
-	e.Must(os.Remove(retired))
+	e.Must(os.RemoveAll(retired)) // Its node may have been quicker.
 }
 
 func (e *estate) replace() {

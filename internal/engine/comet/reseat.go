@@ -44,7 +44,8 @@ func Reseat(cfg Config, order *generation.Reseating, root route.TrustRoot) (err 
 		empty := &content{
 			manifest: newManifest(int64(height), stamp, broker.Proposal{Seed: route.Seed(seed)}, encodedRiders{}),
 		}
-		if err := errors.Join(x.begin(empty), x.block.Reseat(root)); err != nil {
+		signedBy := func(key registry.Key) bool { return order.SignedBy(identity.PublicKey(key)) }
+		if err := errors.Join(x.begin(empty), x.block.Reseat(root, signedBy)); err != nil {
 			return err
 		}
 		block, err := x.advance(empty)

@@ -129,3 +129,15 @@ func TestAPeerIsAskedUnderTheValidatorsThatTheLedgerTrusts(t *testing.T) {
 	second.Eventually("member approvals port", "Approved by: bank")
 	second.Expect("member retire port", 0, "close the routes")
 }
+
+func TestARetirementDoesNotWaitForASettledPeer(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Expect("call port/echo bank/echo", 0, "executed")
+	bank.Stop("bank.node0", "bank.gateway0", "bank.relay-0")
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	port.Expect("admin peer suspend port bank", 0)
+	port.Expect("admin settlement draft port bank "+file, 0)
+	bank.Expect("admin settlement sign bank "+file+" --no-archive", 0)
+	port.Expect("admin settlement apply port "+file, 0)
+	port.Expect("member retire port", 0, "close the routes")
+}
