@@ -30,9 +30,11 @@ type Stored struct {
 	// Doubt, if set, says why the archive may lack the last blocks.
 	Doubt error
 
-	name   string
-	blocks *store.Store
-	past   *history.History
+	name string
+	// question has no asker if no node's key is on this machine.
+	question inquiry
+	blocks   *store.Store
+	past     *history.History
 	// logged has the attested blocks that are in the store's log alone.
 	logged map[uint64]*ledgerv1.Block
 }
@@ -74,7 +76,7 @@ func ReadStored(
 	defer func() { err = errors.Join(err, handDirBack(from)) }()
 	cfg := storedConfig(p)
 	cfg.DataDir = from
-	if end, err := comet.EndOf(cfg); err != nil || end.Height == 0 {
+	if s.question.data, err = comet.EndOf(cfg); err != nil || s.question.data.Height == 0 {
 		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
 			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
 	}
@@ -102,6 +104,9 @@ func ReadStored(
 	state := s.blocks.Final()
 	defer state.Release()
 	s.View = viewOf(p, state)
+	if noKey == nil {
+		s.question.asker, s.question.archiveRead = p, archived
+	}
 	s.Height, s.logged = state.Height(), comet.AttestedInLog(s.blocks)
 	return use(s)
 }
