@@ -8,4 +8,4 @@ when it attests a rotation, which covers all earlier blocks too.
 
 The command waits for a block of the new set, and deletes the keys of all former validators that are on its machine. Under rules 4
 a node may run the release before, which does not sync, so there it only names them. It does the same for keys on other machines.
-Nodes do not delete their own, since their keys may be read-only.
+Nodes did not delete their own until [later](nodes-keep-their-retired-keys.md), since their keys may be read-only.

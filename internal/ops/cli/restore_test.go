@@ -78,6 +78,7 @@ func TestRestoreSaysHowToFindANodeThatWasAddedLater(t *testing.T) {
 	}
 	awaitNodes(port)
 	port.Expect("admin node add port port.node4 "+spareAddress(port)+" --consensus "+spareAddress(port), 0)
+	bank.Eventually("member list", "port active 1") // Its fingerprint changes when it takes the record.
 	port.Stop("port.node0", "port.node1", "port.node2", "port.node3")
 
 	keys := machine.Layout.ProcessKeys("port.node4")
