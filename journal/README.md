@@ -175,3 +175,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [owed-handlers](owed-handlers.md): what happens to a timer, call or leg whose handler is missing or fails.
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
+- [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
