@@ -27,6 +27,8 @@ const (
 	forging lies = "forging"
 	// muddling leaves out half of its messages, and changes any field of what it reports about itself.
 	muddling lies = "muddling"
+	// crowding proposes twins of its blocks, and floods the others with votes. No seed draws it unless told to.
+	crowding lies = "crowding"
 )
 
 func (v *validator) becomeLiar(how lies) {
@@ -41,19 +43,25 @@ func (v *validator) becomeLiar(how lies) {
 	w.ballots.Excuse(v.index)
 }
 
-func (v *validator) lie(peer int, message []byte) []byte {
+func (v *validator) lie(peer int, message []byte) (told [][]byte) {
 	switch v.lies {
 	case forging:
-		return v.forge(message)
+		return [][]byte{v.forge(message)}
 	case muddling:
-		return v.muddle(message)
+		return [][]byte{v.muddle(message)}
+	case crowding:
+		if told = v.liar.Crowd(peer, message); len(told) > 1 {
+			v.world.count("a flood of votes")
+		}
+	default:
+		told = [][]byte{v.liar.Tamper(peer, message)}
 	}
-	told := v.liar.Tamper(peer, message)
-	if !bytes.Equal(told, message) {
+	last := told[len(told)-1]
+	if !bytes.Equal(last, message) {
 		v.world.count("a two-faced message")
 	}
-	for _, s := range readSigned(told) {
-		v.witness(told[0], s)
+	for _, s := range readSigned(last) {
+		v.witness(last[0], s)
 	}
 	return told
 }

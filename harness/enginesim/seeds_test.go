@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -72,6 +73,25 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// To replay one of these seeds, set LIES=crowding for TestSeeds.
+func TestSeedsWithALiarThatCrowdsTheOthers(t *testing.T) {
+	t.Setenv("LIES", string(crowding))
+	program := build(t)
+	var floods, twins atomic.Int64
+	eachSeed(*seeds/16, func(seed uint64) bool {
+		r := program.play(t, seed)
+		if r.failure != "" {
+			t.Error(r)
+		}
+		floods.Add(int64(strings.Count(r.trace, "a flood of votes")))
+		twins.Add(int64(strings.Count(r.trace, "a two-faced message")))
+		return true
+	})
+	if floods.Load() == 0 || twins.Load() == 0 {
+		t.Errorf("%d seeds reached a flood, and %d a twin", floods.Load(), twins.Load())
+	}
+}
+
 // A trace has every log line and vote, and a checksum of each byte on the network with its time.
 func TestASeedReplaysItsWholeTrace(t *testing.T) {
 	program := build(t)
@@ -117,7 +137,7 @@ func build(t *testing.T, edits ...overlay.Edit) program {
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%v:\n%s", err, output)
 	}
-	return program{path: path}
+	return program{path: path, environment: []string{"LIES=" + os.Getenv("LIES")}}
 }
 
 var module, _ = filepath.Abs(filepath.Join("..", ".."))

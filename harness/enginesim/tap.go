@@ -37,7 +37,7 @@ var moments = map[judge.Kind]moment{
 }
 
 // tap has each message just before the node writes it to a peer. It may hold up the link, as a lost packet would.
-func (v *validator) tap(peer int, message []byte) []byte {
+func (v *validator) tap(peer int, message []byte) [][]byte {
 	w := v.world
 	signatures := readSigned(message)
 	if len(signatures) > 0 && w.stormy && chance(w.shape.stalls) {
@@ -60,7 +60,7 @@ func (v *validator) tap(peer int, message []byte) []byte {
 	if v.lies != honest && w.lying {
 		return v.lie(peer, message)
 	}
-	return message
+	return [][]byte{message}
 }
 
 // watchCollector follows a proposer that collects the others' votes, until it has passed on their signatures.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +63,9 @@ func (w *world) now() time.Duration { return time.Since(w.began) }
 
 func (w *world) run() {
 	w.began, w.shape = time.Now(), drawShape()
+	if told := lies(os.Getenv("LIES")); told != honest {
+		w.shape.lies, w.shape.validators = told, max(w.shape.validators, 4)
+	}
 	w.say("%+v", w.shape)
 	w.found()
 	for _, m := range w.machines {

@@ -150,16 +150,24 @@ func (l *Liar) secondProposal(body []byte, inOtherHalf bool) ([]byte, error) {
 	if chosen == phantom {
 		manifest = append(manifest, make([]byte, sha256.Size)...)
 	}
+	return propose(key, signed, &encoded, nil, manifest)
+}
+
+// propose signs a block in the place of another proposal. The padding follows the block's encoding.
+func propose(
+	key cmted25519.PrivKey, signed cmtproto.Proposal, message *cmtproto.Block, padding, manifest []byte,
+) ([]byte, error) {
 	id := sha256.Sum256(manifest)
-	encoded.Data.Txs, encoded.Header.DataHash = [][]byte{id[:]}, types.Txs{id[:]}.Hash()
-	block, err := types.BlockFromProto(&encoded)
+	message.Data.Txs, message.Header.DataHash = [][]byte{id[:]}, types.Txs{id[:]}.Hash()
+	block, err := types.BlockFromProto(message)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	encoded, err := message.Marshal()
 	if err != nil {
 		return nil, err
 	}
+	parts := types.NewPartSetFromData(append(encoded, padding...), types.BlockPartSizeBytes)
 	signed.BlockID = (&types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}).ToProto()
 	if signed.Signature, err = key.Sign(types.ProposalSignBytes(block.ChainID, &signed)); err != nil {
 		return nil, err
@@ -170,12 +178,7 @@ func (l *Liar) secondProposal(body []byte, inOtherHalf bool) ([]byte, error) {
 
 // secondVote is for no block, or for one that nobody proposed.
 func (l *Liar) secondVote(body []byte) ([]byte, error) {
-	var vote cmtproto.Vote
-	chainID := l.chainID.Load()
-	if err := vote.Unmarshal(body); err != nil || chainID == nil {
-		return nil, errUnchanged
-	}
-	key, err := l.signerOf(types.VoteSignBytes(*chainID, &vote), vote.Signature)
+	vote, signAgain, err := l.readOwnVote(body)
 	if err != nil {
 		return nil, err
 	}
@@ -186,10 +189,22 @@ func (l *Liar) secondVote(body []byte) ([]byte, error) {
 	if forBlock && rand.N(2) == 0 {
 		vote.BlockID = cmtproto.BlockID{}
 	}
-	if vote.Signature, err = key.Sign(types.VoteSignBytes(*chainID, &vote)); err != nil {
-		return nil, err
+	return signAgain()
+}
+
+// readOwnVote returns a vote that this node has cast, and what signs and encodes it after a change.
+func (l *Liar) readOwnVote(body []byte) (*cmtproto.Vote, func() ([]byte, error), error) {
+	vote, chainID := new(cmtproto.Vote), l.chainID.Load()
+	if err := vote.Unmarshal(body); err != nil || chainID == nil {
+		return nil, nil, errUnchanged
 	}
-	return vote.Marshal()
+	key, err := l.signerOf(types.VoteSignBytes(*chainID, vote), vote.Signature)
+	return vote, func() (_ []byte, err error) {
+		if vote.Signature, err = key.Sign(types.VoteSignBytes(*chainID, vote)); err != nil {
+			return nil, err
+		}
+		return vote.Marshal()
+	}, err
 }
 
 // boast claims blocks far beyond the ledger's and none of the earlier ones, and a clock that is far ahead.

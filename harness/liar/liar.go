@@ -92,7 +92,8 @@ func New(config Config) *Liar {
 
 // Wrap returns the context in which to run the node, of any engine.
 func (l *Liar) Wrap(ctx context.Context) context.Context {
-	return mesh.WithTamper(rpcserver.WithWrap(ctx, l.serve), consensusLane, l.Tamper)
+	tamper := func(peer int, message []byte) [][]byte { return [][]byte{l.Tamper(peer, message)} }
+	return mesh.WithTamper(rpcserver.WithWrap(ctx, l.serve), consensusLane, tamper)
 }
 
 // Set starts or stops the lying.

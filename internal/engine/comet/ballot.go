@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,8 @@ type ballot struct {
 	decidedBy int
 	// warned says that a block of another history has been logged.
 	warned bool
+	// accused are the validators whose conflicting votes have been logged.
+	accused []address
 
 	// trying is held to give the trial a content. watched is the trial that the core was last told of.
 	trying  sync.Mutex
@@ -96,10 +99,17 @@ func (b *ballot) close(decided hash) *executed {
 	return t.block
 }
 
-// takeVote takes a vote from a peer, or from this node's own disk.
+// takeVote takes a vote from a peer. There is always room for this node's own, which it may have forgotten.
 func (n *node) takeVote(vote decide.Vote) {
+	if n.keys.keys[vote.Validator] != nil || n.core.WantsVote(vote) {
+		n.keepVote(vote)
+	}
+}
+
+// keepVote counts a vote, if it is new and valid.
+func (n *node) keepVote(vote decide.Vote) {
 	b, votes := n.ballot, n.core.Votes()
-	if vote.Height != b.height || b.decision != nil || !votes.Wants(vote) || n.chain.epoch.CheckVote(vote) != nil {
+	if vote.Height != b.height || b.decision != nil || votes.Has(vote) || n.chain.epoch.CheckVote(vote) != nil {
 		return
 	}
 	if n.keys.keys[vote.Validator] != nil {
@@ -107,12 +117,12 @@ func (n *node) takeVote(vote decide.Vote) {
 	}
 	votes.Add(vote)
 	n.courier.Count(voteParcel(vote))
-	cast := votes.InPlaceOf(vote)
-	if len(cast) > 1 {
+	if cast := votes.InPlaceOf(vote); len(cast) > 1 && !slices.Contains(b.accused, vote.Validator) {
+		b.accused = append(b.accused, vote.Validator)
 		n.seating.reportConflict(cast[0], vote)
 	}
 	if n.core.Joined() {
-		n.giveVotes(cast)
+		n.giveVotes(vote)
 	}
 }
 
@@ -121,7 +131,7 @@ func (n *node) takeVote(vote decide.Vote) {
 func (n *node) recallVotes() error {
 	votes, err := bft.LoggedVotes(n.disk.recent, n.ballot.height)
 	for _, vote := range votes {
-		n.takeVote(vote)
+		n.keepVote(vote)
 	}
 	return err
 }
@@ -131,6 +141,10 @@ func (b *ballot) takeProposal(m message) *candidate {
 	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
 	if err != nil || !b.core.WantsOffer(p.Round) || b.chain.epoch.CheckProposal(p.Block) != nil ||
 		!b.continues(p, m.peer) {
+		return nil
+	}
+	// Validators on an earlier release back a block in any form, and some may then be locked on it.
+	if !b.core.Votes().Backs(p.ID) && b.chain.epoch.CheckForm(p.Block) != nil {
 		return nil
 	}
 	if b.keys.keys[b.chain.epoch.Proposer(b.height, p.Round)] != nil {

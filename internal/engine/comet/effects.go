@@ -65,7 +65,7 @@ func (n *node) perform(effect any) error {
 	case decide.Pass:
 		return n.disk.lastSigned.Pass(e.UpTo)
 	case decide.GiveVotes:
-		n.giveVotes(n.core.Votes().All())
+		n.giveVotes(n.core.Votes().All()...)
 	case decide.GiveProposal:
 		n.machine.GiveProposal(b.proposals[e.Round].Block)
 	case decide.Begin:

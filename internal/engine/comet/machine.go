@@ -75,14 +75,14 @@ func (n *node) hearMachine(output any) error {
 // cast sends out one of this node's own votes.
 func (n *node) cast(vote decide.Vote) {
 	parcel := voteParcel(vote)
-	if n.core.Votes().Wants(vote) {
+	if !n.core.Votes().Has(vote) {
 		n.courier.Count(parcel)
 	}
 	n.core.Cast(vote)
 	n.dispatch(parcel)
 }
 
-func (n *node) giveVotes(votes []decide.Vote) {
+func (n *node) giveVotes(votes ...decide.Vote) {
 	for _, vote := range votes {
 		n.machine.GiveVote(vote, len(n.core.Votes().InPlaceOf(vote)) > 1)
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	// maxBlockTransactions bounds the signatures that a proposer can make every node check.
 	maxBlockTransactions = 8192
+	// maxManifestBytes is more than any manifest that decodes. All but its riders and hashes fit in a kibibyte.
+	maxManifestBytes = maxFieldBytes + maxBlockTransactions*sha256.Size + 1<<10
 	// maxParts keeps what follows a manifest's hashes shorter than a hash.
 	maxParts = 15
 	// fieldedTag starts a manifest whose riders have fields. Any other starts with its height, which is not zero.

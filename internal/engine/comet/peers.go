@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
@@ -33,8 +34,8 @@ const (
 )
 
 const (
-	// maxMessageBytes holds a proposal with the largest manifest.
-	maxMessageBytes = 512 << 10
+	// maxMessageBytes holds the largest decision, so a node can pass on whatever it has taken.
+	maxMessageBytes = 1 + binary.MaxVarintLen64 + bft.MaxEncodedBytes + maxManifestBytes
 	// maxEarlyBytes bounds one peer's messages for heights that this node has not reached.
 	maxEarlyBytes = 2 << 20
 	// maxQueued bounds one peer's messages in the driver's queue, and so how long it can keep the others' waiting.
@@ -105,7 +106,8 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		}
 		r := codec.NewReader(raw)
 		m := message{kind: r.Byte(), height: r.Int(), body: r.Rest(), peer: link.Peer, arrived: time.Now()}
-		if probes.hear(m) {
+		// An early vote is passed on as it came, perhaps to a node with a lower limit.
+		if padded := m.kind == voteMessage && len(m.body) > bft.MaxVoteBytes; probes.hear(m) || padded {
 			continue
 		}
 		if m.kind == reportMessage {

@@ -1,6 +1,7 @@
 package bft
 
 import (
+	"encoding/binary"
 	"errors"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -8,6 +9,13 @@ import (
 
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/codec"
+)
+
+const (
+	// MaxVoteBytes is more than EncodeVote gives.
+	MaxVoteBytes = 256
+	// MaxEncodedBytes bounds what Encode gives. A block is one part, and its commit must fit in the next block.
+	MaxEncodedBytes = 2 * (binary.MaxVarintLen32 + int(types.BlockPartSizeBytes))
 )
 
 // Block is a manifest's hash as CometBFT's block, which is small enough to be one part. It is either a proposal,
@@ -23,6 +31,8 @@ type Block struct {
 	part     *types.Part
 	proposal *types.Proposal
 	commit   *types.Commit
+	// read is what the part holds, if the block was read.
+	read *types.Block
 }
 
 // Encode gives what ReadProposal or ReadDecision takes.
@@ -81,6 +91,7 @@ func (b *Block) fill(encoded []byte, named types.BlockID) error {
 		return errors.New("it does not hold the block that it names")
 	}
 	b.Manifest, b.Parent, b.part = decide.Hash(block.Txs[0]), blockID(block.LastBlockID), parts.GetPart(0)
+	b.read = block
 	return nil
 }
 

@@ -6,6 +6,7 @@
 package bft
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -110,10 +111,31 @@ func (e *Epoch) CheckProposal(proposed *Block) error {
 	return nil
 }
 
+// CheckForm needs a block that was read to be in the one form that a sound proposer gives it.
+//
+// CometBFT tells blocks apart by their hashes, and fails if it meets two with one hash. That hash covers neither the
+// encoding, nor the height, round and block that the parent's commit names. The commit's signatures fix those three.
+func (e *Epoch) CheckForm(proposed *Block) error {
+	block, parent := proposed.read, proposed.read.LastCommit
+	message, err := block.ToProto()
+	switch {
+	case err != nil:
+		return err
+	case !bytes.Equal(marshal(message), proposed.part.Bytes) || len(block.AppHash) > 0:
+		return errors.New("its block is padded")
+	case parent.Size() == 0 && parent.Height == 0 && parent.Round == 0 && parent.BlockID.IsZero():
+		return nil
+	}
+	return e.checkCommit(parent)
+}
+
 // CheckDecision needs precommits from over two thirds. It checks as consensus will when it takes the block
 // as a parent, since a failure there is a panic.
 func (e *Epoch) CheckDecision(decided *Block) error {
-	commit := decided.commit
+	return e.checkCommit(decided.commit)
+}
+
+func (e *Epoch) checkCommit(commit *types.Commit) error {
 	if commit.Size() != e.set.Size() {
 		return errors.New("it is another set's commit")
 	}

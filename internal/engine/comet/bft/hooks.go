@@ -42,7 +42,7 @@ func (m stepper) TxsAvailable() <-chan struct{} {
 func (m *Machine) announce() {
 	now, p := &m.state.RoundState, m.state.Proposal
 	isNewAndOwn := p != nil && p != m.announced && m.signer.epoch.Proposer(p.Height, p.Round) == m.signer.Address
-	if isNewAndOwn && now.ProposalBlock.HashesTo(p.BlockID.Hash) {
+	if isNewAndOwn && now.ProposalBlock.HashesTo(p.BlockID.Hash) && now.ProposalBlockParts.IsComplete() {
 		m.announced = p
 		m.tell(Proposed{&Block{
 			ID: blockID(p.BlockID), Manifest: decide.Hash(now.ProposalBlock.Txs[0]), Round: p.Round,
@@ -117,7 +117,11 @@ func (b blockStore) LoadSeenCommit(int64) *types.Commit { return b.parent }
 // LoadBlockMeta shows the app hash that every block has, which is none. So CometBFT never adds a block to prove one.
 func (blockStore) LoadBlockMeta(int64) *types.BlockMeta { return new(types.BlockMeta) }
 
+// SaveBlock has no part if the quorum chose another form of the machine's block. A peer then supplies the decision.
 func (b blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
+	if !parts.IsComplete() {
+		return
+	}
 	b.machine.tell(Decided{&Block{
 		ID: blockID(commit.BlockID), Manifest: decide.Hash(block.Txs[0]), Round: commit.Round,
 		part: parts.GetPart(0), commit: commit,

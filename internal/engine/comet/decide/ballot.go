@@ -107,6 +107,12 @@ func (n *Node) Idle() bool { return n.ballot != nil && n.ballot.busy.IsZero() }
 // Votes are those of the ballot.
 func (n *Node) Votes() *Tally { return n.ballot.votes }
 
+// WantsVote reports whether a peer's vote is new and has room, before its signature is checked.
+func (n *Node) WantsVote(vote Vote) bool {
+	b := n.ballot
+	return !b.votes.Has(vote) && b.votes.hasRoom(vote, max(n.round(), b.roundOf(n.passed)))
+}
+
 // Cast takes one of this node's own votes.
 func (n *Node) Cast(vote Vote) {
 	if vote.Height == n.ballot.Height {

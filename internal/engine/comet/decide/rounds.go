@@ -31,9 +31,8 @@ func (n *Node) progress() progress {
 
 	reached := slices.Clone(left)
 	for turn, validator := range b.Turns {
-		if round, voted := b.votes.highest[validator]; voted {
-			reached[turn], left[turn] = max(reached[turn], round), max(left[turn], round-1)
-		}
+		round := b.votes.highest(validator)
+		reached[turn], left[turn] = max(reached[turn], round), max(left[turn], round-1)
 	}
 	slices.Sort(reached)
 	found, remaining := progress{reached: reached[len(reached)-needed], left: slices.Max(left)}, 0

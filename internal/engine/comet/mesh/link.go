@@ -47,6 +47,12 @@ type Link struct {
 
 type outgoing struct{ head, body []byte }
 
+// writeTo leaves any error in the buffer, which keeps it for Flush.
+func (m outgoing) writeTo(out *bufio.Writer) {
+	_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(m.head)+len(m.body))), m.head...))
+	_, _ = out.Write(m.body)
+}
+
 func newLink(conn *tls.Conn, peer int, lane Lane, watched bool, tamper Tamper) *Link {
 	l := &Link{Peer: peer, conn: conn, lane: lane, more: wake.NewSignal(), closed: make(chan struct{})}
 	l.watched, l.tamper = watched, tamper
@@ -135,16 +141,16 @@ func (l *Link) write() {
 		l.queue = nil
 		l.mu.Unlock()
 
-		// The buffer keeps its first error for Flush.
 		written := 0
 		for _, message := range queue {
 			written += queuedBytes + len(message.head) + len(message.body)
-			if l.tamper != nil {
-				message = outgoing{body: l.tamper(l.Peer, slices.Concat(message.head, message.body))}
+			if l.tamper == nil {
+				message.writeTo(out)
+				continue
 			}
-			size := len(message.head) + len(message.body)
-			_, _ = out.Write(append(binary.AppendUvarint(out.AvailableBuffer(), uint64(size)), message.head...))
-			_, _ = out.Write(message.body)
+			for _, told := range l.tamper(l.Peer, slices.Concat(message.head, message.body)) {
+				outgoing{body: told}.writeTo(out)
+			}
 		}
 		if out.Flush() != nil {
 			return

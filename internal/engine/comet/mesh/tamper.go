@@ -2,8 +2,8 @@ package mesh
 
 import "context"
 
-// Tamper returns what a peer is sent in place of a message. It may be called for several peers at once.
-type Tamper func(peer int, message []byte) []byte
+// Tamper returns the messages that a peer is sent in place of one. It may be called for several peers at once.
+type Tamper func(peer int, message []byte) [][]byte
 
 type tamperKey struct{ lane int }
 
