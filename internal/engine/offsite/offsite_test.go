@@ -33,6 +33,8 @@ type history struct {
 	root   route.TrustRoot
 	blocks *store.Store
 	last   *ledgerv1.Block
+	// stating, if set, is a statement for each new block.
+	stating []byte
 }
 
 func (h *history) must(err error) {
@@ -49,13 +51,17 @@ func newHistory(t *testing.T) *history {
 	})
 	h.must(err)
 	h.Site = &Site{Recovery: a.Recovery(), Network: "test", Ledger: "port"}
+	h.keys, h.root = newValidators()
+	return h.rival()
+}
+
+func newValidators() (keys []ed25519.PrivateKey, _ route.TrustRoot) {
 	var public []ed25519.PublicKey
 	for range 4 {
-		h.keys = append(h.keys, identity.NewKey())
-		public = append(public, h.keys[len(h.keys)-1].Public().(ed25519.PublicKey))
+		keys = append(keys, identity.NewKey())
+		public = append(public, keys[len(keys)-1].Public().(ed25519.PublicKey))
 	}
-	h.root = comet.Root(public)
-	return h.rival()
+	return keys, comet.Root(public)
 }
 
 // rival is an empty node of the same ledger.
@@ -73,13 +79,16 @@ func (h *history) rival() *history {
 func (h *history) add(value string, copies int) {
 	draft := h.blocks.Begin()
 	draft.Set([]byte("key"), []byte(value))
-	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: int64(draft.Height()) << 12}
+	record := &ledgerv1.Block{Height: draft.Height(), TimeUnixMs: h.generation.VouchedMs + int64(draft.Height())<<12}
 	var previous route.Hash
 	if h.last != nil {
 		previous = event.CommitmentOf(h.last)
 	}
 	if h.generation.BeginsAt(record.Height) {
 		record.Statements = [][]byte{h.generation.Statement("test", "port")}
+	}
+	if h.stating != nil {
+		record.Statements = append(record.Statements, h.stating)
 	}
 	record.Statements = append(record.Statements,
 		catchup.StateStatement("test", "port", record.GetHeight(), draft.Digest(),
@@ -180,7 +189,9 @@ func TestAVouchLeavesAHigherCheckpointBehind(t *testing.T) {
 		left.add("false", 3)
 	}
 	left.checkpoint(3)
-	h.generation = generation.Generation{Number: 1, Height: 2, Commitment: event.CommitmentOf(h.last), VouchedMs: 1}
+	h.generation = generation.Generation{
+		Number: 1, Height: 2, Commitment: event.CommitmentOf(h.last), VouchedMs: left.last.TimeUnixMs,
+	}
 	h.add("true", 3)
 	h.wantRebuilt(nil, 0, "true")
 }
