@@ -7,6 +7,7 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -22,8 +23,15 @@ func (s hearingService) Exchange(
 	}
 	response, err := s.memberService.Exchange(ctx, request)
 	offers, hear := request.GetOffers(), s.config.Sightings.Hear
-	if connect.CodeOf(err) == connect.CodeUnavailable && len(offers) > 0 && hear != nil {
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		return response, err
+	}
+	if len(offers) > 0 && hear != nil {
 		hear(offers[:min(len(offers), limit.RecordOffers)])
+	}
+	// A sibling does not start until it knows the archive, and this node may need it for a quorum.
+	if caller, _ := rpcserver.Caller(ctx); request.GetRoots() && s.isSibling(caller) {
+		return &memberv1.ExchangeResponse{Ledger: s.config.Ledger, Archive: s.archiveFor(ctx)}, nil
 	}
 	return response, err
 }

@@ -230,7 +230,7 @@ func (c *Client) Judge(asked time.Time, words []*Word) (Set, error) {
 		if err != nil {
 			return v
 		}
-		if v.leased = asked; v.proved.Count(c.upholders(v.anchor, words)...) < v.set.Quorum() {
+		if v.leased = asked; v.proved.Count(c.upholders(v, words)...) < v.set.Quorum() {
 			return v
 		}
 		return c.see(v)

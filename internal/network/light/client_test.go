@@ -270,3 +270,30 @@ func TestANameThatGetsAnotherKeyLosesItsSeat(t *testing.T) {
 		}
 	}
 }
+
+// The anchor is a node's own, so it has no height. One node was put back to between the two rotations.
+func TestAValidatorThatIsBehindUpholdsTheSetInOffice(t *testing.T) {
+	s := successionOf(4, 4, 4)
+	s[2][0] = s[1][0]
+	c := readerOf(s.origin(t))
+	if err := c.Level(s[2].root()); err != nil {
+		t.Fatal(err)
+	}
+	ahead := edited(s[:2].nodes(0), func(_ int, answer *lightv1.OfficeResponse) { answer.Height = 99 })
+	boasting := edited(s.nodes(1), func(_ int, answer *lightv1.OfficeResponse) { answer.Height = 1000 })
+	_ = expect(t, c, nil, ahead, boasting, s.nodes(2))
+	_ = expect(t, c, s[2], s[:2].nodes(0), s.nodes(1, 2))
+}
+
+func TestARotationBetweenHearingAndJudgingIsNoFork(t *testing.T) {
+	s := successionOf(4, 4)
+	c, node := readerOf(s.origin(t)), s.nodes(0)[0]
+	word, err := c.Hear(t.Context(), node.Node, node.Ask)
+	if err = errors.Join(err, c.Level(s[1].root())); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Judge(time.Now(), []*Word{word}); errors.Is(err, ErrForked) {
+		t.Fatal(err)
+	}
+	_ = expect(t, c, s[1], s.nodes(0, 1, 2))
+}

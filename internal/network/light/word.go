@@ -33,8 +33,9 @@ type Word struct {
 	root   route.TrustRoot
 	proofs [][]byte
 	rules  uint32
-	// path has its attested handovers, from the anchor that the reader had.
+	// path has its attested handovers, from the anchor that the reader had, whose root is from.
 	path []handover
+	from route.TrustRoot
 	// unproved says that the node has only claimed to run an earlier program.
 	unproved bool
 }
@@ -69,7 +70,7 @@ func (c *Client) Hear(ctx context.Context, node Node, ask Ask) (*Word, error) {
 			break
 		}
 	}
-	word.path = c.attested(anchor, handovers)
+	word.path, word.from = c.attested(anchor, handovers), anchor.Root
 	return word, nil
 }
 
@@ -125,10 +126,18 @@ func namesOf(words []*Word, says func(*Word) bool) (names []string) {
 }
 
 // upholders names the nodes that know of no later set than the anchor's.
-func (c *Client) upholders(anchor Anchor, words []*Word) []string {
+//
+// A node that names another set is merely behind if a sound validator has got at least as far, and names the anchor's.
+// That needs no record of the sets between, nor of the height at which the anchor's took office.
+func (c *Client) upholders(v view, words []*Word) []string {
+	names := func(w *Word) bool { return w.root.Equal(v.anchor.Root) }
 	return namesOf(words, func(w *Word) bool {
-		behind := w.height < anchor.Since || slices.ContainsFunc(c.config.Origin.Roots, w.root.Equal)
-		return w.root.Equal(anchor.Root) || behind || w.unproved
+		if names(w) || w.unproved || w.height < v.anchor.Since ||
+			slices.ContainsFunc(c.config.Origin.Roots, w.root.Equal) {
+			return true
+		}
+		further := namesOf(words, func(other *Word) bool { return names(other) && other.height >= w.height })
+		return v.proved.Count(further...) >= v.proved.Enough()
 	})
 }
 
@@ -150,6 +159,10 @@ func (c *Client) successor(set Set, words []*Word) (_ route.TrustRoot, named boo
 
 // weigh returns the view to which some words lead, and how many of its seats uphold it.
 func (c *Client) weigh(v view, words []*Word) (_ view, upheld int, err error) {
+	// A path from an earlier anchor would pass for a second succession.
+	if slices.ContainsFunc(words, func(w *Word) bool { return len(w.path) > 0 && !w.from.Equal(v.anchor.Root) }) {
+		return v, 0, errors.New("its validators changed while they were being asked")
+	}
 	next := v
 	if next.anchor, err = c.advance(v.anchor, words); err != nil {
 		return v, 0, err
@@ -159,5 +172,5 @@ func (c *Client) weigh(v view, words []*Word) (_ view, upheld int, err error) {
 		next.anchor.Root, next.anchor.Since = root, 0
 		next = next.seat(words...)
 	}
-	return next, next.set.Count(c.upholders(next.anchor, words)...), nil
+	return next, next.set.Count(c.upholders(next, words)...), nil
 }

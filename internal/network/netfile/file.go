@@ -47,7 +47,9 @@ func parse(path string, text []byte) (*Network, error) {
 		return nil, err
 	}
 	for i, l := range network.Ledgers {
-		if err := l.CheckSeats(); err != nil && network.Member(l.Name) == nil {
+		// The nodes of validators that were added later may be listed only in the member's record.
+		seatsFounders := len(l.Nodes) >= len(l.Validators)
+		if err := l.CheckSeats(); err != nil && !seatsFounders && network.Member(l.Name) == nil {
 			return nil, file.Errorf(fmt.Sprintf("ledgers[%d].nodes", i), "%v", err)
 		}
 	}

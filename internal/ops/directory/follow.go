@@ -276,7 +276,7 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 func (f *follower) askSuccessors(ctx context.Context, heard []netfile.Node) {
 	if origin := f.origin(); len(origin.Roots) > 0 {
 		// Too few answers have no records.
-		answers, _ := Exchange(ctx, Ledger{Nodes: heard, Origin: origin, hearsay: true}, f.Key, f.beyondApproved())
+		answers, _ := Exchange(ctx, Ledger{Nodes: heard, Origin: origin, hearsay: true}, f.Key, f.fromStores())
 		f.approve(answers.Records()...)
 	}
 }
@@ -337,6 +337,10 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
 		f.rest = min(2*f.rest+1, quietPolls)
 		f.restsUntil = turn + f.rest
+		if !f.Relay {
+			// The first failure is the one to go by, since what the nodes have stored may be old.
+			answers, _ = Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, f.fromStores())
+		}
 	}
 	f.approve(slices.Concat(answers.Later(f.trusted), answers.Records())...)
 	return err == nil
@@ -365,6 +369,13 @@ func (f *follower) hasNews(ctx context.Context, node netfile.Node) (bool, error)
 
 func (f *follower) beyondApproved() *memberv1.ExchangeRequest {
 	return &memberv1.ExchangeRequest{Held: slices.Collect(maps.Values(f.approvedIDs))}
+}
+
+// fromStores is also answered by nodes that lack a quorum. They may be waiting for this very process to learn of them.
+func (f *follower) fromStores() *memberv1.ExchangeRequest {
+	request := f.beyondApproved()
+	request.Stored = true
+	return request
 }
 
 func (f *follower) ask(

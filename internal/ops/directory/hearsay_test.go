@@ -22,10 +22,12 @@ import (
 type counted struct {
 	scripted
 	asked atomic.Int32
+	// halted has it answer only from its store.
+	halted bool
 }
 
 func (c *counted) Exchange(ctx context.Context, r *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
-	if c.asked.Add(1); c.record.Load() == nil {
+	if c.asked.Add(1); c.record.Load() == nil || c.halted && !r.GetStored() {
 		return nil, connect.NewError(connect.CodeUnavailable, "it is down")
 	}
 	return c.scripted.Exchange(ctx, r)
