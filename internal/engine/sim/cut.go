@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -30,10 +31,7 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 			c.metrics.missedSlots.Add(float64(next - 1 - slot))
 			idle := c.cut(c.timeOf(next-1, now))
 			if idle {
-				select {
-				case <-ctx.Done():
-				case <-c.host.Arrived():
-				}
+				c.rest(ctx)
 				next = c.Schedule.After(time.Now())
 			}
 		}
@@ -43,6 +41,27 @@ func (c *chain) cutBlocks(ctx context.Context) error {
 		slot, due = c.nextSlot(next, time.Now())
 	}
 	return nil
+}
+
+// rest waits for a transaction, and keeps watch on the clock meanwhile.
+func (c *chain) rest(ctx context.Context) {
+	for {
+		c.steady.At(time.Now())
+		select {
+		case <-time.After(wake.NextBeat()):
+		case <-c.host.Arrived():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitsUpgrade reports whether one is planned, which only blocks can bring the ledger to.
+func (c *chain) awaitsUpgrade() bool {
+	state := c.store.Tip()
+	defer state.Release()
+	return c.broker.View(state).Registry().Upgrade != nil
 }
 
 // nextSlot returns the slot to wait for: the wanted one, unless the wall clock has gone back to before an earlier one.
@@ -65,7 +84,7 @@ func (c *chain) cut(planned time.Time) (idle bool) {
 	switch {
 	case c.halted:
 		return false
-	case !c.EmptyBlocks && !c.due && !c.host.Backlogged():
+	case !c.EmptyBlocks && !c.due && !c.host.Backlogged() && !c.awaitsUpgrade():
 		c.lastSteps = 0
 		return true
 	case c.waiting.full():

@@ -14,14 +14,15 @@ const (
 	probation = 20 * time.Second
 )
 
-// Clock is safe for concurrent use. The zero value believes its first reading.
+// Clock is safe for concurrent use. The zero value believes its first reading. Its owner reads it at each beat, even
+// with no need of the time, so that a lasting jump is believed by the time that it matters.
 type Clock struct {
 	mu    sync.Mutex
 	first time.Time
 	// Each offset is how far the wall clock has moved against the monotonic one since the first reading.
 	believed, latest time.Duration
-	// The clock may have had its latest offset from since, and was last read at read. Both count from first.
-	since, read time.Duration
+	// since is when the latest offset was first seen, counting from first. Time with no reading shows nothing.
+	since time.Duration
 }
 
 // At corrects a time that has a monotonic reading. The result has none.
@@ -38,9 +39,9 @@ func (c *Clock) At(reading time.Time) time.Time {
 // doubted returns the part of an offset that is not believed yet.
 func (c *Clock) doubted(elapsed, offset time.Duration) time.Duration {
 	if (offset - c.latest).Abs() > leastJump {
-		c.since = c.read
+		c.since = elapsed
 	}
-	c.latest, c.read = offset, elapsed
+	c.latest = offset
 	if (offset-c.believed).Abs() <= leastJump || elapsed-c.since >= probation {
 		c.believed = offset
 	}

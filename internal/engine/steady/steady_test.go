@@ -11,11 +11,11 @@ func TestAJumpIsBelievedOnlyOnceItHasLasted(t *testing.T) {
 	for name, readings := range map[string][]reading{
 		"a brief jump ahead": {{100 * s, 0, 0}, {101 * s, jump, jump}, {119 * s, jump, jump}, {120 * s, 0, 0}},
 		"a brief jump back":  {{100 * s, 0, 0}, {101 * s, -jump, -jump}, {107 * s, s, 0}},
-		"a correction":       {{100 * s, 0, 0}, {101 * s, jump, jump}, {120 * s, jump, 0}, {121 * s, 0, -jump}},
+		"a correction":       {{100 * s, 0, 0}, {101 * s, jump, jump}, {121 * s, jump, 0}, {122 * s, 0, -jump}},
 		"a second jump": {{s, jump, jump}, {15 * s, jump, jump},
-			{25 * s, 2 * jump, 2 * jump}, {35 * s, 2 * jump, 0}},
-		"small steps":    {{s, 4 * s, 0}, {2 * s, 8 * s, 0}},
-		"an idle ledger": {{s, 0, 0}, {100 * s, jump, 0}},
+			{25 * s, 2 * jump, 2 * jump}, {44 * s, 2 * jump, 2 * jump}, {45 * s, 2 * jump, 0}},
+		"small steps":   {{s, 4 * s, 0}, {2 * s, 8 * s, 0}},
+		"a paused node": {{s, 0, 0}, {100 * s, jump, jump}, {105 * s, 0, 0}},
 	} {
 		var c Clock
 		for _, r := range readings {
