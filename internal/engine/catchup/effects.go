@@ -19,9 +19,12 @@ func (s service) Effects(_ context.Context, request *catchupv1.EffectsRequest) (
 	return &catchupv1.EffectsResponse{Checksums: effects}, nil
 }
 
-// Differing names the services whose handlers, in a recent block, did otherwise here than on over a third of the nodes.
-// So no faulty node can have one blamed. It fails if too few nodes, or not this one, still know what they did.
-func (n *Node) Differing(ctx context.Context, height uint64) (services []string, err error) {
+// Differing names the services whose handlers, in a recent block, did otherwise here than on over a third of the
+// validators, for which the seated peers stand. So no faulty node can have one blamed. It fails if too few nodes, or
+// not this one, still know what they did.
+func (n *Node) Differing(
+	ctx context.Context, height uint64, seated []string, validators int,
+) (services []string, err error) {
 	own := n.config.Effects(height)
 	if own == nil {
 		return nil, store.ErrNoBlock
@@ -31,10 +34,12 @@ func (n *Node) Differing(ctx context.Context, height uint64) (services []string,
 		return nil, err
 	}
 	defer s.close()
-	enough := min((len(s.all)+1)/3+1, len(s.all))
+	asked := slices.DeleteFunc(slices.Clone(s.all), func(peer *link) bool { return !slices.Contains(seated, peer.name) })
+	others := max(validators-1, len(asked))
+	enough := min(validators/3+1, others)
 	// Only a node that differs counts as an answer, or quick ones that agree would end the wait for it.
 	var agreeing atomic.Int64
-	answers, err := askAll(ctx, s.all, enough, func(ctx context.Context, peer *link) (map[string]uint32, error) {
+	answers, err := askAll(ctx, asked, enough, func(ctx context.Context, peer *link) (map[string]uint32, error) {
 		response, err := peer.Effects(ctx, &catchupv1.EffectsRequest{Height: height})
 		if err == nil && maps.Equal(response.GetChecksums(), own) {
 			agreeing.Add(1)
@@ -42,7 +47,7 @@ func (n *Node) Differing(ctx context.Context, height uint64) (services []string,
 		}
 		return response.GetChecksums(), err
 	})
-	if len(s.all)-int(agreeing.Load()) < enough {
+	if others-int(agreeing.Load()) < enough {
 		return nil, nil
 	}
 	for _, service := range slices.Sorted(maps.Keys(own)) {

@@ -46,6 +46,8 @@ type unattested struct {
 	// disputed is when the block was first contradicted, or zero, and dispute says how.
 	disputed time.Time
 	dispute  error
+	// reason is what the operator is told, once a dispute has lasted.
+	reason string
 	// own is this node's signature as a message, once it is made.
 	own []byte
 	// barred says that this node has signed another block at this height.

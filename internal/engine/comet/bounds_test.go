@@ -24,7 +24,7 @@ import (
 func (c council) follower(t *testing.T, height int64, log *bytes.Buffer) *node {
 	n := &node{shared: shared{
 		cfg: &Config{Logger: slog.New(slog.NewTextHandler(log, nil))}, metrics: newMetrics(prometheus.NewRegistry()),
-		keys: newValidatorKeys(""), chain: &chain{epoch: c.Epoch}, clock: newClock(len(c.Turns)),
+		keys: newValidatorKeys(""), chain: &chain{epoch: c.Epoch}, clock: newClock(),
 		disk: &disk{recent: recentOn(t, vfs.NewMem(), journalRules).recent},
 		core: decide.New(decide.Config{Pacer: decide.Pacer{Interval: time.Second}}),
 	}}

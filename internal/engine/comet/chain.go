@@ -216,7 +216,10 @@ func (c *chain) publish() error {
 		}
 	}
 	if len(c.unattested) > 0 {
-		return c.unattested[0].checkDispute()
+		if err := c.unattested[0].checkDispute(); errors.Is(err, errRivalled) {
+			return err
+		}
+		return nil
 	}
 	if !c.started && c.last != nil {
 		c.host.Start(host.Final{Block: c.last, State: c.disk.store.Tip()}, c.disk.store.Tip())

@@ -12,14 +12,14 @@ import (
 // A clock counts as set if it moves by leastStep, and as steady again once it has been reported several times.
 const leastStep, steadyAfter = 50 * time.Millisecond, 20 * time.Second
 
-// clock is the ledger's time, from this machine's clock and its peers'.
+// clock is the ledger's time, from this machine's clock and the validators'.
 type clock struct {
 	// started has a monotonic reading, so peers' clocks are remembered through any step of this one.
 	started time.Time
 	steady  steady.Clock
 
 	mu    sync.Mutex
-	nodes int
+	seats decide.Seats
 	// skew is added to the machine's clock, by tests alone.
 	skew time.Duration
 	// base is what this clock read at started, by its present setting, which it has had since setAt.
@@ -28,14 +28,14 @@ type clock struct {
 	heard map[int][]time.Time
 }
 
-func newClock(nodes int) *clock {
-	return &clock{nodes: nodes, started: time.Now(), heard: map[int][]time.Time{}}
+func newClock() *clock {
+	return &clock{started: time.Now(), heard: map[int][]time.Time{}}
 }
 
-func (c *clock) setNodes(nodes int) {
+func (c *clock) setSeats(seats decide.Seats) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.nodes = nodes
+	c.seats = seats
 }
 
 func (c *clock) setSkew(skew time.Duration) {
@@ -81,12 +81,15 @@ func (c *clock) now() time.Time {
 	own := c.own()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	readings, elapsed := make([]time.Time, 0, c.nodes), time.Since(c.started)
-	for _, estimates := range c.heard {
+	elapsed := time.Since(c.started)
+	readings := decide.BySeat(c.seats, own, func(peer int) (time.Time, bool) {
+		if len(c.heard[peer]) == 0 {
+			return time.Time{}, false
+		}
 		// The latest is the one that was least delayed.
-		readings = append(readings, slices.MaxFunc(estimates, time.Time.Compare).Add(elapsed))
-	}
-	return decide.LedgerTime(own, readings, c.nodes)
+		return slices.MaxFunc(c.heard[peer], time.Time.Compare).Add(elapsed), true
+	})
+	return decide.LedgerTime(own, readings, c.seats.Validators)
 }
 
 // local returns the moment at which the ledger's clock reads a time, with a monotonic reading.

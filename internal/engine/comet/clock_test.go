@@ -105,3 +105,13 @@ func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
 		c.audit(node, height)
 	}
 }
+
+func TestALedgerGoesOnWithHalfOfItsClocksAhead(t *testing.T) {
+	c := newCluster(t, 4, func(node int, cfg *comet.Config) { cfg.MoveClock(time.Duration(node/2) * time.Hour) })
+	c.settle()
+	for _, block := range c.blocks(3, 2, c.save(3)+8) {
+		if at := time.UnixMilli(block.GetTimeUnixMs()); at.After(time.Now()) {
+			t.Fatalf("block %d has the time %v", block.GetHeight(), at)
+		}
+	}
+}

@@ -90,7 +90,7 @@ func (b *ballot) cut() *content {
 
 // fill takes more of the mempool, up to so many operations and bytes in all, and returns the hashes of what it adds.
 func (b *ballot) fill(d *drafting, operations, bytes int) (ids []hash) {
-	spread, size := b.forwarder.spread(len(b.cfg.nodes())), sizeOf(d.bodies)
+	spread, size := b.forwarder.spread(b.core.Seats()), sizeOf(d.bodies)
 	take := b.injector.Drop(func(tx *txn.Tx) host.Fate {
 		if d.operations+tx.Steps() > operations || size+len(tx.Raw) > bytes || len(d.bodies) == maxBlockTransactions {
 			return host.NoRoom

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
 )
@@ -85,16 +85,19 @@ type feed struct {
 
 // spread returns the position up to which forwarded transactions have reached a quorum, or soon will.
 // A block that waited for more could be voted down for being slow.
-func (f *forwarder) spread(nodes int) uint64 {
+func (f *forwarder) spread(seats decide.Seats) uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.release() // a block that is cut off the timetable may name what is held
-	received := []uint64{f.position}
-	for _, from := range f.feeds {
-		received = append(received, from.received)
-	}
+	// Only a node with a seat cuts blocks, so there is at least its own.
+	received := decide.BySeat(seats, f.position, func(peer int) (uint64, bool) {
+		if from := f.feeds[peer]; from != nil {
+			return from.received, true
+		}
+		return 0, false
+	})
 	slices.Sort(received)
-	return received[max(0, len(received)-quorum.Threshold(nodes))] + unreceivedBytes
+	return received[max(0, len(received)-seats.Quorum())] + unreceivedBytes
 }
 
 // setOpen says whether to take peers' transactions. On opening it asks for those that it let pass.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
@@ -154,14 +155,16 @@ func TestOnlyWhatAQuorumHasReceivedHasSpread(t *testing.T) {
 		position: 40 * mib,
 		feeds:    map[int]*feed{0: {received: 9 * mib}, 1: {received: 1 * mib}, 2: {received: 5 * mib}},
 	}
-	if got := f.spread(4); got != 5*mib+unreceivedBytes {
+	f.feeds[3], f.feeds[4] = &feed{received: f.position}, &feed{received: f.position} // These are spares.
+	seats := decide.Seats{Validators: 4, Own: true, Peers: []int{0, 1, 2}}
+	if got := f.spread(seats); got != 5*mib+unreceivedBytes {
 		t.Errorf("with one slow peer, %d bytes have spread", got)
 	}
 	delete(f.feeds, 0)
-	if got := f.spread(4); got != 1*mib+unreceivedBytes {
+	if got := f.spread(seats); got != 1*mib+unreceivedBytes {
 		t.Errorf("when the slow peer is needed, %d bytes have spread", got)
 	}
-	if got := (&forwarder{position: 40 * mib}).spread(1); got < 40*mib {
+	if got := (&forwarder{position: 40 * mib}).spread(decide.Seats{Validators: 1, Own: true}); got < 40*mib {
 		t.Errorf("on a ledger of one node, %d bytes have spread", got)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/wire/hold"
 )
 
@@ -32,7 +33,7 @@ func TestHeldTransactionsLeaveInOrderWhenTheyMust(t *testing.T) {
 		release func()
 	}{
 		{"an urgent one follows", func() { hand(0) }},
-		{"a block is cut", func() { f.spread(2) }},
+		{"a block is cut", func() { f.spread(decide.Seats{Validators: 2, Own: true}) }},
 		{"they grow large", func() { f.forward(make([]byte, hold.MaxRunBytes), "", time.Hour) }},
 		{"a peer lags by more than their time", func() {
 			link := f.connected()[0]

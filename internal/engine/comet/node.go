@@ -89,7 +89,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{ctx: ctx, stopSearch: func() {}, shared: shared{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(),
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -24,8 +25,10 @@ func TestClockGoesByItsPeersOnlyWhenEnoughDisagree(t *testing.T) {
 		{"its only peer differs", []time.Duration{hour}, 0},
 		{"this node is behind", []time.Duration{hour, hour, hour}, hour},
 		{"this node is ahead, and one peer is away", []time.Duration{-hour, -hour}, -hour},
+		{"spares are as far ahead as this node", []time.Duration{-hour, -hour, -hour, 0, 0, 0}, -hour},
 	} {
-		clock := newClock(4)
+		clock := newClock()
+		clock.setSeats(decide.Seats{Validators: 4, Own: true, Peers: []int{0, 1, 2}})
 		for peer, off := range c.peers {
 			now := time.Now()
 			clock.hear(peer, now.Add(off).Round(0), now)

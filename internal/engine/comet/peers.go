@@ -59,7 +59,7 @@ type peer struct {
 	key  identity.PublicKey
 	// gone says that it is no longer listed.
 	gone bool
-	// link is nil while it is not connected.
+	// link is nil while it is not connected, and once this node has dropped it.
 	link       *mesh.Link
 	prober     *prober
 	early      []message
@@ -159,10 +159,11 @@ func (n *node) receive(m message) error {
 	}
 	switch m.kind {
 	case reportMessage:
-		if heard := m.report; heard != nil {
+		if heard := m.report; heard != nil && p.link != nil {
 			heard.Keys = m.proven
 			n.core.Hear(m.peer, *heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
+			n.followSeats()
 		}
 	case collectMessage:
 		n.courier.CollectAt(m.peer, m.height)

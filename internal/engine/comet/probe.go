@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
 	"tidewater.example/ferry/internal/transport/silence"
-	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
 const (
@@ -79,23 +79,20 @@ func (p *prober) echoed() time.Duration {
 
 func (n *node) noteTrip(p *peer, trip time.Duration) {
 	p.trip = trip
-	toQuorum, _ := n.quorumTrip()
-	n.host.SetQuorumTrip(toQuorum)
+	n.followSeats()
 }
 
-// quorumTrip is the round trip within which the node reaches a quorum, itself included.
-func (n *node) quorumTrip() (_ time.Duration, known bool) {
-	trips := []time.Duration{0}
-	for _, p := range n.peers {
-		if p.trip > 0 {
-			trips = append(trips, p.trip)
-		}
-	}
-	needed := quorum.Threshold(len(n.cfg.nodes()))
-	if slices.Sort(trips); len(trips) < needed {
+// quorumTrip is the round trip within which the node reaches a quorum, its own seat included.
+func (s *shared) quorumTrip() (_ time.Duration, known bool) {
+	seats := s.core.Seats()
+	trips := decide.BySeat(seats, 0, func(peer int) (time.Duration, bool) {
+		trip := s.peerAt(peer).trip
+		return trip, trip > 0
+	})
+	if slices.Sort(trips); len(trips) < seats.Quorum() {
 		return 0, false
 	}
-	return trips[needed-1], true
+	return trips[seats.Quorum()-1], true
 }
 
 // await has the peer's silence judged from a moment on, and for the zero time no longer.

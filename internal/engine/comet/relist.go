@@ -19,7 +19,6 @@ func (s *shared) peerAt(place int) *peer { return (*s.places.Load())[place] }
 // relist takes a list of the ledger's nodes, which has this one. It belongs to the driver.
 func (n *node) relist(nodes []Node) {
 	n.cfg.listed.Set(nodes)
-	n.clock.setNodes(len(nodes))
 	others := n.cfg.others()
 	for place, p := range n.peers {
 		if !p.gone && !slices.ContainsFunc(others, p.is) {

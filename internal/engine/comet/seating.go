@@ -26,12 +26,17 @@ type seating struct {
 
 // seat looks for new keys, and finds the one with which this node signs the next block.
 func (s *seating) seat() {
+	e := s.chain.epoch
+	holds := func(a address) bool { return s.keys.keys[a] != nil }
+	wasSpare := s.signer == nil && !slices.ContainsFunc(e.Turns, holds)
 	if err := s.keys.refresh(); err != nil && time.Since(s.warnedAt) > time.Second {
 		s.warnedAt = time.Now()
 		s.cfg.Logger.Warn("cannot read every validator key", "error", err)
 	}
-	e := s.chain.epoch
-	at := slices.IndexFunc(e.Turns, func(a address) bool { return s.keys.keys[a] != nil })
+	at := slices.IndexFunc(e.Turns, holds)
+	if wasSpare && at >= 0 {
+		s.takeOver()
+	}
 	if s.epoch != e || at >= 0 && s.signer == nil {
 		if s.epoch != nil && !s.epoch.Root.Equal(e.Root) {
 			s.doubleSigners = nil
@@ -56,6 +61,25 @@ func (s *seating) seat() {
 		self = s.signer.Address
 	}
 	s.core.Seat(s.chain.attested(), s.keys.addresses(), self, s.chain.firstFormat())
+	s.followSeats()
+}
+
+// takeOver ends every link, since only a report on a new one is sure to be later than all that the key has signed.
+func (s *seating) takeOver() {
+	s.core.TakeOverSeat()
+	for _, p := range *s.places.Load() {
+		if p.link != nil {
+			p.link.Drop()
+			p.link = nil
+		}
+	}
+}
+
+// followSeats tells those that count validators off the driver's goroutine.
+func (s *shared) followSeats() {
+	s.clock.setSeats(s.core.Seats())
+	toQuorum, _ := s.quorumTrip()
+	s.host.SetQuorumTrip(toQuorum)
 }
 
 // show keeps the metrics and the host's report of the validators up to date.

@@ -1,13 +1,17 @@
 package comet_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/comet/bft"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -161,4 +165,34 @@ func TestAnEmptyValidatorCopiesTheHistoryFromThreeOfTenNodes(t *testing.T) {
 	s.check(os.RemoveAll(s.data(3)))
 	s.start(3)
 	s.audit(3, s.save(3))
+}
+
+// Node 3 dies after a precommit that reaches nobody. The ledger needs the spare that gets its key.
+func TestASpareThatIsGivenAKeySignsNothingWhereThatKeyMayHave(t *testing.T) {
+	s := withSpares(t, 1)
+	public := s.ledger.Validators[3]
+	seat, signedBy := fmt.Sprintf("%x", bft.AddressOf(public[:])), map[int][]string{}
+	var held int64
+	s.drop(func(p *comet.Packet) bool {
+		if held == 0 && p.Kind() == "draft" {
+			held = p.Height() + 8
+		}
+		place, _ := p.Claim()
+		if p.Kind() != "precommit" || p.Height() != held {
+			return false
+		}
+		if strings.HasSuffix(place, seat) {
+			signedBy[p.From] = append(signedBy[p.From], place)
+		}
+		return true
+	})
+	s.await("node 3 has precommitted", func() bool { return len(signedBy[3]) > 0 })
+	s.stop(3)
+	key := s.key(filepath.Join(s.layout.SigningKeys(s.ledger, 3), public.String()+".key"))
+	s.check(identity.WriteKey(filepath.Join(s.layout.SigningKeys(s.ledger, 4), "moved.key"), key))
+	s.await("the spare has precommitted", func() bool { return len(signedBy[4]) > 0 })
+	if s.heal(); signedBy[4][0] == signedBy[3][0] {
+		t.Fatalf("both signed the %s", signedBy[3][0])
+	}
+	s.audit(4, s.save(4))
 }

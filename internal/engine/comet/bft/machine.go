@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	abcicli "github.com/cometbft/cometbft/abci/client"
 	"github.com/cometbft/cometbft/config"
@@ -61,6 +62,7 @@ type Machine struct {
 	first     int64
 	at        Entered
 	announced *types.Proposal
+	lastSync  time.Duration
 }
 
 // These are a machine's outputs, beside a decide.Doubt, each decide.Vote that it signs, and the error that ends it.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cometbft/cometbft/crypto"
@@ -194,10 +195,12 @@ func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 // syncIf ends the node on a failed write. It signs nothing more meanwhile, since a second sync may falsely succeed.
 func (v voter) syncIf(needed bool) error {
 	if needed && v.ctx.Err() == nil {
+		began := time.Now()
 		if err := v.log.sync(); err != nil {
 			v.tell(fmt.Errorf("sync before a signature: %w", err))
 			v.cancel()
 		}
+		v.lastSync = time.Since(began)
 	}
 	if v.ctx.Err() != nil {
 		return errWithheld

@@ -43,6 +43,8 @@ type Facts struct {
 	Base int64
 	// Held, if set, is why nodes of another generation keep this one from taking any part.
 	Held string
+	// Disputed, if set, says that too many validators contradict its result of a block. It neither signs nor answers.
+	Disputed string
 	// Work says that the ledger needs a block at its next slot. It is read only while the ballot is Idle.
 	Work bool
 	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.
@@ -152,7 +154,10 @@ func (n *Node) follow() {
 	}
 	n.reviewProof()
 	mustCopy := n.tooFarBehind() || n.cannotRun || n.isStranded() || f.Height < f.Base
-	n.setAnswering(!mustCopy && f.Loaded && f.Unlifted == "" && n.mayAnswer() && !n.isOvertaken())
+	n.setAnswering(!mustCopy && f.Loaded && f.Unlifted == "" && f.Disputed == "" && n.mayAnswer() && !n.isOvertaken())
+	if f.Disputed != "" {
+		n.halt()
+	}
 
 	// The last block has its moment to be published, unless the store is about to be copied over or must name new
 	// validators.

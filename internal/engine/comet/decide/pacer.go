@@ -15,18 +15,24 @@ const (
 	maxStampLead = 4 * clockSlack
 )
 
-// LedgerTime is this machine's, unless too many peers disagree with it. So wrong clocks on under a third of the nodes
-// change nothing, even on those nodes.
-func LedgerTime(own time.Time, peers []time.Time, nodes int) time.Time {
-	readings, faulty := append(peers, own), quorum.Faulty(nodes)
-	if faulty == 0 || len(readings) <= 2*faulty {
+// LedgerTime is this machine's, unless too many validators' clocks disagree with it. So wrong clocks on under a third
+// of the validators change nothing, even on those.
+//
+// If more are wrong, nobody can tell which, and none would vote for the other side's stamps. All then go by the middle
+// clock. Of two middle ones that is the earlier, since a ledger's time can never be taken back.
+func LedgerTime(own time.Time, readings []time.Time, validators int) time.Time {
+	faulty := quorum.Faulty(validators)
+	if len(readings) <= 2*faulty {
 		return own
 	}
 	slices.SortFunc(readings, time.Time.Compare)
-	if low := readings[faulty]; low.Sub(own) > clockSlack {
+	low, middle, high := readings[faulty], readings[(len(readings)-1)/2], readings[len(readings)-1-faulty]
+	switch {
+	case own.Sub(middle).Abs() > maxStampLead/2:
+		return middle
+	case low.Sub(own) > clockSlack:
 		return low
-	}
-	if high := readings[len(readings)-1-faulty]; own.Sub(high) > clockSlack {
+	case own.Sub(high) > clockSlack:
 		return high
 	}
 	return own

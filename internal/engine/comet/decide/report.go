@@ -128,6 +128,8 @@ func (n *Node) obstacle() string {
 	switch {
 	case n.facts.Held != "":
 		return n.facts.Held
+	case n.facts.Disputed != "":
+		return n.facts.Disputed
 	case n.isForsaken():
 		return "the other validators have gone on with another history than this node's: see \"Frozen peer\" in " +
 			"docs/runbook.md"

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"fmt"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -107,6 +108,8 @@ func (n *Node) giveProposal() {
 	}
 	backed := b.votes.backed[p.Block]
 	if !backed && !n.cfg.timely(p.Age, p.Round) {
+		n.refuse(p, fmt.Errorf("its time is %v from this node's clock: compare the validators' clocks",
+			-p.Age.Round(time.Millisecond)))
 		return
 	}
 	objection, here := b.gathered[p.Manifest]
@@ -122,9 +125,15 @@ func (n *Node) giveProposal() {
 	case objection == nil || backed:
 		p.givenTo = n.machine
 		n.do(GiveProposal{p.Round})
-	case !p.refused:
+	default:
+		n.refuse(p, objection)
+	}
+}
+
+func (n *Node) refuse(p *offer, reason error) {
+	if !p.refused {
 		p.refused = true
-		n.do(Refuse{objection})
+		n.do(Refuse{reason})
 	}
 }
 

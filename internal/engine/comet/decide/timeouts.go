@@ -25,7 +25,12 @@ type Stage struct {
 	Begun bool
 	// Unbacked says that it has precommitted, and that no block has a quorum's prevotes in this round.
 	Unbacked bool
+	// Sync is how long its last sync took.
+	Sync time.Duration
 }
+
+// proposerSyncs is how many a proposal may wait for after round 0: the log's, the last signature's and its own.
+const proposerSyncs = 3
 
 // Timeouts are the waits for the next proposal, and for the last of a round's prevotes and precommits.
 type Timeouts struct{ Proposal, Prevotes, Precommits time.Duration }
@@ -43,6 +48,8 @@ func (o *Outlook) Timeouts(now time.Time, at Stage) Timeouts {
 		// A round's last wait is the same on every node, whatever each has held, so that they begin the next together.
 		Precommits: o.Patience / 10 * rounds,
 	}
+	// The validators' disks are as a rule alike.
+	waits.Proposal += proposerSyncs * at.Sync
 	firstPass, proposer := int(next) < len(o.Turns), o.Turns.Proposer(at.Height, next)
 	waitedAlready := next == 0 && at.Prompted
 	if proposer != o.Self && (waitedAlready || firstPass && o.Absent[proposer]) {

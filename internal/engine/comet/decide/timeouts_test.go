@@ -22,6 +22,8 @@ func TestTimeouts(t *testing.T) {
 		{"its own turn is never cut short", Stage{Round: 2, Begun: true}, "a", 0, 3500, 300, 300},
 		{"nothing was backed", Stage{Begun: true, Unbacked: true}, "", 0, 2500, 100, 0},
 		{"the second pass waits for all", Stage{Round: 3, Begun: true, Unbacked: true}, "b", 0, 4000, 400, 400},
+		{"the disks are slow", Stage{Begun: true, Sync: time.Second}, "", 0, 5500, 100, 100},
+		{"and the proposer is absent", Stage{Begun: true, Sync: time.Second}, "c", 0, 0, 100, 100},
 		{"a held prevote", Stage{Round: 1, Begun: true}, "", time.Second, 4000, 1200, 200},
 	} {
 		view := Outlook{
