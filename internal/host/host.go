@@ -119,6 +119,7 @@ type Host struct {
 	wasDiskLow    atomic.Bool
 	validators    atomic.Pointer[ledgerv1.Validators]
 	quorumTripUs  atomic.Int64
+	blockOverdue  atomic.Bool
 	engineTrouble atomic.Pointer[ledgerv1.TroubleReport]
 
 	// Each has a lock of its own, so that publishing never waits for admission.
@@ -199,6 +200,7 @@ func New(config Config) (*Host, error) {
 	h.readers.Go(func() { h.sightings.Borrow(ctx, config.Verifiers) })
 	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
+	h.readers.Go(func() { h.watchProgress(ctx) })
 	return h, nil
 }
 

@@ -205,7 +205,7 @@ func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1
 		return &ledgerv1.RoutesResponse{
 			Height: r.height, TimeUnixMs: r.block.GetTimeUnixMs(), Routes: routes,
 			StuckHandler: stuck, StuckOrder: order, Validators: s.validators.Load(), Relays: s.streams.relays(r.roles),
-			Troubles: s.troubles(r, routes),
+			Troubles: s.troubles(r, routes), BlockOverdue: s.blockOverdue.Load(),
 		}, nil
 	})
 }

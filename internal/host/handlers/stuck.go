@@ -17,6 +17,8 @@ import (
 type Stuck struct {
 	// Tell gets the name of a run that has not returned, and "" if it does after all.
 	Tell func(run string)
+	// Overdue is told at each beat for how long a block has been overdue, whatever the cause, or zero.
+	Overdue func(time.Duration)
 	// Restart ends the process and starts it again, since nothing else stops a run.
 	Restart func(run string)
 	// Dir keeps the admin's orders, and the name of a long run. A node that has none takes no orders.

@@ -149,7 +149,7 @@ func (v *visit) leg(ledger string) time.Duration {
 func (v *visit) ledger(l *Ledger, incoming []*Route) {
 	listed := v.network.Ledger(l.Name)
 	var open uint64
-	blockDue := listed.MakesEmptyBlocks()
+	blockDue := listed.MakesEmptyBlocks() || l.BlockOverdue
 	for _, r := range incoming {
 		if r.Source != nil {
 			open += r.Source.Unanswered()

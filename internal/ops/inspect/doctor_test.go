@@ -54,6 +54,9 @@ func TestDoctor(t *testing.T) {
 			s.Routes[0].Destination = nil
 		}, "unregistered peer a -> b"},
 		"idle by design": {func(s *inspect.Snapshot, _ uint64) { s.Ledgers[0].Height = 1 }, ""},
+		"work waits on an idle ledger": {func(s *inspect.Snapshot, _ uint64) {
+			s.Ledgers[0].Height, s.Ledgers[0].BlockOverdue = 1, true
+		}, "halted ledger a"},
 		"half a route open": {func(s *inspect.Snapshot, _ uint64) {
 			s.Routes[0].Source.Window.Bytes = 50
 		}, "full route a -> b"},

@@ -64,6 +64,8 @@ type Ledger struct {
 	StuckHandler string   `json:"stuck_handler,omitempty"`
 	StuckNodes   []string `json:"stuck_nodes,omitempty"`
 	Skip         string   `json:"skip,omitempty"`
+	// BlockOverdue says that work waits on its nodes, and has had no block for a while.
+	BlockOverdue bool `json:"block_overdue,omitempty"`
 	// Troubles are what its nodes and gateways say of themselves.
 	Troubles []Finding `json:"troubles,omitempty"`
 	// Validators is nil unless the ledger is replicated.
@@ -324,6 +326,7 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	}
 	err := requests.Wait()
 	r.noteStuck(answers)
+	r.noteOverdue(answers)
 	r.noteRecent(answers)
 	r.noteOldGateways(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))

@@ -89,6 +89,8 @@ type process struct {
 	Launched func()
 	// Waiting has /readyz say why the process is not ready.
 	Waiting func(reason string)
+	// Halt makes /readyz fail while the process serves, until it is given "".
+	Halt func(sentence string)
 	// Stuck.Tell makes /readyz fail and name a handler that has not returned, until it is given "".
 	Stuck host.Stuck
 	// Repaced is set once a gateway has found that its ledger has another pace than the network file says.
@@ -132,7 +134,7 @@ func Run(ctx context.Context, role netfile.Role, name string, config Config) (er
 		p.Logger.Info("ready")
 		launch.ReportReady(server.Address())
 	})
-	p.Waiting = server.SetReason
+	p.Waiting, p.Halt = server.SetReason, server.SetHalt
 	p.Metrics, p.Stuck.Tell = server.Registry, server.SetStuck
 	p.Ready = func(ready bool) {
 		server.SetReady(ready)

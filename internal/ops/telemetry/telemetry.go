@@ -25,11 +25,11 @@ type Server struct {
 	// Registry starts with the Go runtime's and the process's metrics.
 	Registry *prometheus.Registry
 
-	ready         atomic.Bool
-	reason, stuck atomic.Value
-	address       string
-	server        *http.Server
-	serving       sync.WaitGroup
+	ready               atomic.Bool
+	reason, stuck, halt atomic.Value
+	address             string
+	server              *http.Server
+	serving             sync.WaitGroup
 }
 
 // Start serves on address until Close. The server starts out not ready.
@@ -60,11 +60,14 @@ func Start(address string) (*Server, error) {
 func (s *Server) serveReadiness(w http.ResponseWriter, _ *http.Request) {
 	stuck, _ := s.stuck.Load().(string)
 	reason, _ := s.reason.Load().(string)
+	halt, _ := s.halt.Load().(string)
 	switch {
 	case stuck != "":
 		http.Error(w, "not ready: a handler has not returned: "+stuck, http.StatusServiceUnavailable)
 	case !s.ready.Load():
 		http.Error(w, strings.TrimSuffix("not ready: "+reason, ": "), http.StatusServiceUnavailable)
+	case halt != "":
+		http.Error(w, "not ready: "+halt, http.StatusServiceUnavailable)
 	default:
 		fmt.Fprintln(w, "ready")
 	}
@@ -81,6 +84,9 @@ func (s *Server) SetReason(reason string) { s.reason.Store(reason) }
 
 // SetStuck makes /readyz fail and name a run of a handler, unless that is empty.
 func (s *Server) SetStuck(run string) { s.stuck.Store(run) }
+
+// SetHalt makes /readyz fail with a sentence although the process serves, unless that is empty.
+func (s *Server) SetHalt(sentence string) { s.halt.Store(sentence) }
 
 // Close stops the server.
 func (s *Server) Close() error {

@@ -1928,7 +1928,7 @@ type InfoResponse struct {
 	AgeMs int64 `protobuf:"varint,15,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The node has signed a later block than `height`, which other nodes may have shown already.
 	Pending bool `protobuf:"varint,16,opt,name=pending,proto3" json:"pending,omitempty"`
-	// The round trip within which this node reaches over two thirds of its ledger's nodes, or zero if it does not know.
+	// The round trip within which this node reaches a quorum of its ledger's validators, or zero if it does not know.
 	QuorumTripUs  int64 `protobuf:"varint,17,opt,name=quorum_trip_us,json=quorumTripUs,proto3" json:"quorum_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2746,7 +2746,9 @@ type RoutesResponse struct {
 	// With `stuck_handler`: the order that would skip that run, unsigned. Empty if none can.
 	StuckOrder []byte `protobuf:"bytes,15,opt,name=stuck_order,json=stuckOrder,proto3" json:"stuck_order,omitempty"`
 	// What the answering node knows to have stopped calls, or soon to.
-	Troubles      []*TroubleReport `protobuf:"bytes,17,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Troubles []*TroubleReport `protobuf:"bytes,17,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Work has waited on the answering node for some intervals, in which it has published no block.
+	BlockOverdue  bool `protobuf:"varint,18,opt,name=block_overdue,json=blockOverdue,proto3" json:"block_overdue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2835,6 +2837,13 @@ func (x *RoutesResponse) GetTroubles() []*TroubleReport {
 		return x.Troubles
 	}
 	return nil
+}
+
+func (x *RoutesResponse) GetBlockOverdue() bool {
+	if x != nil {
+		return x.BlockOverdue
+	}
+	return false
 }
 
 type TroubleReport struct {
@@ -3897,7 +3906,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\"\x0f\n" +
-	"\rRoutesRequest\"\xd0\x02\n" +
+	"\rRoutesRequest\"\xf5\x02\n" +
 	"\x0eRoutesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3910,7 +3919,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06relays\x18\x06 \x03(\tR\x06relays\x12\x1f\n" +
 	"\vstuck_order\x18\x0f \x01(\fR\n" +
 	"stuckOrder\x12:\n" +
-	"\btroubles\x18\x11 \x03(\v2\x1e.ferry.ledger.v1.TroubleReportR\btroubles\"i\n" +
+	"\btroubles\x18\x11 \x03(\v2\x1e.ferry.ledger.v1.TroubleReportR\btroubles\x12#\n" +
+	"\rblock_overdue\x18\x12 \x01(\bR\fblockOverdue\"i\n" +
 	"\rTroubleReport\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.ferry.ledger.v1.TroubleR\x04kind\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x16\n" +
