@@ -137,7 +137,8 @@ func (n *node) recallVotes() error {
 }
 
 // takeProposal keeps the first valid proposal of each round that is not far off. It returns nil for any other.
-func (b *ballot) takeProposal(m message) *candidate {
+// Its stamp may have aged during the proposer's syncs, which are taken to last as long as this node's.
+func (b *ballot) takeProposal(m message, sync time.Duration) *candidate {
 	p, err := decodeCandidate(bft.ReadProposal, m.height, m.body)
 	if err != nil || !b.core.WantsOffer(p.Round) || b.chain.epoch.CheckProposal(p.Block) != nil ||
 		!b.continues(p, m.peer) {
@@ -152,7 +153,8 @@ func (b *ballot) takeProposal(m message) *candidate {
 	}
 	arrived := b.clock.now().Add(-time.Since(m.arrived))
 	b.proposals[p.Round] = offer{p, m.peer}
-	b.core.TakeOffer(p.offer(arrived.Sub(p.stamp)))
+	age := arrived.Sub(p.stamp)
+	b.core.TakeOffer(p.offer(age - min(max(age, 0), decide.ProposerSyncs*sync)))
 	return p
 }
 

@@ -82,7 +82,7 @@ func TestAPaddedBlockIsTakenOnlyOnceAQuorumHasBackedIt(t *testing.T) {
 	body := append(codec.AppendBytes(codec.AppendBytes(nil, must(signed.Marshal())), block), m.encoded...)
 	for seat := range int32(3) {
 		n.takeVote(c.prevote(seat, 10, id))
-		if taken := n.ballot.takeProposal(message{height: 10, body: body}) != nil; taken != (seat == 2) {
+		if taken := n.ballot.takeProposal(message{height: 10, body: body}, 0) != nil; taken != (seat == 2) {
 			t.Fatalf("after %d prevotes it is taken: %v", seat+1, taken)
 		}
 	}

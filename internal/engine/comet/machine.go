@@ -28,6 +28,13 @@ func (n *node) runMachine(view *decide.Outlook) (err error) {
 	return err
 }
 
+func (n *node) lastSync() time.Duration {
+	if n.machine == nil {
+		return 0
+	}
+	return n.machine.LastSync()
+}
+
 func (n *node) stopMachine() {
 	if n.machine != nil {
 		n.machine.Stop()

@@ -207,7 +207,7 @@ func (n *node) take(m message) error {
 			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
-		taken := b.takeProposal(m)
+		taken := b.takeProposal(m, n.lastSync())
 		if taken != nil {
 			n.follow(taken.Block, m.peer)
 		}

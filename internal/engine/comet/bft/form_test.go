@@ -52,19 +52,28 @@ func TestABlockHasOnlyOneForm(t *testing.T) {
 	}
 }
 
-// Validators on an earlier release may decide a twin, and the log of such a validator may hold one.
-func TestAMachineGivesNoDecisionOfABlockWhoseTwinItHolds(t *testing.T) {
-	c := newCouncil(4)
+// giveQuorum gives a starter's machine the votes of the other three validators.
+func (c council) giveQuorum(m *Machine, at decide.Step, block decide.BlockID) {
+	for turn := range int32(3) {
+		m.GiveVote(c.vote(c.Proposer(height, turn), at, block), false)
+	}
+}
+
+// outvoteByTwin returns a machine that holds a block, for whose twin the others have voted. Validators on an earlier
+// release may do so.
+func (c council) outvoteByTwin(t *testing.T) *Machine {
 	m, held := c.starter(t, height, nil, decide.Outlook{Patience: time.Hour})(), c.propose(0, nil, "manifest")
-	defer m.Stop()
+	t.Cleanup(m.Stop)
 	m.GiveProposal(held)
 	voteAt(t, m, step(height, 0, decide.Prevote))
-	decided := c.reshaped(held, unedited, unknownField).ID
 	for _, kind := range []decide.Kind{decide.Prevote, decide.Precommit} {
-		for turn := range int32(3) {
-			m.GiveVote(c.vote(c.Proposer(height, turn), step(height, 0, kind), decided), false)
-		}
+		c.giveQuorum(m, step(height, 0, kind), c.reshaped(held, unedited, unknownField).ID)
 	}
+	return m
+}
+
+func TestAMachineGivesNoDecisionOfABlockWhoseTwinItHolds(t *testing.T) {
+	m := newCouncil(4).outvoteByTwin(t)
 	for output := range m.Outputs {
 		switch output := output.(type) {
 		case error, Decided:

@@ -58,7 +58,7 @@ func (m *Machine) setTimeouts() {
 		Height: now.Height, Round: now.Round, Prompted: now.Height != m.first,
 		Begun:    now.Step >= cstypes.RoundStepPropose,
 		Unbacked: now.Step >= cstypes.RoundStepPrecommit && backed.IsZero(),
-		Sync:     m.lastSync,
+		Sync:     m.LastSync(),
 	})
 	s.TimeoutPropose, s.TimeoutPrevote, s.TimeoutPrecommit = waits.Proposal, waits.Prevotes, waits.Precommits
 	s.TimeoutProposeDelta, s.TimeoutPrevoteDelta, s.TimeoutPrecommitDelta = 0, 0, 0

@@ -51,6 +51,7 @@ type Machine struct {
 	proposal chan decide.Hash
 	verdict  chan bool
 	ticker   consensus.TimeoutTicker
+	lastSync atomic.Int64
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -62,7 +63,6 @@ type Machine struct {
 	first     int64
 	at        Entered
 	announced *types.Proposal
-	lastSync  time.Duration
 }
 
 // These are a machine's outputs, beside a decide.Doubt, each decide.Vote that it signs, and the error that ends it.
@@ -177,6 +177,9 @@ func (m *Machine) give(input func()) {
 	default:
 	}
 }
+
+// LastSync is how long its last sync took.
+func (m *Machine) LastSync() time.Duration { return time.Duration(m.lastSync.Load()) }
 
 // SetOutlook changes the timeouts of the steps to come.
 func (m *Machine) SetOutlook(outlook *decide.Outlook) { m.outlook.Store(outlook) }

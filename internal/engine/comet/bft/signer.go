@@ -200,7 +200,7 @@ func (v voter) syncIf(needed bool) error {
 			v.tell(fmt.Errorf("sync before a signature: %w", err))
 			v.cancel()
 		}
-		v.lastSync = time.Since(began)
+		v.lastSync.Store(int64(time.Since(began)))
 	}
 	if v.ctx.Err() != nil {
 		return errWithheld

@@ -26,16 +26,11 @@ func TestAValidatorWithASlowDiskWaitsForTheProposersSyncs(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler),
 	}))
 	defer m.Stop()
-	voteForNothing := func(kind decide.Kind) {
-		for turn := range int32(3) {
-			m.GiveVote(c.vote(c.Proposer(height, turn), step(height, 0, kind), decide.BlockID{}), false)
-		}
-	}
 	voteAt(t, m, step(height, 0, decide.Prevote))
-	voteForNothing(decide.Prevote)
+	c.giveQuorum(m, step(height, 0, decide.Prevote), decide.BlockID{})
 	voteAt(t, m, step(height, 0, decide.Precommit))
 	began := time.Now()
-	voteForNothing(decide.Precommit)
+	c.giveQuorum(m, step(height, 0, decide.Precommit), decide.BlockID{})
 	if voteAt(t, m, step(height, 1, decide.Prevote)); time.Since(began) < 3*slowSync {
 		t.Errorf("it gave up on the proposal within %v", time.Since(began))
 	}

@@ -29,8 +29,8 @@ type Stage struct {
 	Sync time.Duration
 }
 
-// proposerSyncs is how many a proposal may wait for after round 0: the log's, the last signature's and its own.
-const proposerSyncs = 3
+// ProposerSyncs is how many a proposal may wait for after round 0: the log's, the last signature's and its own.
+const ProposerSyncs = 3
 
 // Timeouts are the waits for the next proposal, and for the last of a round's prevotes and precommits.
 type Timeouts struct{ Proposal, Prevotes, Precommits time.Duration }
@@ -49,7 +49,7 @@ func (o *Outlook) Timeouts(now time.Time, at Stage) Timeouts {
 		Precommits: o.Patience / 10 * rounds,
 	}
 	// The validators' disks are as a rule alike.
-	waits.Proposal += proposerSyncs * at.Sync
+	waits.Proposal += ProposerSyncs * at.Sync
 	firstPass, proposer := int(next) < len(o.Turns), o.Turns.Proposer(at.Height, next)
 	waitedAlready := next == 0 && at.Prompted
 	if proposer != o.Self && (waitedAlready || firstPass && o.Absent[proposer]) {
