@@ -16,8 +16,8 @@ import (
 	"tidewater.example/ferry/harness/enginesim/seeded"
 )
 
-// Any arguments after the seed are the only kinds of fault to draw from, and $LIES names the lies of a liar that the run
-// must have. The keys are written to the working directory, which must be empty.
+// Any arguments after the seed are the only kinds of fault to draw from, and $LIES names the lies of a liar that the
+// run must have. The keys are written to the working directory, which must be empty.
 func main() {
 	seed, err := strconv.ParseUint(os.Args[1], 10, 64)
 	must(err)

@@ -15,7 +15,7 @@ import (
 const floodVotes = 2100
 
 // Crowd tests the bounds of the other validators. Its peers take turns as the victim, which is sent each of the node's
-// blocks in another form with the same hash. At some heights all the rest get a flood of votes before its first prevote.
+// blocks in another form with the same hash. At some heights the rest get a flood of votes before its first prevote.
 func (l *Liar) Crowd(peer int, message []byte) (told [][]byte) {
 	r := codec.NewReader(message)
 	kind, height, body := r.Byte(), r.Uint(), r.Rest()

@@ -44,7 +44,8 @@ func TestANodeThatDoesNotServeTellsOnlyASiblingItsArchive(t *testing.T) {
 	f.Stop()
 	f.Configure = func(c *host.Config) {
 		c.History.Place, c.Keyring.Key = place, identity.NewKey()
-		c.Keyring.Siblings = live.Of([]ledger.Node{{Name: "other", Address: f.Node.Address, Key: identity.Public(sibling)}})
+		other := ledger.Node{Name: "other", Address: f.Node.Address, Key: identity.Public(sibling)}
+		c.Keyring.Siblings = live.Of([]ledger.Node{other})
 	}
 	f.Start()
 	f.Host.SetServing(false)

@@ -34,7 +34,8 @@ func (n *Node) Differing(
 		return nil, err
 	}
 	defer s.close()
-	asked := slices.DeleteFunc(slices.Clone(s.all), func(peer *link) bool { return !slices.Contains(seated, peer.name) })
+	isSpare := func(peer *link) bool { return !slices.Contains(seated, peer.name) }
+	asked := slices.DeleteFunc(slices.Clone(s.all), isSpare)
 	others := max(validators-1, len(asked))
 	enough := min(validators/3+1, others)
 	// Only a node that differs counts as an answer, or quick ones that agree would end the wait for it.
