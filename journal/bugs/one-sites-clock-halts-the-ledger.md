@@ -8,4 +8,4 @@ An independent tester, a model, let two validators' clocks drift 15 s ahead. No 
 
 The silence had a cause of its own, since `doctor` expected a block only for empty blocks or a waiting delivery. Each host now watches whether work waits while its height stands still, and tells both `/readyz` and `doctor`. That costs one look at each beat.
 
-**Tests.** `TestALedgerGoesOnWithHalfOfItsClocksAhead`, `TestHoweverTheirClocksDifferValidatorsTakeEachOthersStamps`, `TestABlockIsOverdueOnlyWhileWorkWaitsForIt`, and a case of `TestDoctor`.
+**Tests.** `TestALedgerGoesOnWithHalfOfItsClocksAhead`, `TestHoweverTheirClocksDifferValidatorsTakeEachOthersStamps`, `TestABlockIsOverdueOnlyWhileWorkWaitsForIt`, and `TestALedgerWithWorkAndNoBlocksFailsReadinessAndDoctor`.

@@ -4,6 +4,6 @@ An independent tester, a model, found it. One validator was down while another w
 
 **Cause.** It could learn of the new node only from siblings that answer clients, and those waited for it to make their quorum.
 
-**Fix.** When too few nodes answer, a node or gateway asks them again for the records in their stores. Nodes of the fifth release answer that too. A record counts on the same terms as before. **Cost:** a second round of requests, with the same rests between them, while a ledger is down.
+**Fix.** When one of its nodes gives no answer, a node or gateway asks them all for the records in their stores. Nodes of the fifth release answer that too. A record counts on the same terms as before. **Cost:** none. I first added that as a second round of requests, which broke the bound on dialling a ledger that is down.
 
 **Test.** `TestANodeLearnsOfANewSiblingFromNodesThatLackAQuorum`.

@@ -332,15 +332,15 @@ func (f *follower) askNodes(ctx context.Context, nodes []netfile.Node, turn int)
 	if err != nil && (turn < f.restsUntil || turn%max(1, len(nodes)/handshakesPerPoll) != 0) {
 		return false
 	}
-	answers, err := Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, f.beyondApproved())
+	request := f.beyondApproved()
+	if err != nil && !f.Relay {
+		request = f.fromStores()
+	}
+	answers, err := Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, request)
 	if err != nil {
 		f.Logger.Debug("cannot ask the ledger for members' records", "error", err)
 		f.rest = min(2*f.rest+1, quietPolls)
 		f.restsUntil = turn + f.rest
-		if !f.Relay {
-			// The first failure is the one to go by, since what the nodes have stored may be old.
-			answers, _ = Exchange(ctx, Ledger{Nodes: nodes, Origin: f.origin()}, f.Key, f.fromStores())
-		}
 	}
 	f.approve(slices.Concat(answers.Later(f.trusted), answers.Records())...)
 	return err == nil

@@ -103,7 +103,6 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		}
 		next := *p
 		next.Process, next.Network, waiting = place, seen, false
-		next.Stuck.Overdue = haltsOf(place.Ledger, p.Halt)
 		if p.Role != netfile.RoleRelay {
 			var err error
 			next.Listener, err = rpcserver.Listen(ctx, cmp.Or(p.Listen, place.Address))

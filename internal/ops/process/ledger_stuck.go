@@ -33,6 +33,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 	changed, restart, tell := make(chan struct{}, 1), make(chan string, 1), p.Stuck.Tell
 	p.Stuck = host.Stuck{
 		Dir: dir, Crash: crash, Restart: func(run string) { restart <- run },
+		Overdue: haltsOf(p.Ledger, p.Halt),
 		Tell: func(run string) {
 			tell(run)
 			stuck.Store(run)
