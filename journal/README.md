@@ -60,6 +60,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [engine-core](engine-core.md): a core for the engine's decisions, and one package for CometBFT.
 - [asking-again](asking-again.md): asking less often for a height that stays open.
 - [fresh-rounds](fresh-rounds.md): voting again after a loss of memory.
+- [split-clocks](split-clocks.md): which time validators go by when too many clocks differ.
 - [later-blocks](later-blocks.md): finding out that the ledger has gone on.
 - [catching-up](catching-up.md): copying from peers, with no snapshot made in advance.
 - [mempool](mempool.md): one mempool for every engine.
