@@ -122,3 +122,26 @@ func TestAfterAPruningBothCheckpointsRestore(t *testing.T) {
 	}
 	m.Expect("calls port/echo --from archive", 0, e.keys...)
 }
+
+func TestALastBlockWithOneCopyIsRunAgain(t *testing.T) {
+	e := newEstate(t)
+	e.Stop("bank.node0", "port.relay-0")
+	var saved struct{ Height uint64 }
+	e.Decode(e.OK("call", "port/echo", "bank/echo", "--detach", "--json", "--key", "last"), &saved)
+	e.keys = append(e.keys, "last")
+	e.loseSite()
+	// A replica that lags has only the first object from that block on.
+	first := objects(e.archive, fmt.Sprintf("port.recovery/*/b*/h%012d.*", saved.Height))[0]
+	for _, path := range objects(e.archive, "port.recovery/*/b*/h*") {
+		if path > first {
+			e.Must(os.Remove(path))
+		}
+	}
+	for _, path := range objects(e.archive, "port.recovery/*/c*") {
+		e.Must(os.Remove(path))
+	}
+	e.Must(os.RemoveAll(filepath.Join(e.archive, "port")))
+	e.Start("bank.node0")
+	e.restore()
+	e.call()
+}

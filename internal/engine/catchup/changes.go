@@ -211,6 +211,7 @@ func (s *session) commit(previous route.Hash, change *catchupv1.Change, note []b
 
 // keep commits a block that has been checked. The log gets the note in place of its attestation.
 func (s *session) keep(draft *store.Draft, record *ledgerv1.Block, note []byte, attested bool) error {
+	event.Bound(record)
 	draft.Seal()
 	attestation := record.GetAttestation()
 	record.Attestation = note

@@ -10,6 +10,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -155,6 +156,7 @@ func (s *session) readAgreed(
 		return nil, fmt.Errorf("it gave %d records for blocks %d to %d", len(records), first, last)
 	}
 	for _, record := range records {
+		event.Bound(record)
 		digest.add(record)
 	}
 	return response, s.confirm(ctx, source, claim{digest[:], func(ctx context.Context, peer *link) ([]byte, error) {

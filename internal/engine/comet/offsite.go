@@ -28,7 +28,7 @@ type offSite struct {
 func (c *Config) Site() offsite.Site {
 	return offsite.Site{
 		Recovery: c.History.Archive.Recovery(), Network: c.Network, Ledger: c.Ledger,
-		GenesisMs: c.GenesisTime.UnixMilli(), Versioned: c.History.Versioned,
+		GenesisMs: c.GenesisTime.UnixMilli(), Versioned: c.History.Versioned, Rerun: c.rerun,
 	}
 }
 
@@ -116,6 +116,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
+	noted.Decided = n.encodeDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {
 		time.AfterFunc(lateCopyWithin, func() {

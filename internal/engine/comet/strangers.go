@@ -149,21 +149,36 @@ func (n *node) heedStrangers() error {
 		}
 		heard.held = fmt.Sprintf("the other validators have gone on with another history than this node's, in "+
 			"generation %s: %s", next, leaveHistory)
-	} else if heard.split && own.Inherits(height) {
+	} else if !own.Inherits(height) || n.hasGenerationGoneOn() {
+		return nil
+	} else if heard.split {
 		heard.held = fmt.Sprintf("its ledger's machines were recovered one by one: if node %s has the true history, "+
 			"stop the nodes, run `ferry vouch %s --generation %s` on each machine, and start them",
 			heard.furthest.Name, n.cfg.Ledger, heard.furthest.Generation)
-	} else if overlooked >= 0 && own.Inherits(height) {
+	} else if overlooked >= 0 {
 		s := heard.strangers[overlooked]
 		heard.held = fmt.Sprintf("it was recovered to block %d, but node %s, of generation %s, has a later block: "+
 			"restore from its data, or if that block is lost or that node is faulty, stop it and restart this one",
 			own.Height, s.Name, s.Generation)
-	} else if heard.outvoted && own.Inherits(height) {
+	} else if heard.outvoted {
 		heard.held = fmt.Sprintf("its recovery has not reached the other validators: if their history is true, "+
 			"stop this node, move its data directory and its watermark aside, and start it again; if it is false, "+
 			"stop them and run `ferry vouch %s --generation %s` on their machines", n.cfg.Ledger, own)
 	}
 	return nil
+}
+
+// hasGenerationGoneOn reports whether a sound validator of this node's generation is past its base. The recovery is
+// then over, however far behind this node is.
+func (n *node) hasGenerationGoneOn() bool {
+	seats, past := light.SetOf(n.anchoring.trust.Set().Root), []string(nil)
+	for place, other := range n.peers {
+		if report, connected := n.core.Heard(place); connected && report.Height > int64(n.cfg.generation.Height) {
+			seats = seats.With(light.Node{Name: other.name, Key: other.key}, report.Proofs)
+			past = append(past, other.name)
+		}
+	}
+	return seats.Count(past...) >= seats.Enough()
 }
 
 // latestValidators are the network file's, unless the node's own blocks have a set that the file lacks.

@@ -1,12 +1,14 @@
 package offsite
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -23,6 +25,9 @@ const folderBlocks = 256
 // recordSuffix ends the name of a copy without writes.
 const recordSuffix = ".attested"
 
+// decidedField is where a copy's record has Block.Decided. No record has that field, so earlier releases pass over it.
+const decidedField protowire.Number = 1000
+
 func hasWrites(o archive.Object) bool { return !strings.HasSuffix(o.Name, recordSuffix) }
 
 // Block is a decided block, none of which may change any more.
@@ -31,11 +36,14 @@ type Block struct {
 	Record *ledgerv1.Block
 	// Writes are nil if the archive has them or a later checkpoint, and lacks only the attested record.
 	Writes [][]byte
+	// Decided, if set, is what Site.Rerun takes.
+	Decided [][]byte
 }
 
-func (b Block) size() int {
-	size := proto.Size(b.Record)
-	for _, piece := range b.Writes {
+func (b Block) size() int { return proto.Size(b.Record) + sizeOf(b.Writes) + sizeOf(b.Decided) }
+
+func sizeOf(pieces [][]byte) (size int) {
+	for _, piece := range pieces {
 		size += len(piece)
 	}
 	return size
@@ -47,12 +55,17 @@ func (f folder) blocksPrefix(number uint64) string { return f.name("b%010d/h", n
 func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
 	const headBytes = 128
 	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, event.CommitmentOf(b.Record))...)
-	content = codec.AppendUints(content, uint64(proto.Size(b.Record)))
+	decided := b.Decided
+	if decided != nil {
+		tag := protowire.AppendTag(nil, decidedField, protowire.BytesType)
+		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
+	}
+	content = codec.AppendUints(content, uint64(proto.Size(b.Record)+sizeOf(decided)))
 	content, err := proto.MarshalOptions{}.MarshalAppend(content, b.Record)
 	if err != nil {
 		return err
 	}
-	for _, piece := range b.Writes {
+	for _, piece := range slices.Concat(decided, b.Writes) {
 		content = append(content, piece...)
 	}
 	height := b.Record.GetHeight()
@@ -70,6 +83,15 @@ type blockCopy struct {
 	record     *ledgerv1.Block
 	commitment route.Hash
 	writes     []byte
+}
+
+// decided returns nil if the copy has no Block.Decided.
+func (c *blockCopy) decided() (untrusted []byte) {
+	tag := protowire.AppendTag(nil, decidedField, protowire.BytesType)
+	if rest, found := bytes.CutPrefix(c.record.ProtoReflect().GetUnknown(), tag); found {
+		untrusted, _ = protowire.ConsumeBytes(rest)
+	}
+	return untrusted
 }
 
 // attestation returns the one that a copy has, which may be empty, and the height that it should be of.

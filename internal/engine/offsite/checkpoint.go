@@ -167,6 +167,7 @@ func attests(verifiers *route.Verifiers, root route.TrustRoot, untrusted []byte,
 
 // importInto gives an empty store the state.
 func (c *checkpoint) importInto(ctx context.Context, blocks *store.Store) error {
+	event.Bound(c.record)
 	state, err := blocks.BeginImport(c.record)
 	if err != nil {
 		return err

@@ -1,7 +1,7 @@
 // Package offsite keeps what it takes to rebuild a CometBFT ledger in its archive, and rebuilds it from there.
 //
 // That is a recent checkpoint of the state, in the chunks in which nodes copy it from each other, and a copy of each
-// later block with its writes. Nothing is executed again. Each generation has a folder of its own:
+// later block with its writes. Each generation has a folder of its own:
 //
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
@@ -11,7 +11,7 @@
 // Invariants:
 //   - A checkpoint counts only on the signatures of over a third of the validators, so one is honest.
 //   - A block counts only on its attestation, or as the last one on as many signatures. Its writes and events must
-//     match its state statement.
+//     match its state statement. A last one with fewer signatures is run again from its decision, or is a doubt.
 //   - With off-site blocks, a validator has written its copy before it signs. So an attested block has a copy from over
 //     a third of the validators, whatever the faulty ones did.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
@@ -55,6 +55,8 @@ type Site struct {
 	GenesisMs       int64
 	// Versioned has a reader look among the objects that have been overwritten or deleted too.
 	Versioned bool
+	// Rerun, if set, lets a reader prove a last block of which too few copies are left.
+	Rerun Rerun
 }
 
 // folder is one generation's part of a site.

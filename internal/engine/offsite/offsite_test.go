@@ -95,7 +95,7 @@ func (h *history) add(value string, copies int) {
 			event.Report(previous, record), route.Seed{}))
 	record.Attestation = catchup.Note(h.root, h.last)
 	for _, key := range h.keys[:copies] {
-		h.must(h.putBlock(h.Context(), key, Block{record, draft.Writes()}))
+		h.must(h.putBlock(h.Context(), key, Block{Record: record, Writes: draft.Writes()}))
 	}
 	draft.Seal()
 	h.must(h.blocks.Commit(record))
@@ -148,8 +148,11 @@ func TestTheLastBlockNeedsAnHonestValidatorOrAWatermark(t *testing.T) {
 	h.add("second", 2)
 	h.wantRebuilt(nil, 0, "second")
 	h.add("third", 1)
-	h.wantRebuilt(nil, 0, "second")
-	h.wantRebuilt(&ledgerv1.Block{Height: 3}, 0, "second")
+	other := func(_ uint64, commitment route.Hash) bool { return commitment != event.CommitmentOf(h.last) }
+	done, err := h.read(h.root).Rebuild(t.TempDir(), other)
+	if done.Height != 2 || !errors.Is(done.Doubt, errUnproved) {
+		t.Errorf("with one copy, it rebuilt %+v: %v", done, err)
+	}
 	h.wantRebuilt(h.last, 0, "third")
 }
 
@@ -168,7 +171,7 @@ func TestOneValidatorForgesNoCheckpointBlockOrGeneration(t *testing.T) {
 	draft := liar.blocks.Begin()
 	draft.Set([]byte("key"), []byte("forged"))
 	forged := catchup.Alias(h.last)
-	h.must(h.putBlock(t.Context(), h.keys[0], Block{forged, draft.Writes()}))
+	h.must(h.putBlock(t.Context(), h.keys[0], Block{Record: forged, Writes: draft.Writes()}))
 	draft.Abandon()
 	liar.add("forged", 0)
 	liar.checkpoint(1)

@@ -22,6 +22,15 @@ import (
 var ErrNotOffSite = errors.New("its blocks were copied only after they were attested, so later ones may be missing, " +
 	"with calls that apps were told are saved")
 
+// errUnproved is the doubt about a next block that may have been attested, if the archive has lost its other copies.
+var errUnproved = errors.New("too few validators have left a copy of it")
+
+// Rerun checks that a root's validators have decided the block after a store's last, runs it without storing it, and
+// returns its commitment.
+type Rerun func(
+	blocks *store.Store, last *ledgerv1.Block, g generation.Generation, root route.TrustRoot, untrusted []byte,
+) (route.Hash, error)
+
 // Rebuilt is where a rebuilt store ends.
 type Rebuilt struct {
 	Generation generation.Generation
@@ -33,6 +42,11 @@ type Rebuilt struct {
 	Doubt error
 }
 
+// IsDamaged reports whether there is a doubt, and of more than whether the last blocks have reached the archive.
+func (r Rebuilt) IsDamaged() bool {
+	return r.Doubt != nil && !errors.Is(r.Doubt, ErrNotOffSite) && !errors.Is(r.Doubt, errUnproved)
+}
+
 // rebuilding is one try, from one checkpoint.
 type rebuilding struct {
 	*Reader
@@ -41,6 +55,8 @@ type rebuilding struct {
 	// root attests the next block.
 	root   route.TrustRoot
 	proved *catchup.Ancestry
+	// unproved is set if a validator has signed the next block, and nothing proves it.
+	unproved error
 }
 
 // Signed reports whether the machine knows by itself that a block is the ledger's, as from a watermark. One validator's
@@ -100,7 +116,7 @@ func (r *Reader) provedCheckpoint(
 
 // after adds to a doubt why a later checkpoint could not be used, which would have spanned the damage.
 func (r Rebuilt) after(failure error) Rebuilt {
-	if failure != nil && r.Doubt != nil && !errors.Is(r.Doubt, ErrNotOffSite) {
+	if failure != nil && r.IsDamaged() {
 		r.Doubt = fmt.Errorf("%w; and without that, %w", failure, r.Doubt)
 	}
 	return r
@@ -224,7 +240,32 @@ func (b *rebuilding) vouchedLast(height uint64, signed Signed, damage *error) (_
 			return commitment, true
 		}
 	}
+	for c := range b.copies(height, damage) {
+		if signers[c.commitment] == nil {
+			continue
+		}
+		err := b.rerun(c)
+		if b.unproved = nil; err == nil {
+			return c.commitment, true
+		}
+		b.unproved = fmt.Errorf("block %d may have been attested: %w, and its object %s %w", height, errUnproved,
+			c.name, err)
+	}
 	return route.Hash{}, false
+}
+
+// rerun returns nil if a copy of the next block has its decision, and what that gives.
+func (b *rebuilding) rerun(c *blockCopy) error {
+	if b.site.Rerun == nil || c.decided() == nil {
+		return errors.New("has no decision")
+	}
+	commitment, err := b.site.Rerun(b.blocks, b.last, b.lineage[0].generation, b.root, c.decided())
+	if err != nil {
+		return fmt.Errorf("cannot be run again: %w", err)
+	} else if commitment != c.commitment {
+		return errors.New("has another result than this program gives, which may lack the nodes' contracts")
+	}
+	return nil
 }
 
 // doubt judges the end of the blocks. Only the next one may have begun to reach the archive.
@@ -244,6 +285,8 @@ func (b *rebuilding) doubt(damage error) (doubt, failure error) {
 	}
 	if damage != nil {
 		return fmt.Errorf("it is damaged after block %d: %w", height, damage), nil
+	} else if b.unproved != nil {
+		return b.unproved, nil
 	}
 	for c := range b.copies(height, &failure) {
 		if catchup.IsNote(c.record.GetAttestation()) {

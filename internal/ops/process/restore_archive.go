@@ -100,7 +100,7 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 		return nil, refuse(err, mendArchive)
 	}
 	const orAccept = "; only if that cannot be done, add --accept-loss"
-	if rebuilt.Doubt != nil && !errors.Is(rebuilt.Doubt, offsite.ErrNotOffSite) && !options.AcceptLoss {
+	if rebuilt.IsDamaged() && !options.AcceptLoss {
 		return nil, refuse(rebuilt.Doubt, mendArchive+orAccept)
 	}
 	if err := joinHistory(ctx, p, dir, reader, options); err != nil {

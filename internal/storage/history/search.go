@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -124,6 +125,7 @@ func (s *search) findBy(height uint64, prove func(offer) error) (_ *ledgerv1.Blo
 		}
 		switch {
 		case err == nil:
+			event.Bound(offered.block)
 			s.proved, s.gave = offered.block, offered
 			return offered.block, nil
 		case errors.Is(err, archive.ErrHole) && !offered.pinned && !s.isSole(offered):
