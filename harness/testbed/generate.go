@@ -69,7 +69,7 @@ func Generate(
 				BlockMS: l.BlockMS, PhaseMS: phase, JitterMS: l.JitterMS, FinalityMS: l.FinalityMS,
 				BlockSteps: l.BlockSteps, BlockMiB: l.BlockMiB, EmptyBlocks: l.EmptyBlocks, Assist: l.Assist,
 				Services: services, Terms: terms, KeyWindowS: int64(l.KeyWindowS), Archive: archive,
-				Rules: broker.NewestRules,
+				ArchiveVersioned: archive != "" && l.Engine != netfile.Comet, Rules: broker.NewestRules,
 			},
 		})
 	}

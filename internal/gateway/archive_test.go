@@ -17,7 +17,9 @@ import (
 func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	n, port := start(t, func(plan *netfile.LedgerPlan) { plan.Archive, plan.BlockMS, plan.FinalityMS = dir, 10, 5 })
+	n, port := start(t, func(plan *netfile.LedgerPlan) {
+		plan.Archive, plan.ArchiveVersioned, plan.BlockMS, plan.FinalityMS = dir, true, 10, 5
+	})
 	app := n.Client("port")
 	call := func(key string, payload []byte) {
 		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: key, Payload: payload})

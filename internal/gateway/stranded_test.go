@@ -16,6 +16,7 @@ import (
 func archivingPort(t *testing.T) netfile.LedgerPlan {
 	port := testnet.Ledger("port")
 	port.Archive, port.BlockMS, port.FinalityMS = t.TempDir(), 10, 5
+	port.ArchiveVersioned = true
 	return port
 }
 

@@ -43,11 +43,36 @@ func (p *process) keepArchive(archive directory.Archive) error {
 	return files.Replace(vfs.Default, p.archiveFile(), encoded)
 }
 
+func (p *process) toldArchive() (archive directory.Archive, err error) {
+	kept, err := os.ReadFile(p.archiveFile())
+	if err == nil {
+		err = json.Unmarshal(kept, &archive)
+	}
+	return archive, err
+}
+
+// followMove keeps the place to which the network file has moved a node's archive. The file's settings replace all that
+// the node was told, so this refuses a move that would also end off-site blocks.
+func (p *process) followMove() error {
+	l := p.Ledger
+	told, err := p.toldArchive()
+	isMove := err == nil && l.Archive != told.Place && l.Archive != "" && l.Archive != netfile.WithheldArchive
+	if !isMove {
+		return nil
+	}
+	if told.OffSite && !l.OffSite {
+		return hint.Next(fmt.Errorf("%s moves the archive of %s, and lacks the `off_site` that the ledger has had",
+			p.Layout.File, l.Name),
+			"add `off_site = true` beside `archive`; only to do without off-site blocks, delete %s", p.archiveFile())
+	}
+	return p.keepArchive(directory.Archive{Place: l.Archive, Versioned: l.ArchiveVersioned, OffSite: l.OffSite})
+}
+
 // learnArchive asks the other nodes where the archive is, if the network file withholds that. It keeps their answer,
 // so that the node can later start without them.
 func (p *process) learnArchive(ctx context.Context) error {
 	if p.Ledger.Archive != netfile.WithheldArchive || netfile.Has(p.archiveFile()) || len(p.Ledger.Nodes) == 1 {
-		return nil
+		return p.followMove()
 	}
 	own := directory.Of(p.Network, p.Ledger).KeptIn(p.Layout)
 	paths, _ := filepath.Glob(filepath.Join(p.Layout.SigningKeys(p.Ledger, p.Index), "*.key"))
@@ -80,11 +105,7 @@ func (p *process) withArchive() (*process, error) {
 	if p.Ledger.Archive != netfile.WithheldArchive {
 		return p, nil
 	}
-	var archive directory.Archive
-	kept, err := os.ReadFile(p.archiveFile())
-	if err == nil {
-		err = json.Unmarshal(kept, &archive)
-	}
+	archive, err := p.toldArchive()
 	if err != nil {
 		return nil, hint.Next(fmt.Errorf("no other node has said where the archive of %s is: %w", p.Ledger.Name, err),
 			"copy `archive`, `archive_versioned` and `off_site` into %s from the admin's network file", p.Layout.File)

@@ -116,3 +116,48 @@ func TestOldObjectsAreReadFromTheVersions(t *testing.T) {
 		h.Close()
 	}
 }
+
+func TestAnArchiveThatIsSetAgainCountsOnlyOnceItHasBeenFilled(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 2, filepath.Join(t.TempDir(), "not mounted"))
+	g.list(1)
+	place := g.place
+	startUntold(t, g.config(0), g.disk()).stop()
+	g.place = ""
+	without := g.start(0, g.disk())
+	without.awaitTended(t)
+	without.stop()
+	g.place = place
+	if height := startUntold(t, g.config(0), g.disk()).ArchivedHeight(); height != 0 {
+		t.Errorf("blocks up to %d count as archived", height)
+	}
+}
+
+func TestASpanThatHasVanishedLeadsToItsNeighbours(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 2, t.TempDir())
+	g.list(1)
+	n := g.start(0, g.disk())
+	n.awaitTended(t)
+	n.stop()
+	must(t, os.RemoveAll(filepath.Join(g.place, "port")))
+	h, err := OpenIdle(g.config(0), n.disk, n.logger)
+	must(t, err)
+	defer h.Close()
+	h.Published(g.blocks[chainBlocks])
+	if must(t, h.tend(t.Context(), 2)); h.due.get(1) == nil || h.due.get(3) == nil {
+		t.Error("they are left to the patrol")
+	}
+}
+
+func TestALoneNodeKeepsEveryBlockWithoutTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, t.TempDir())
+	g.list(1)
+	n := g.startAndForget(1)[0]
+	g.versioned = false
+	n = g.start(0, n.disk)
+	until(t, "it has taken them back", n.disk.isWhole)
+	overwrite(t, objects(g.place, 0, "*"))
+	n.checkReads(t)
+}

@@ -80,18 +80,19 @@ func (h *History) holdsAny(span, last uint64) bool {
 	return false
 }
 
-// firstDoubt is why a node that starts may not let go of blocks. No other node can destroy what a lone one has written.
+// firstDoubt is why a node that starts may not let go of blocks. That leaves the archive's copy as the only one, so it
+// always takes the operator's word. A lone node needs no probe, since no other can destroy what it has written.
 func (c Config) firstDoubt() error {
 	switch {
+	case !c.Versioned:
+		return archive.ErrDestructible
 	case len(c.Siblings.Get()) == 0:
 		return nil
-	case c.Versioned:
-		return errUnprobed
 	}
-	return archive.ErrDestructible
+	return errUnprobed
 }
 
-// keepsAll reports whether any of the node's siblings is known to be able to destroy the archive's copy.
+// keepsAll reports whether the archive is not said to keep versions, or a sibling could destroy them.
 func (h *History) keepsAll() bool { return errors.Is(*h.unsafe.Load(), archive.ErrDestructible) }
 
 // probeBucket returns why the node may not let go of blocks now, if so.

@@ -49,7 +49,7 @@ type group struct {
 
 // newGroup has chained blocks unless it has one node, as a simulated ledger does.
 func newGroup(t *testing.T, size int, place string) *group {
-	g := &group{t: t, place: place}
+	g := &group{t: t, place: place, versioned: size == 1}
 	if g.blocks, g.topics = drawChain(chainBlocks); size > 1 {
 		chain(g.blocks)
 	}

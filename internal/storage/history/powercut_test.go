@@ -42,7 +42,7 @@ func cutsWhileArchiving(t *testing.T, dir string, d *disk) (cuts []powerCut) {
 		}
 	}
 	watched := disktest.Before(index, func(string) error { cut(true); return nil })
-	config := Config{IndexDir: "index", NotesDir: "pins", Archive: openArchive(t, dir), fs: watched}
+	config := Config{IndexDir: "index", NotesDir: "pins", Versioned: true, Archive: openArchive(t, dir), fs: watched}
 	d.read, d.forgot = func() { cut(false) }, func() { cut(true) }
 	n := start(t, config, d)
 	n.awaitForgotten(t)
@@ -74,6 +74,7 @@ func TestPowerCutAtEachStepOfArchiving(t *testing.T) {
 			must(t, d.Forget(cut.forgotten))
 			// It is told of no block at first, so that it cannot archive anything before it is examined.
 			config := Config{IndexDir: "index", NotesDir: "pins", Archive: openArchive(t, left), fs: cut.index}
+			config.Versioned = true
 			n := startUntold(t, config, d)
 			if checked := n.Covered(); checked < cut.forgotten {
 				t.Fatalf("it let go of %d blocks, and has noted %d", cut.forgotten, checked)

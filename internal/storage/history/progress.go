@@ -18,6 +18,8 @@ type progress struct {
 	Formers           []string
 	// Tended counts the spans that have been tended once since the archive came to its Location.
 	Tended uint64
+	// Unset says that the node has since run with no archive, and tended spans without it.
+	Unset bool
 	// Unshared counts the first spans, which may lack a manifest for the Readers.
 	Unshared uint64
 	// Patrol is the span at which the patrol goes on.
@@ -60,8 +62,13 @@ func (h *History) resumeProgress() error {
 		}
 	}
 	h.progress.notes, h.progress.now = h.notes, p
-	if h.archive == nil {
+	if h.archive == nil && p.Location != "" {
+		return h.progress.change(func(p *progress) { p.Unset = true })
+	} else if h.archive == nil {
 		return nil
+	}
+	if p.Unset {
+		p.Unset, p.Tended, p.Unshared = false, 0, 0
 	}
 	if location := h.archive.Location; p.Location != location {
 		p.Formers = slices.DeleteFunc(append(p.Formers, p.Location), func(former string) bool {

@@ -59,7 +59,21 @@ func (s *search) stock() error {
 	if slices.ContainsFunc(lacking, func(height uint64) bool { return written[height] }) {
 		return errUnkept
 	}
+	if len(written) == catalog.SpanBlocks {
+		s.suspectIfAbsent(s.span - 1)
+		s.suspectIfAbsent(s.span + 1)
+	}
 	return cmp.Or(err, failure)
+}
+
+// suspectIfAbsent is for a neighbour of a span that the archive had nothing of. If the archive has been emptied, each
+// span leads to the next, and none waits for the patrol.
+func (s *search) suspectIfAbsent(span uint64) {
+	if l, err := s.listingOf(span); err == nil && l.entered && s.isArchived(span) {
+		if listed, err := s.archive.Span(span, l.entry.Key).List(s.ctx, false); err == nil && listed.IsEmpty() {
+			s.suspect(span)
+		}
+	}
 }
 
 // takeStock is lackedBy, and also reports whether the archive has a manifest that the present nodes can open.
