@@ -28,10 +28,13 @@ type planFlags struct {
 	plan     netfile.Plan
 	ledger   netfile.LedgerPlan
 	services []string
+	// given reports whether the operator has set a flag.
+	given func(flag string) bool
 }
 
 func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags := cmd.Flags()
+	f.given = flags.Changed
 	flags.StringVar(&f.plan.Name, "name", "local", "the network's name, which every seal and transaction is bound to")
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
@@ -47,7 +50,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.StringVar(&f.ledger.Archive, "archive", "",
 		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored")
 	flags.BoolVar(&f.ledger.OffSite, "off-site", false,
-		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies comet")
+		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies "+
+			"comet (default true for comet with --archive; decline with --off-site=false)")
 	flags.StringArrayVar(&f.services, "service", nil,
 		"add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
 }
@@ -70,6 +74,9 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	for _, name := range ledgers {
 		ledger := f.ledger
 		ledger.Name, ledger.Engine = name, cmp.Or(ledger.Engine, usualEngine)
+		if !f.given("off-site") {
+			ledger.OffSite = ledger.Archive != "" && ledger.Engine == netfile.Comet
+		}
 		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
 	}
