@@ -46,7 +46,7 @@ func newEstate(t *testing.T) *estate {
 	t.Cleanup(e.LogOnFailure)
 	e.archive = filepath.Join(e.archive, "archive")
 	e.Must(os.Mkdir(e.archive, 0o700))
-	e.OK("member", "init", "port", "--off-site", "--archive", e.archive, "--block-ms", "50", "--relays", "1")
+	e.OK("member", "init", "port", "--engine", "comet", "--archive", e.archive, "--block-ms", "50", "--relays", "1")
 	e.OK(append([]string{"member", "init", "bank", "--relays", "0"}, testnet.Quick...)...)
 	e.OK("member", "assemble", filepath.Join(e.Layout.Dir, "port.member.toml"),
 		filepath.Join(e.Layout.Dir, "bank.member.toml"))
@@ -196,10 +196,19 @@ func (e *estate) reseat() {
 		e.Must(os.Remove(m.keyFile()))
 		m.newKey()
 	}
-	order := filepath.Join(e.TempDir(), "order.json")
-	e.OK("admin", "reseat", "port", order, "--validators", e.validators())
+	e.restore("--order", e.order())
+	e.reconnect()
+}
+
+// order writes one for the machines' present keys.
+func (e *estate) order() (path string) {
+	path = filepath.Join(e.TempDir(), "order.json")
+	e.OK("admin", "reseat", "port", path, "--validators", e.validators())
 	e.handOutFile()
-	e.restore("--order", order)
+	return path
+}
+
+func (e *estate) reconnect() {
 	e.OK("admin", "peer", "trust", "bank", "port", "--validators", e.validators())
 	e.OK("admin", "peer", "reseal", "port", "bank")
 }

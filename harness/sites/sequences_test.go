@@ -1,6 +1,7 @@
 package sites_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 var (
@@ -95,11 +98,11 @@ func TestAnAcceptedLossCostsOnlyTheLostBlock(t *testing.T) {
 
 func TestAFormerPlaceOfTheArchiveIsRefused(t *testing.T) {
 	e := newEstate(t)
-	m := e.machines[0]
-	kept, err := os.ReadFile(m.Layout.File)
+	m, former := e.machines[0], e.archive
 	e.moveArchive()
 	e.killPort()
-	e.Must(errors.Join(err, os.WriteFile(m.Layout.File, kept, 0o600)))
+	e.archive = former
+	e.setArchive(m.Layout)
 	m.Expect("calls port/echo --from archive", 1, "have moved the archive")
 }
 
@@ -126,7 +129,9 @@ func TestAfterAPruningBothCheckpointsRestore(t *testing.T) {
 func TestALastBlockWithOneCopyIsRunAgain(t *testing.T) {
 	e := newEstate(t)
 	e.Stop("bank.node0", "port.relay-0")
-	var saved struct{ Height uint64 }
+	var saved struct {
+		Height uint64 `json:"saved_height"`
+	}
 	e.Decode(e.OK("call", "port/echo", "bank/echo", "--detach", "--json", "--key", "last"), &saved)
 	e.keys = append(e.keys, "last")
 	e.loseSite()
@@ -144,4 +149,25 @@ func TestALastBlockWithOneCopyIsRunAgain(t *testing.T) {
 	e.Start("bank.node0")
 	e.restore()
 	e.call()
+}
+
+func TestAMoveDoesNotEndOffSiteBlocksUnasked(t *testing.T) {
+	e := newEstate(t)
+	m := e.machines[0]
+	m.Stop(m.node)
+	e.archive = t.TempDir()
+	e.setArchive(m.Layout)
+	text, err := os.ReadFile(m.Layout.File)
+	e.Must(errors.Join(err, os.WriteFile(m.Layout.File, bytes.ReplaceAll(text, []byte("off_site = true"), nil), 0o600)))
+	m.Expect("ledger "+m.node, 1, "add `off_site = true`")
+}
+
+func TestAnArchiveMeansOffSiteBlocksUnlessTheyAreDeclined(t *testing.T) {
+	t.Parallel()
+	for flags, want := range map[string]bool{"comet": true, "comet --off-site=false": false, "sim": false} {
+		o := testnet.New(t)
+		if o.Expect("init --archive archive --engine "+flags, 0); o.Network().Ledger("port").OffSite != want {
+			t.Errorf("with --engine %s, off_site is not %v", flags, want)
+		}
+	}
 }

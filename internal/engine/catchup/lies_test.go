@@ -3,16 +3,21 @@ package catchup
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	catchupv1 "tidewater.example/ferry/api/ferry/catchup/v1"
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/kv"
 )
 
 // faulty is a node whose answers are damaged.
@@ -83,6 +88,36 @@ func TestOneFaultyPeerChangesNothing(t *testing.T) {
 			nodes[0].catchUp(0)
 			nodes[0].check(104)
 		})
+	}
+}
+
+func TestOneFaultyPeerSwellsNoBlock(t *testing.T) {
+	c, junk := newChain(), strings.Repeat("x", 100<<10)
+	sentences := func(record *ledgerv1.Block, text string) {
+		record.Notices = (&event.Notice{Kind: event.Rotated, Text: text}).AppendTo(nil)
+		record.Results = (&event.BatchResult{Results: []event.Result{{Code: event.Barred, Detail: text}}}).AppendTo(nil)
+	}
+	c.load = func(_ kv.Store, record *ledgerv1.Block) { sentences(record, "a sentence") }
+	nodes := newLedger(t, c, 4)
+	nodes[1].lie = func(honest service) catchupv1connect.CatchUpServiceHandler {
+		return faulty{honest, func(record *ledgerv1.Block) {
+			sentences(record, junk)
+			record.Timing = &ledgerv1.Timing{Fresh: []string{junk}}
+			tag := protowire.AppendTag(nil, 99, protowire.BytesType)
+			record.ProtoReflect().SetUnknown(protowire.AppendString(tag, junk))
+		}, slices.Clone[[]byte]}
+	}
+	nodes[1].restart()
+	// It copies first the history, and then changes.
+	for _, height := range []uint64{100, 104} {
+		advance(height, nodes[1:]...)
+		nodes[0].catchUp(0)
+		nodes[0].check(height)
+	}
+	for height := uint64(1); height <= 104; height++ {
+		if record, err := nodes[0].store.Block(height); proto.Size(record) > 4<<10 || err != nil {
+			t.Fatalf("block %d has %d bytes: %v", height, proto.Size(record), err)
+		}
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // files or by the set that is in office now.
 //
 // They are those of the last rotation before the block. Validators that a generation.Reseating has seated may also
-// attest its block, and the one before, which the former ones may never have signed. A reseating names its own
-// validators, so it counts only in a block that hashes have already shown to be the ledger's.
+// attest its block, and the one before, which the former ones may never have signed. So may generation.Nobody. A
+// reseating names its own validators, so it counts only in a block that hashes have already shown to be the ledger's.
 type Succession struct {
 	Verifiers *route.Verifiers
 	// Genesis attests the first block. Registry is that of a proved state, or nil if there is none.
@@ -98,10 +98,14 @@ func (s Succession) Attested(inOffice route.TrustRoot, height uint64, untrusted 
 		if err != nil {
 			return attested, errors.Join(failure, err)
 		}
-		if seated, reseated := generation.ReseatedBy(block); reseated {
+		seated, reseated := generation.ReseatedBy(block)
+		if reseated {
 			attested, failure = s.Verifiers.Attested(seated, untrusted)
 		} else if at > height {
 			break
+		}
+		if failure != nil && at > height {
+			attested, failure = s.Verifiers.Attested(generation.Nobody(), untrusted)
 		}
 	}
 	return attested, failure

@@ -1,6 +1,7 @@
 package comet_test
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/storage/store"
 )
 
@@ -172,4 +176,36 @@ func TestEveryBlockOfAGenerationIsDatedAfterItsVouch(t *testing.T) {
 	if first := c.blocks(0, g.Height+1, g.Height+1)[0]; first.GetTimeUnixMs() <= g.VouchedMs {
 		t.Errorf("its first block is dated %d ms before", g.VouchedMs-first.GetTimeUnixMs())
 	}
+}
+
+func TestAClaimHoldsNoEmptiedNodeOnceTheGenerationHasGoneOn(t *testing.T) {
+	c := tracedCluster(t, whenIdle)
+	c.settle()
+	c.stop(c.all()...)
+	c.restore(c.latestFirst()...)
+	c.start(c.all()...)
+	c.save(0)
+	c.settle()
+	c.stop(2, 3)
+	c.wipe(3)
+	c.check(os.Remove(filepath.Join(filepath.Dir(c.watermark(3)), generation.File)))
+	claim, err := watermark.Open(vfs.Default, c.watermark(3), true)
+	c.check(err)
+	c.check(errors.Join(claim.Advance(watermark.Mark{Height: 1_000_000}), claim.Close(), os.RemoveAll(c.data(2))))
+	// The emptied node hears the claim before it meets the others.
+	c.stop(0, 1)
+	c.start(2, 3)
+	c.wantHeld(2, "has a later block")
+	c.start(0, 1)
+	c.audit(2, c.save(2))
+}
+
+// latestFirst lists the stopped nodes, beginning with one that has the most blocks.
+func (c *cluster) latestFirst() []int {
+	reach := func(node int) uint64 {
+		height, err := comet.ReachOf(c.stopped(node)[0].Config)
+		c.check(err)
+		return height
+	}
+	return slices.SortedFunc(slices.Values(c.all()), func(a, b int) int { return cmp.Compare(reach(b), reach(a)) })
 }

@@ -2,8 +2,10 @@ package comet
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -12,11 +14,20 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/storage/files"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-const reseatSeedDomain = "ferry/reseat-seed/v1"
+const (
+	reseatSeedDomain = "ferry/reseat-seed/v1"
+	// orderFile is in a data directory, and has the last order that was carried out on it.
+	orderFile = "order.json"
+)
+
+// ErrFormerSet refuses an order. Readers and peers would follow the rotation by which those validators once left.
+var ErrFormerSet = errors.New("those very validators have held office before, so one of them needs a new key")
 
 // Reseat adds the block that carries out an order to a stopped node's data, unless that ends with it. root is that of
 // the order's validators. Data that ends alike gets the same block. EndOf must have run any block that was decided.
@@ -36,6 +47,13 @@ func Reseat(cfg Config, order *generation.Reseating, root route.TrustRoot) (err 
 			return fmt.Errorf("that takes the nodes' program: %w", err)
 		}
 		if err := checkOrder(&cfg, order, root, x.broker.View(x.draft).Registry()); err != nil {
+			return err
+		}
+		if hasHeldOffice(&cfg, s.blocks, root, x.broker.View(x.draft).Registry()) {
+			return ErrFormerSet
+		}
+		encoded, _ := json.Marshal(order) // It was read from JSON.
+		if err := files.Replace(cfg.Disk, filepath.Join(cfg.DataDir, orderFile), encoded); err != nil {
 			return err
 		}
 		// The last statement is salted, and only the ledger's nodes have seen it.
@@ -59,6 +77,34 @@ func Reseat(cfg Config, order *generation.Reseating, root route.TrustRoot) (err 
 	})
 }
 
+// hasHeldOffice goes by the blocks that the node has. The admin's command has gone by its network file.
+func hasHeldOffice(cfg *Config, blocks *store.Store, root route.TrustRoot, current *registry.Registry) bool {
+	return root.Equal(cfg.Genesis.Root) || slices.ContainsFunc(current.Rotations, func(height uint64) bool {
+		rotation, _ := storedBlock(blocks, height)
+		seated, _ := catchup.RootAfter(rotation, route.TrustRoot{})
+		return seated.Equal(root)
+	})
+}
+
+// keptOrder returns nil unless one was carried out on this node's data.
+func (c *Config) keptOrder() (order *generation.Reseating) {
+	if encoded, err := files.Read(c.Disk, filepath.Join(c.DataDir, orderFile)); err != nil ||
+		json.Unmarshal(encoded, &order) != nil {
+		return nil
+	}
+	return order
+}
+
+// isUnseatedBy reports whether the admins have signed an order that replaces the validators of this node's state.
+func (n *node) isUnseatedBy(untrusted *generation.Reseating) bool {
+	if untrusted == nil || n.ballot == nil || n.chain.height() == 0 {
+		return false
+	}
+	state := n.disk.store.Tip()
+	defer state.Release()
+	return checkOrder(n.cfg, untrusted, route.TrustRoot{}, n.chain.executor.broker.View(state).Registry()) == nil
+}
+
 func checkOrder(cfg *Config, order *generation.Reseating, root route.TrustRoot, current *registry.Registry) error {
 	signers, enough := current.Approvers(func(key registry.Key) bool { return order.SignedBy(identity.PublicKey(key)) })
 	switch {
@@ -66,7 +112,7 @@ func checkOrder(cfg *Config, order *generation.Reseating, root route.TrustRoot, 
 		return fmt.Errorf("it is for another ledger: %.80q of network %.80q", order.Ledger, order.Network)
 	case root.Equal(current.Root):
 		return errors.New("its validators are in office already")
-	case order.From != light.Fingerprint(current.Root):
+	case !order.Replaces(current.Root):
 		return fmt.Errorf("it replaces the validators %.80q, and those of this data are %s", order.From,
 			light.Fingerprint(current.Root))
 	case !enough:
@@ -80,7 +126,9 @@ func checkOrder(cfg *Config, order *generation.Reseating, root route.TrustRoot, 
 func (c *chain) followReseating() {
 	if root, reseated := generation.ReseatedBy(c.last); reseated {
 		for _, block := range c.unattested {
-			block.root = root
+			if block.root = root; block.height() < c.height() && block.attestation == nil && rotates(block.record) {
+				block.attestation = generation.AttestAsNobody(block.record)
+			}
 		}
 	}
 }

@@ -17,6 +17,7 @@ type introduction struct {
 	Generation generation.Generation `json:"generation"`
 	Reach      uint64                `json:"reach"`
 	Proofs     [][]byte              `json:"proofs"`
+	Order      *generation.Reseating `json:"order,omitempty"`
 }
 
 // greetings is what the other nodes said when each last greeted this one.
@@ -51,7 +52,8 @@ func (n *node) introduce() []byte {
 	held := newValidatorKeys(n.cfg.ValidatorKeys)
 	_ = held.refresh() // The seating logs what cannot be read.
 	reach := max(n.disk.store.Signed(), n.disk.found.Marked)
-	encoded, _ := json.Marshal(introduction{n.cfg.generation, reach, held.prove(n.cfg.Key)}) // every field marshals
+	said := introduction{n.cfg.generation, reach, held.prove(n.cfg.Key), n.cfg.keptOrder()}
+	encoded, _ := json.Marshal(said) // every field marshals
 	return encoded
 }
 
@@ -64,7 +66,7 @@ func (n *node) greeted(peer int, settings hash, untrusted []byte) {
 		settings == said.Generation.Settings(n.cfg.foundingSettings())
 	s := generation.Stranger{
 		Node: light.Node{Name: other.name, Key: other.key}, Generation: said.Generation, Reach: said.Reach,
-		Proofs: said.Proofs,
+		Proofs: said.Proofs, Order: said.Order,
 	}
 	n.post(n.ctx, func() error {
 		if !other.gone {
@@ -141,6 +143,9 @@ func (n *node) heedStrangers() error {
 		return nil
 	}
 	height, overlooked := uint64(n.chain.height()), slices.IndexFunc(heard.strangers, own.Overlooks)
+	unseating := slices.IndexFunc(heard.strangers, func(s generation.Stranger) bool {
+		return generation.Compare(s.Generation, own) > 0 && n.isUnseatedBy(s.Order)
+	})
 	if next := heard.successor; !next.IsZero() && !n.core.IsLevel() {
 		mark := n.disk.watermark.Mark()
 		data, state := Place{own, height, event.CommitmentOf(n.chain.last)}, Place{own, mark.Height, mark.Digest}
@@ -149,6 +154,11 @@ func (n *node) heedStrangers() error {
 		}
 		heard.held = fmt.Sprintf("the other validators have gone on with another history than this node's, in "+
 			"generation %s: %s", next, leaveHistory)
+	} else if unseating >= 0 {
+		heard.held = fmt.Sprintf("node %s shows the admins' order to replace this node's validators, in generation %s: "+
+			"if it was carried out, stop this node for good, or give it the present network file and move its data and "+
+			"watermark aside; if not, stop that node and restart this one",
+			heard.strangers[unseating].Name, heard.strangers[unseating].Generation)
 	} else if !own.Inherits(height) || n.hasGenerationGoneOn() {
 		return nil
 	} else if heard.split {

@@ -4,9 +4,11 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -22,7 +24,8 @@ type Reseating struct {
 	Network   string `json:"network"`
 	Ledger    string `json:"ledger"`
 	GenesisMs int64  `json:"genesis_unix_ms"`
-	// From is the fingerprint of the validators that it replaces, so it holds only while they are in office.
+	// From is the fingerprint of the validators that it replaces, so it holds only while they are in office. It has
+	// several, with commas between them, if the admin could not tell whether an earlier order had been carried out.
 	From       string               `json:"from"`
 	Validators []identity.PublicKey `json:"validators"`
 	// Signatures are the admins', by their keys.
@@ -36,6 +39,11 @@ func (r *Reseating) signedBytes() []byte {
 		out = append(out, key[:]...)
 	}
 	return out
+}
+
+// Replaces reports whether the order holds while some validators are in office.
+func (r *Reseating) Replaces(root route.TrustRoot) bool {
+	return slices.Contains(strings.Split(r.From, ","), light.Fingerprint(root))
 }
 
 // Sign adds a signature.

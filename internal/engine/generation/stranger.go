@@ -15,6 +15,8 @@ type Stranger struct {
 	Reach uint64
 	// Proofs are of its possession of validator keys.
 	Proofs [][]byte
+	// Order, if set, is the last that was carried out on its data.
+	Order *Reseating
 }
 
 // Successor returns a later generation that an operator has begun, since more of the validators are in it than may lie.

@@ -110,5 +110,6 @@ func (r *Reader) learnValidators(height uint64) error {
 func (r *Reader) learn(root route.TrustRoot) {
 	if !slices.ContainsFunc(r.trusted(), root.Equal) {
 		r.learned = append(r.learned, root)
+		r.owners.seat(root)
 	}
 }

@@ -60,7 +60,7 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	a.state.Release()
 	if took > 0 && seen.height == height {
 		k.config.Logger.Info("the archive has a checkpoint", "height", height, "bytes", seen.size, "took", took)
-		err := k.prune(ctx, a.Root, seen.earlier)
+		err := k.prune(ctx, seen.earlier)
 		if k.undeleted = ""; archive.IsDenial(err) {
 			k.undeleted = fmt.Sprint("the archive grows without end, since this node may not delete there: ", err)
 		}
@@ -99,7 +99,7 @@ func (k *Keeper) judge(seen standing, err error) {
 func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, _ error) {
 	stored := a.record.GetHeight()
 	seen = standing{root: a.Root, readers: k.Readers(), at: time.Now(), checked: stored - min(stored, unwritten)}
-	owners, err := k.readOwners(ctx)
+	owners, err := k.readOwners(ctx, a.Root)
 	if err != nil {
 		return seen, false, err
 	}

@@ -104,14 +104,27 @@ func (c *blockCopy) attestation() (untrusted []byte, height uint64) {
 	return untrusted, height - 1
 }
 
+// getBlock is for a node, which must not give a planted object all its memory. A larger copy reads as damaged.
 func (f folder) getBlock(ctx context.Context, o archive.Object, height uint64) (*blockCopy, error) {
+	content, err := f.Get(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	return f.decodeBlock(o, height, content)
+}
+
+func (f folder) getBlockOfAnySize(ctx context.Context, o archive.Object, height uint64) (*blockCopy, error) {
 	content, err := f.GetAnySize(ctx, o)
 	if err != nil {
 		return nil, err
 	}
+	return f.decodeBlock(o, height, content)
+}
+
+func (f folder) decodeBlock(o archive.Object, height uint64, content []byte) (*blockCopy, error) {
 	r := codec.NewReader(content)
 	c := &blockCopy{voucher: readVoucher(&r), name: o.Name, record: new(ledgerv1.Block)}
-	err = proto.Unmarshal(r.Bytes(), c.record)
+	err := proto.Unmarshal(r.Bytes(), c.record)
 	c.commitment, c.writes = event.CommitmentOf(c.record), r.Rest()
 	if err != nil || r.Done() != nil || c.record.GetHeight() != height ||
 		!f.isSigned(c.voucher, blockDomain, c.commitment) {

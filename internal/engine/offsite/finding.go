@@ -93,7 +93,7 @@ func (r *Reader) judge(f folder, height uint64, ofFolder bool) (found finding, _
 	}
 	signers := map[route.Hash][]identity.PublicKey{}
 	for i, o := range slices.Concat(copies[height], manifests[height]) {
-		if r.isForeign(o) {
+		if r.owners.isForeign(o) {
 			continue
 		}
 		isCopy, read := i < len(copies[height]), f.getCheckpointed

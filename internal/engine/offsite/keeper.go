@@ -150,7 +150,14 @@ func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {
 	if k.generation.BeginsAt(b.Record.GetHeight()) && k.generation.Height > 1 {
 		// A node that has copied its state lacks the block, and leaves this to those that were restored.
 		if record, _ := k.config.Store.Block(k.generation.Height - 1); record != nil {
-			if err := k.putBlock(ctx, seat.Key, Block{Record: record}); err != nil {
+			before := Block{Record: record}
+			// No validator has signed a block that a reseating has overtaken, so none has copied its writes.
+			if attests(k.config.Verifiers, generation.Nobody(), record.GetAttestation(), record) {
+				if logged, _ := k.config.Store.Changes(record.GetHeight(), 1, 1); len(logged) > 0 {
+					before.Writes = [][]byte{logged[0].Writes}
+				}
+			}
+			if err := k.putBlock(ctx, seat.Key, before); err != nil {
 				return err
 			}
 		}

@@ -3,11 +3,13 @@ package offsite
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -191,5 +193,30 @@ func TestAPlaceThatTheValidatorsHaveLeftIsInDoubtUntilTheyReturn(t *testing.T) {
 		if h.must(err); (done.Doubt != nil) != step.inDoubt || (unknown != nil) != step.inDoubt {
 			t.Errorf("after %+v the doubts are %v and %v", step, done.Doubt, unknown)
 		}
+	}
+}
+
+func TestAValidatorThatMayNotDeleteSaysSo(t *testing.T) {
+	buckettest.UseCredentials()
+	h, node := newHistory(t), identity.NewKey()
+	bucket, err := buckettest.Start(h.dir, "127.0.0.1:0")
+	h.must(err)
+	defer bucket.Close()
+	address, err := url.Parse(bucket.URL)
+	h.must(err)
+	denying, err := archive.Open(archive.Config{
+		Bucket: address, Ledger: "port", Key: node, Nodes: []identity.PublicKey{identity.Public(node)},
+	})
+	h.must(err)
+	h.Recovery = denying.Recovery()
+	var told string
+	k := h.keeping()
+	k.keepers[1].config.Misuse = func(reason string) { told = reason }
+	for range 3 {
+		h.addMany(2)
+		k.attemptDue()
+	}
+	if !strings.Contains(told, "may not delete") {
+		t.Errorf("it tells %q", told)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -63,13 +64,13 @@ func (s *Site) getMark(ctx context.Context, o archive.Object) (mark, identity.Pu
 
 // owners is what the names of a site's marks say. Validators of earlier releases have left none.
 type owners struct {
-	// ours has each tag with a mark, and says whether one of those is this ledger's.
+	// ours has each tag with a mark or a known seat, and says whether one of those is this ledger's.
 	ours map[string]bool
 	// marks are this ledger's.
 	marks []archive.Object
 }
 
-func (s *Site) readOwners(ctx context.Context) (owners, error) {
+func (s *Site) readOwners(ctx context.Context, roots ...route.TrustRoot) (owners, error) {
 	listed, err := s.List(ctx, markPrefix, s.Versioned)
 	found, own := owners{ours: map[string]bool{}}, s.marksPrefix()
 	for _, o := range listed {
@@ -78,8 +79,20 @@ func (s *Site) readOwners(ctx context.Context) (owners, error) {
 			found.marks = append(found.marks, o)
 		}
 	}
+	for _, root := range roots {
+		found.seat(root)
+	}
 	return found, err
 }
+
+// seat makes the tags of some validators this ledger's, whatever marks have been planted for them.
+func (w owners) seat(root route.TrustRoot) {
+	for _, key := range quorum.Validators(root.Data) {
+		w.ours[publicTag(key)] = true
+	}
+}
+
+func (w owners) isShared() bool { return slices.Contains(slices.Collect(maps.Values(w.ours)), false) }
 
 func (w owners) isForeign(o archive.Object) bool {
 	ours, marked := w.ours[tagIn(o)]

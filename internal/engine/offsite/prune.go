@@ -8,21 +8,19 @@ import (
 	"slices"
 
 	"tidewater.example/ferry/internal/storage/archive"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A pruning deletes only what is known to be this ledger's.
 type pruning struct {
 	*Keeper
-	ctx  context.Context
-	root route.TrustRoot
-	// ours is as in owners, with the tags that have no mark and have been tried.
-	ours map[string]bool
+	ctx context.Context
+	// owners also has the tags that have no mark, once they have been tried.
+	owners
 }
 
 // prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.
-func (k *Keeper) prune(ctx context.Context, root route.TrustRoot, kept uint64) error {
-	p := pruning{k, ctx, root, maps.Clone(k.owners.ours)}
+func (k *Keeper) prune(ctx context.Context, kept uint64) error {
+	p := pruning{k, ctx, owners{ours: maps.Clone(k.owners.ours)}}
 	if err := p.checkpoints(kept); err != nil {
 		return err
 	}
@@ -50,7 +48,7 @@ func (p pruning) checkpoints(kept uint64) error {
 	}); err != nil {
 		return err
 	}
-	isShared := slices.Contains(slices.Collect(maps.Values(p.ours)), false)
+	isShared := p.isShared()
 	return p.below(p.name("s"), kept, func(height uint64, _ archive.Object) error {
 		if others[height] || isShared && !own[height] {
 			return nil
@@ -76,9 +74,6 @@ func (p pruning) below(prefix string, end uint64, visit func(number uint64, o ar
 
 // owns takes a validator that has left no mark for this ledger's if its first object opens.
 func (p pruning) owns(o archive.Object) (bool, error) {
-	if isNamedFor(o, p.root) {
-		return true, nil
-	}
 	if _, known := p.ours[tagIn(o)]; !known {
 		_, err := p.Get(p.ctx, o)
 		if errors.Is(err, archive.ErrMissing) {

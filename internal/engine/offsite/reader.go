@@ -61,16 +61,11 @@ func Read(ctx context.Context, site Site, verifiers *route.Verifiers, roots []ro
 		r.folders = append(r.folders, folder{r.site, g})
 	}
 	r.ahead = readAhead(r.list)
-	r.owners, err = site.readOwners(ctx)
+	r.owners, err = site.readOwners(ctx, roots...)
 	return r, err
 }
 
 func (r *Reader) trusted() []route.TrustRoot { return slices.Concat(r.roots, r.learned) }
-
-// isForeign reports whether an object is another ledger's, by its name.
-func (r *Reader) isForeign(o archive.Object) bool {
-	return r.owners.isForeign(o) && !isNamedFor(o, r.trusted()...)
-}
 
 // list returns the copies of a block that the lineage has. One from before the base may be in any folder, and so may
 // one of a history that was left.
@@ -85,7 +80,7 @@ func (r *Reader) list(height uint64) (copies []lazyCopy, _ error) {
 			return nil, err
 		}
 		for _, o := range listed[height] {
-			read := func() (*blockCopy, error) { return f.getBlock(r.ctx, o, height) }
+			read := func() (*blockCopy, error) { return f.getBlockOfAnySize(r.ctx, o, height) }
 			copies = append(copies, lazyCopy{o, sync.OnceValues(read)})
 		}
 	}
@@ -120,7 +115,7 @@ func (r *Reader) readable(listed []lazyCopy, failure *error) iter.Seq[*blockCopy
 				return
 			}
 			isNoCopy := errors.Is(err, archive.ErrJunk) && !isNamedFor(lazy.Object, r.trusted()...) ||
-				archive.IsLoss(err) && r.isForeign(lazy.Object)
+				archive.IsLoss(err) && r.owners.isForeign(lazy.Object)
 			if !isNoCopy {
 				note(failure, err)
 			}

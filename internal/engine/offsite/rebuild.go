@@ -90,7 +90,7 @@ func (r *Reader) Rebuild(path string, signed Signed) (done Rebuilt, failure erro
 		}
 	}
 	done, err := r.rebuildFrom(path, nil, r.roots[0], signed)
-	if archive.IsLoss(err) && len(r.owners.ours) > 0 && len(r.owners.marks) == 0 {
+	if archive.IsLoss(err) && r.owners.isShared() && len(r.owners.marks) == 0 {
 		err = fmt.Errorf("its marks are another ledger's, and were written with another key: %w", cmp.Or(failure, err))
 	} else if archive.IsLoss(err) {
 		err = cmp.Or(failure, err)

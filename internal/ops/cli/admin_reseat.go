@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +53,10 @@ add this admin's signature to the order in FILE. Either way the network file get
 		if err := s.verifiers().CheckRoot(root); err != nil {
 			return usageError{err}
 		}
+		if roots := l.Roots(); slices.ContainsFunc(roots[:len(roots)-1], root.Equal) {
+			return hint.Next(process.ErrFormerSet, "run `ferry member key NODE` on one of their machines, and order "+
+				"that key in place of its old one")
+		}
 		sign := func(client *admin.Admin) error { order.Sign(client.Key()); return nil }
 		if err := s.asAdmin(l.Name, sign); err != nil {
 			return err
@@ -72,6 +78,19 @@ add this admin's signature to the order in FILE. Either way the network file get
 	})
 }
 
+// mayBeInOffice gives the fingerprint of the latest set that this machine knows. The network file gets an order's set
+// before anything has carried that out, so until it has been seen in office the one before may be there still.
+func mayBeInOffice(origin light.Origin, l *netfile.Ledger) (fingerprints []string, _ error) {
+	for listed := len(l.Rotations); ; listed-- {
+		origin.Roots = origin.Roots[:listed+1]
+		anchor, err := origin.Anchor()
+		fingerprints = append(fingerprints, light.Fingerprint(anchor.Root))
+		if err != nil || listed == 0 || !l.Rotations[listed-1].Reseated {
+			return slices.Compact(fingerprints), err
+		}
+	}
+}
+
 func (s *session) newReseating(l *netfile.Ledger, validators []string, path string) (*process.Reseating, error) {
 	if netfile.Has(path) {
 		return nil, hint.Next(fmt.Errorf("%s exists", path), "leave out --validators to sign it, or name another file")
@@ -80,11 +99,10 @@ func (s *session) newReseating(l *netfile.Ledger, validators []string, path stri
 	if err != nil {
 		return nil, err
 	}
-	origin := light.OriginOf(s.network.Name, l).KeptIn(s.layout())
-	anchor, err := origin.Anchor()
+	from, err := mayBeInOffice(light.OriginOf(s.network.Name, l).KeptIn(s.layout()), l)
 	order := &process.Reseating{
 		Network: s.network.Name, Ledger: l.Name, GenesisMs: l.GenesisUnixMS, Validators: keys,
-		From: light.Fingerprint(anchor.Root),
+		From: strings.Join(from, ","),
 	}
 	return order, err
 }

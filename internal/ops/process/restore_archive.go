@@ -30,6 +30,9 @@ const archivePatience = 10 * time.Second
 const mendArchive = "check that `archive` is this ledger's, and that the network file and the nodes' keys are the " +
 	"latest; then put back what the archive lacks, from its versions or a replica"
 
+// ErrFormerSet refuses an order for validators that have held office before.
+var ErrFormerSet = comet.ErrFormerSet
+
 // inGeneration starts a source that is the archive, and names the ledger's last generation there.
 const inGeneration = "archive@"
 
