@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/api/ferry/catchup/v1/catchupv1connect"
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -147,6 +148,13 @@ func TestOnePeerIsNotBelieved(t *testing.T) {
 	if err := nodes[0].attempt(100); err == nil || nodes[0].store.Height() != 0 {
 		t.Fatalf("at block %d: %v", nodes[0].store.Height(), err)
 	}
+}
+
+func TestThreeEmptyValidatorsCopyTheFourthAfterARotation(t *testing.T) {
+	nodes := newLedger(t, newChain(), 4)
+	advance(rotationHeight+2, nodes[1])
+	openbug.Shows(t, "A ledger halts if all but one of its validators lose their disks",
+		nodes[0].attempt(rotationHeight+2))
 }
 
 func TestOnlyTheLedgersNodesAreAnswered(t *testing.T) {

@@ -56,8 +56,8 @@ type Ledger struct {
 	KeyWindowS int64 `toml:"key_window_s,omitempty"`
 	// Archive is the directory or the URL of the bucket to which old blocks move. If empty, they stay on the nodes.
 	Archive string `toml:"archive,omitempty"`
-	// ArchiveVersioned says that the archive keeps whatever a node overwrites or deletes. Only then do the nodes of a
-	// ledger that has several let go of their own copies.
+	// ArchiveVersioned says that the archive keeps whatever a node overwrites or deletes. Only then do nodes delete
+	// their own copies.
 	ArchiveVersioned bool `toml:"archive_versioned,omitempty"`
 	// OffSite has the validators of a CometBFT ledger attest a block only once the archive has a copy of it.
 	OffSite bool `toml:"off_site,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -37,7 +38,11 @@ func completeHistory(ctx context.Context, reader *process, takers []*process) (e
 		return err
 	}
 	defer past.Close()
-	if err := closeGaps(ctx, past, blocks, others); err != nil {
+	err = closeGaps(ctx, past, blocks, others)
+	if err != nil && fillFromSiblings(ctx, reader, past, blocks) {
+		err = closeGaps(ctx, past, blocks, others)
+	}
+	if err != nil {
 		return err
 	}
 	if err := others.refill(ctx, blocks, past.Covered()); err != nil {
@@ -69,6 +74,26 @@ func closeGaps(ctx context.Context, past *history.History, blocks *store.Store, 
 		}
 	}
 	return ctx.Err()
+}
+
+// fillFromSiblings adds the first blocks of a gap from nodes that run elsewhere, as far as the catalog proves them. It
+// reports whether it has added any.
+func fillFromSiblings(ctx context.Context, p *process, past *history.History, blocks *store.Store) (added bool) {
+	defer past.MeetSiblings()()
+	succession, err := successionOf(p, blocks, blocks.Block)
+	for first, last, found := blocks.Gap(); found && err == nil; first, last, found = blocks.Gap() {
+		proved := past.Proved(ctx, first, last)
+		// A block after a rotation can be verified once that is stored.
+		unverified := slices.IndexFunc(proved, func(b *ledgerv1.Block) bool { return succession.Verify(b) != nil })
+		if unverified >= 0 {
+			proved = proved[:unverified]
+		}
+		if len(proved) == 0 {
+			break
+		}
+		added, err = true, blocks.Backfill(proved)
+	}
+	return added
 }
 
 func openBlocks(dataDir string) (*store.Store, error) {

@@ -43,12 +43,8 @@ func joinHistory(ctx context.Context, p *process, dir string, reader *offsite.Re
 		j := &joining{
 			ctx: ctx, past: past, blocks: blocks, salvage: past.Salvage(ctx, reader.Records), options: options,
 		}
-		j.succession = catchup.Succession{
-			Verifiers: p.Verifiers, Genesis: storedConfig(p).Genesis.Root, Proved: j.rotations(),
-		}
-		if err := blocks.View(func(state kv.Reader) {
-			j.succession.Registry = viewOf(p, state).Registry()
-		}); err != nil {
+		var err error
+		if j.succession, err = successionOf(p, blocks, j.rotations()); err != nil {
 			return err
 		}
 		spans, err := j.spansToLeave(last)
@@ -57,6 +53,14 @@ func joinHistory(ctx context.Context, p *process, dir string, reader *offsite.Re
 		}
 		return j.fill(catalog.FirstOf(spans), last)
 	})
+}
+
+func successionOf(
+	p *process, blocks *store.Store, proved func(uint64) (*ledgerv1.Block, error),
+) (s catchup.Succession, err error) {
+	s = catchup.Succession{Verifiers: p.Verifiers, Genesis: storedConfig(p).Genesis.Root, Proved: proved}
+	err = blocks.View(func(state kv.Reader) { s.Registry = viewOf(p, state).Registry() })
+	return s, err
 }
 
 func viewOf(p *process, state kv.Reader) *broker.View {

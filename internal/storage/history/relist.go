@@ -39,6 +39,12 @@ func (h *History) relist(siblings []ledger.Node) {
 	}
 }
 
+// MeetSiblings lets an idle history ask those of the other nodes that run, until part.
+func (h *History) MeetSiblings() (part func()) {
+	h.dialSiblings(h.config.Siblings.Get())
+	return func() { h.dialSiblings(nil) }
+}
+
 // dialSiblings keeps the links of those that stay. It does no I/O.
 func (h *History) dialSiblings(siblings []ledger.Node) {
 	former, next := h.links.Get(), links{}
