@@ -118,6 +118,7 @@ func TestARehearsalHidesNothing(t *testing.T) {
 func TestJunkNeitherCastsADoubtNorHidesABlock(t *testing.T) {
 	h := newHistory(t)
 	h.addMany(3)
+	h.must(h.putBlock(t.Context(), h.keys[0], Block{Record: h.last}))
 	h.must(os.Mkdir(filepath.Join(h.dir, "port.recovery/g0/b0000000009"), 0o700))
 	for _, height := range []uint64{4, 300} {
 		h.plant(fmt.Sprintf("%s%012d.0123456789abcdef", h.blocksPrefix(height/folderBlocks), height), "junk")

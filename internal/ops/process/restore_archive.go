@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/light"
