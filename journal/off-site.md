@@ -56,6 +56,8 @@ shows how long a round takes, and is no limit. These are the ranges of three run
 | Off-site blocks | 70, 71 and 99 ms | 33,700 to 35,400 | 77 to 81 µs | 1,723 to 1,774 |
 | Off-site blocks, with 30 ms added to each request | 149 to 150 ms | 25,800 to 26,200 | 79 to 83 µs | 1,749 to 1,826 |
 
+Off-site copies have since gained [the block's transactions](bugs/restore-drops-a-block-with-one-copy.md), which adds about two thirds to their bytes.
+
 A call has two blocks at its source, so it waits for two uploads, and the peer's blocks round that up to 40 ms. The second row includes the spans, which an archive had before. How much of it is new was not measured.
 
 The first figures for a lone call were 147 ms with any archive. That was no cost of the copies: until its first span is whole, such a ledger makes a block in every slot, and so saves none.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/generation"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Later returns a block after a height that an honest validator has run, or zero if there is none. It fails if it
@@ -32,14 +31,4 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 	}
 	moved, err := r.moved(r.roots[len(r.roots)-1])
 	return 0, cmp.Or(err, moved)
-}
-
-// Shows reports whether the site proves that a block was made.
-func (r *Reader) Shows(height uint64, commitment route.Hash) (bool, error) {
-	for _, f := range r.folders {
-		if found, err := r.judge(f, height, false); err != nil || found.isProof() && found.Commitment == commitment {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
