@@ -63,7 +63,8 @@ func TestAnOrderSeatsNoFormerSetAndFitsNoStaleArchive(t *testing.T) {
 	e.call()
 	e.rotate()
 	e.loseSite()
-	e.Expect("admin reseat port "+filepath.Join(t.TempDir(), "order")+" --validators "+founders, 1, "held office before")
+	e.Expect("admin reseat port "+filepath.Join(t.TempDir(), "order")+" --validators "+founders, 1,
+		"held office before")
 
 	e.Stop("bank.node0")
 	e.Must(errors.Join(os.RemoveAll(e.archive), os.Rename(stale, e.archive)))

@@ -155,9 +155,9 @@ func (n *node) heedStrangers() error {
 		heard.held = fmt.Sprintf("the other validators have gone on with another history than this node's, in "+
 			"generation %s: %s", next, leaveHistory)
 	} else if unseating >= 0 {
-		heard.held = fmt.Sprintf("node %s shows the admins' order to replace this node's validators, in generation %s: "+
-			"if it was carried out, stop this node for good, or give it the present network file and move its data and "+
-			"watermark aside; if not, stop that node and restart this one",
+		heard.held = fmt.Sprintf("node %s shows the admins' order to replace this node's validators, in "+
+			"generation %s: if it was carried out, stop this node for good, or give it the present network file and "+
+			"move its data and watermark aside; if not, stop that node and restart this one",
 			heard.strangers[unseating].Name, heard.strangers[unseating].Generation)
 	} else if !own.Inherits(height) || n.hasGenerationGoneOn() {
 		return nil

@@ -55,8 +55,10 @@ func clipped[T any](
 	if !cut {
 		return section
 	}
-	for record := range decode(section) {
-		shorten(&record)
+	for record, err := range decode(section) {
+		if shorten(&record); err != nil {
+			return section
+		}
 		short = encode(&record, short)
 	}
 	return short
