@@ -60,6 +60,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [engine-core](engine-core.md): a core for the engine's decisions, and one package for CometBFT.
 - [asking-again](asking-again.md): asking less often for a height that stays open.
 - [fresh-rounds](fresh-rounds.md): voting again after a loss of memory.
+- [split-clocks](split-clocks.md): which time validators go by when too many clocks differ.
 - [later-blocks](later-blocks.md): finding out that the ledger has gone on.
 - [catching-up](catching-up.md): copying from peers, with no snapshot made in advance.
 - [mempool](mempool.md): one mempool for every engine.
@@ -175,3 +176,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [owed-handlers](owed-handlers.md): what happens to a timer, call or leg whose handler is missing or fails.
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
+- [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
