@@ -8,6 +8,9 @@ const (
 	// storedCopies is how often a call's bytes may be on the disk at once: in a log, an inbox, a contract's state and a
 	// compaction.
 	storedCopies = 4
+	// A block may always take trickleBytes. That is about what its own record needs, and a delivery that waited would
+	// have a block made in every interval.
+	trickleBytes = 2 << 10
 )
 
 // Disk is where an engine keeps its blocks.
@@ -40,7 +43,7 @@ func (h *Host) withinDisk(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 		return take
 	}
 	free, reserve := h.config.Disk.Space()
-	room := (free - reserve/lastReserveParts) / storedCopies
+	room := max(trickleBytes, (free-reserve/lastReserveParts)/storedCopies)
 	return func(tx *txn.Tx) Fate {
 		if int64(len(tx.Raw)) > room && tx.Delivery != nil && tx.Delivery.HasCalls() {
 			return NoRoom

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const reserve = 512 << 20
@@ -26,9 +28,15 @@ func TestR8APeersCallsWaitWhileTheDiskCannotHoldThem(t *testing.T) {
 			t.Fatalf("after %s, %d deliveries wait, want %d", what, len(f.Host.Pending()), waiting)
 		}
 	}
-	expect("a call within the reserve", f.peer.Call("echo", "a"), reserve/2, 0)
+	large := func(key string) []byte {
+		op := ledgertest.Send(f.world.Ledger, "echo", key, make([]byte, 4<<10))
+		batch := txn.Batch{Session: ledgertest.NewSession(f.world.Gateway), Sequence: 1, Ops: []txn.Op{op}}
+		return f.peer.Block(batch.Sign(txn.Target{Network: f.world.Network, Ledger: peerName}, f.world.Gateway))[0]
+	}
+	expect("a call within the reserve", large("a"), reserve/2, 0)
+	expect("a call that costs no more than a block", f.peer.Call("echo", "tiny"), reserve/8, 0)
 	expect("a delivery with no call", f.peer.Rotate(), reserve/8, 0)
-	call := f.peer.Call("echo", "b")
+	call := large("b")
 	expect("a call with no room", call, reserve/8, 1)
 	expect("room has been made", call, reserve/2, 0)
 }
