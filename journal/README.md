@@ -21,6 +21,8 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [versions](versions.md): the rules' version in ledger state.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
+- [resting](resting.md): how the other services go on meanwhile.
+- [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
 - [signatures](signatures.md): checking a header's signatures.
 - [retries](retries.md): how retries share a limited service's runs.
