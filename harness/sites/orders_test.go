@@ -3,10 +3,13 @@ package sites_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // carryOut restores the first machine from the archive, with an order.
@@ -72,14 +75,38 @@ func TestAnOrderSeatsNoFormerSetAndFitsNoStaleArchive(t *testing.T) {
 	e.machines[0].Expect("restore port --without bank --order "+e.order(), 1, "it replaces the validators")
 }
 
-func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {
-	e := newEstate(t)
+// leaveThreeBehind reseats the ledger on the first machine, and saves a call there. The others keep their disks.
+func (e *estate) leaveThreeBehind() (dark []*machine) {
 	e.killPort()
-	dark := e.machines[1:]
-	e.machines = e.machines[:1]
+	e.machines, dark = e.machines[:1], e.machines[1:]
 	e.carryOut(e.order())
 	e.startAll()
 	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
+	return dark
+}
+
+func TestUnseatedValidatorsThatMeetNoReseatedNodeConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	dark := e.leaveThreeBehind()
+	e.killPort()
+	// Their site has its own gateway, and no archive tells them of the new generation.
+	e.Must(errors.Join(err, os.WriteFile(e.Layout.File, formerFile, 0o600), os.RemoveAll(e.Layout.AnchorFile("port")),
+		os.RemoveAll(e.Layout.NodeData("port.gateway0")), os.RemoveAll(objects(e.archive, "port.recovery/g1-*")[0])))
+	e.machines = dark
+	e.startAll()
+	var wrong error
+	for deadline := time.Now().Add(90 * time.Second); wrong == nil && time.Now().Before(deadline); {
+		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "10s"); code == 0 {
+			wrong = fmt.Errorf("they have confirmed a call: %s", said)
+		}
+	}
+	openbug.Shows(t, "Validators that a reseat has replaced run on if they meet no reseated node", wrong)
+}
+
+func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	dark := e.leaveThreeBehind()
 	for _, m := range dark {
 		m.Start()
 	}
