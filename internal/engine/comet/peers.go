@@ -2,6 +2,7 @@ package comet
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"tidewater.example/ferry/internal/engine/comet/bft"
@@ -33,8 +34,8 @@ const (
 )
 
 const (
-	// maxMessageBytes holds a proposal with the largest manifest.
-	maxMessageBytes = 512 << 10
+	// maxMessageBytes holds the largest decision, so a node can pass on whatever it has taken.
+	maxMessageBytes = 1 + binary.MaxVarintLen64 + bft.MaxEncodedBytes + maxManifestBytes
 	// maxEarlyBytes bounds one peer's messages for heights that this node has not reached.
 	maxEarlyBytes = 2 << 20
 	// maxQueued bounds one peer's messages in the driver's queue, and so how long it can keep the others' waiting.
@@ -58,7 +59,7 @@ type peer struct {
 	key  identity.PublicKey
 	// gone says that it is no longer listed.
 	gone bool
-	// link is nil while it is not connected.
+	// link is nil while it is not connected, and once this node has dropped it.
 	link       *mesh.Link
 	prober     *prober
 	early      []message
@@ -105,7 +106,8 @@ func (n *node) servePeer(ctx context.Context, link *mesh.Link) error {
 		}
 		r := codec.NewReader(raw)
 		m := message{kind: r.Byte(), height: r.Int(), body: r.Rest(), peer: link.Peer, arrived: time.Now()}
-		if probes.hear(m) {
+		// An early vote is passed on as it came, perhaps to a node with a lower limit.
+		if padded := m.kind == voteMessage && len(m.body) > bft.MaxVoteBytes; probes.hear(m) || padded {
 			continue
 		}
 		if m.kind == reportMessage {
@@ -157,10 +159,11 @@ func (n *node) receive(m message) error {
 	}
 	switch m.kind {
 	case reportMessage:
-		if heard := m.report; heard != nil {
+		if heard := m.report; heard != nil && p.link != nil {
 			heard.Keys = m.proven
 			n.core.Hear(m.peer, *heard)
 			n.clock.hear(m.peer, time.UnixMicro(heard.ClockUs), m.arrived)
+			n.followSeats()
 		}
 	case collectMessage:
 		n.courier.CollectAt(m.peer, m.height)
@@ -204,7 +207,7 @@ func (n *node) take(m message) error {
 			n.takeVote(vote)
 		}
 	case m.kind == proposalMessage:
-		taken := b.takeProposal(m)
+		taken := b.takeProposal(m, n.lastSync())
 		if taken != nil {
 			n.follow(taken.Block, m.peer)
 		}

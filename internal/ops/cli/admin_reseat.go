@@ -48,6 +48,12 @@ add this admin's signature to the order in FILE. Either way the network file get
 		if err := s.verifiers().CheckRoot(root); err != nil {
 			return usageError{err}
 		}
+		for key := range order.Signatures {
+			if !order.SignedBy(key) {
+				return hint.Next(fmt.Errorf("%s is not what key %s signed", args[1], key),
+					"nothing was signed: get the order as it was written, or write a new one")
+			}
+		}
 		if roots := l.Roots(); slices.ContainsFunc(roots[:len(roots)-1], root.Equal) {
 			return hint.Next(process.ErrFormerSet, "run `ferry member key NODE` on one of their machines, and order "+
 				"that key in place of its old one")
