@@ -4,6 +4,6 @@ An independent tester, a model, reseated a ledger on one validator, and then had
 
 **Cause.** They heeded only their own set's attestations, and a generation that over a third of that set had joined.
 
-**Fix.** A node keeps the order that was carried out on its data, and shows it to nodes of earlier generations. They check it against their own admins and validators, and then neither sign nor answer. So a faulty node that holds a signed order which was never used can halt the ledger until it is stopped, or the validators change. Old validators that reach no reseated node still run, so the procedure now has you make sure that they cannot.
+**Fix.** A node keeps the order that was carried out on its data, and shows it to nodes of earlier generations. They check it against their own admins and validators, and neither sign nor answer once over a third of the order's validators have proved their keys in that generation. If an order for under four validators was never used, a faulty one of those can still halt the ledger with it, until it is stopped or the validators change. Old validators that reach no reseated node still run, so the procedure now has you make sure that they cannot.
 
 **Test.** `TestUnseatedValidatorsThatComeBackConfirmNothing`.

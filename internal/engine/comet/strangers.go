@@ -144,7 +144,8 @@ func (n *node) heedStrangers() error {
 	}
 	height, overlooked := uint64(n.chain.height()), slices.IndexFunc(heard.strangers, own.Overlooks)
 	unseating := slices.IndexFunc(heard.strangers, func(s generation.Stranger) bool {
-		return generation.Compare(s.Generation, own) > 0 && n.isUnseatedBy(s.Order)
+		return generation.Compare(s.Generation, own) > 0 && n.isUnseatedBy(s.Order) &&
+			s.Order.IsCarriedOut(s.Generation, heard.strangers)
 	})
 	if next := heard.successor; !next.IsZero() && !n.core.IsLevel() {
 		mark := n.disk.watermark.Mark()

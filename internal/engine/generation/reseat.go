@@ -9,6 +9,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
+	attest "tidewater.example/ferry/internal/wire/attest/comet"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -44,6 +45,21 @@ func (r *Reseating) signedBytes() []byte {
 // Replaces reports whether the order holds while some validators are in office.
 func (r *Reseating) Replaces(root route.TrustRoot) bool {
 	return slices.Contains(strings.Split(r.From, ","), light.Fingerprint(root))
+}
+
+// IsCarriedOut reports whether more of an order's own validators are in a generation than may lie. An order alone shows
+// nothing, since the admins may never have used it.
+func (r *Reseating) IsCarriedOut(in Generation, strangers []Stranger) bool {
+	var keys []ed25519.PublicKey
+	for _, key := range r.Validators {
+		keys = append(keys, key[:])
+	}
+	members := slices.DeleteFunc(slices.Clone(strangers), func(s Stranger) bool { return s.Generation != in })
+	seats, names := light.SetOf(attest.Root(keys)), []string(nil)
+	for _, s := range members {
+		seats, names = seats.With(s.Node, s.Proofs), append(names, s.Name)
+	}
+	return seats.Count(names...) >= seats.Enough()
 }
 
 // Sign adds a signature.
