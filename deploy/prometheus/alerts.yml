@@ -109,7 +109,7 @@ groups:
           summary: "{{ $labels.process }} reports {{ $labels.kind }}, which will soon stop calls."
 
       - alert: FerryHistoryAtRisk
-        expr: ferry_ledger_troubles{kind=~"few_copies|lost_block|unversioned_archive|waiting_archive"} > 0
+        expr: ferry_ledger_troubles{kind=~"few_copies|lost_block|unversioned_archive|waiting_archive|retired_key"} > 0
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -142,7 +142,8 @@ type Host struct {
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}
 	// mayRetire has a value when retireForEver should look.
-	mayRetire chan struct{}
+	mayRetire   chan struct{}
+	retiredLeft atomic.Pointer[ledgerv1.TroubleReport]
 	// readers are the goroutines that receive from Carry streams, fetch keys and write the sightings.
 	readers  sync.WaitGroup
 	stopRing context.CancelFunc

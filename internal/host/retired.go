@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -13,12 +15,21 @@ import (
 // last rotation.
 type Retire func(rotated uint64, present route.TrustRoot, former func() ([]route.TrustRoot, error)) error
 
+// ErrRetiredKeyLeft marks the failure of a Retire that has found such a key, and cannot delete it.
+var ErrRetiredKeyLeft = errors.New("it still has a retired validator key")
+
 // retireForEver calls Config.Retire once the set that a rotation has seated has made a block. A quorum of it has then
 // stored the rotation's attestation, so no former key need ever sign again. A node that is catching up deletes nothing,
 // since a later block may seat the same key again.
 func (h *Host) retireForEver(ctx context.Context) {
 	for done := uint64(0); ; {
+		// No event tells that an operator has deleted a key.
+		var again <-chan time.Time
+		if h.retiredLeft.Load() != nil {
+			done, again = 0, time.After(wake.NextBeat())
+		}
 		select {
+		case <-again:
 		case <-ctx.Done():
 			return
 		case <-h.mayRetire:
@@ -34,7 +45,12 @@ func (h *Host) retireForEver(ctx context.Context) {
 		}
 		done = rotated
 		former := func() ([]route.TrustRoot, error) { return h.seatedAt(current.Rotations[:len(current.Rotations)-1]) }
-		if err := h.config.Retire(rotated, current.Root, former); err != nil {
+		err := h.config.Retire(rotated, current.Root, former)
+		var left *ledgerv1.TroubleReport
+		if errors.Is(err, ErrRetiredKeyLeft) {
+			left = &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_RETIRED_KEY, Detail: err.Error()}
+		}
+		if reported := h.retiredLeft.Swap(left); err != nil && reported == nil {
 			h.config.Logger.Error("cannot delete retired validator keys, which can still forge old blocks: delete "+
 				"them by hand", "error", err)
 		}

@@ -29,8 +29,9 @@ func (h *Host) troubles(r reading, routes []*ferryv1.RouteStatus) (reports []*le
 			reports = append(reports, &ledgerv1.TroubleReport{Kind: kind, Peer: peer, Detail: detail})
 		}
 	}
-	engine := h.engineTrouble.Load()
-	add(engine.GetKind(), "", engine.GetDetail())
+	for _, noted := range []*ledgerv1.TroubleReport{h.engineTrouble.Load(), h.retiredLeft.Load()} {
+		add(noted.GetKind(), "", noted.GetDetail())
+	}
 	if h.config.Disk != nil {
 		free, reserve := h.config.Disk.Space()
 		add(diskTrouble(free, reserve), "",

@@ -63,7 +63,10 @@ func (l Layout) Successor(ledger *Ledger, old identity.PublicKey) (identity.Publ
 func (l Layout) DeleteValidator(ledger *Ledger, key identity.PublicKey) (held bool, err error) {
 	for node := l.Holder(ledger, key); node >= 0 && err == nil; node = l.Holder(ledger, key) {
 		dir := l.SigningKeys(ledger, node)
-		held, err = true, errors.Join(os.RemoveAll(keyFile(dir, key)), identity.SyncDir(dir))
+		// A node and its admin's command may both be deleting it.
+		if held, err = true, os.Remove(keyFile(dir, key)); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = identity.SyncDir(dir)
+		}
 	}
 	return held, err
 }

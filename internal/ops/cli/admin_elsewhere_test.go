@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -140,4 +141,16 @@ func TestARetirementDoesNotWaitForASettledPeer(t *testing.T) {
 	bank.Expect("admin settlement sign bank "+file+" --no-archive", 0)
 	port.Expect("admin settlement apply port "+file, 0)
 	port.Expect("member retire port", 0, "close the routes")
+}
+
+func TestDoctorNamesARetiredKeyThatItsNodeCannotDelete(t *testing.T) {
+	port := soleMember(t, "--engine", "comet", "--validators", "1")
+	elsewhere, l := colleague(port, "second", "admin"), port.Network().Ledger("port")
+	retired := filepath.Join(port.Layout.SigningKeys(l, 0), validatorsOf(port, "port")+".key")
+	// The node has read the key. Not even root can unlink a directory that holds something.
+	port.Must(errors.Join(os.Remove(retired), os.MkdirAll(filepath.Join(retired, "kept"), 0o700)))
+	elsewhere.Expect("admin rotate port --validators "+port.OK("member", "key", "port.node0"), 0)
+	elsewhere.Eventually("doctor", "retired key: port.node0", filepath.Base(retired))
+	port.Must(os.RemoveAll(retired))
+	elsewhere.Eventually("doctor", "Found 0 problems")
 }

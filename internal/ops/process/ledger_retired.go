@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/wire/route"
@@ -33,8 +34,9 @@ func (p *process) deleteRetired(
 			if slices.Contains(seated, key) {
 				continue
 			}
-			held, err := p.Layout.DeleteValidator(&alone, key)
-			if failures = errors.Join(failures, err); held && err == nil {
+			if held, err := p.Layout.DeleteValidator(&alone, key); err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%w: %w", host.ErrRetiredKeyLeft, err))
+			} else if held {
 				p.Logger.Info("deleted a retired validator key", "key", key)
 			}
 		}
