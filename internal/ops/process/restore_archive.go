@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/light"
@@ -24,6 +25,9 @@ import (
 
 const mendArchive = "check that `archive` is this ledger's, and that the network file and the nodes' keys are the " +
 	"latest; then put back what the archive lacks, from its versions or a replica"
+
+// ErrFormerSet refuses an order for validators that have held office before.
+var ErrFormerSet = comet.ErrFormerSet
 
 // inGeneration starts a source that is the archive, and names the ledger's last generation there.
 const inGeneration = "archive@"
@@ -95,7 +99,7 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 		return nil, refuse(err, mendArchive)
 	}
 	const orAccept = "; only if that cannot be done, add --accept-loss"
-	if rebuilt.Doubt != nil && !errors.Is(rebuilt.Doubt, offsite.ErrNotOffSite) && !options.AcceptLoss {
+	if rebuilt.IsDamaged() && !options.AcceptLoss {
 		return nil, refuse(rebuilt.Doubt, mendArchive+orAccept)
 	}
 	if err := joinHistory(ctx, p, dir, reader, options); err != nil {
