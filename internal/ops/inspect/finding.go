@@ -49,6 +49,7 @@ const (
 	BlockedAdapter      Kind = "blocked adapter"
 	ExpiredRoot         Kind = "expired trust root"
 	OutdatedNode        Kind = "outdated node"
+	RetiredKey          Kind = "retired key"
 	LostBlock           Kind = "lost block"
 	FewCopies           Kind = "few copies"
 	UnversionedArchive  Kind = "unversioned archive"
@@ -67,7 +68,7 @@ var kindOrder = []Kind{
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, OutdatedGateway,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
-	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers,
+	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, RetiredKey,
 }
 
 // Finding is one problem, with what to do about it.

@@ -9,12 +9,14 @@
 package ledgerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
-	v1 "tidewater.example/ferry/api/ferry/v1"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+
+	v1 "tidewater.example/ferry/api/ferry/v1"
 )
 
 const (
@@ -232,6 +234,8 @@ const (
 	Trouble_TROUBLE_UNVERSIONED_ARCHIVE Trouble = 10
 	// The node archives nothing until the ledger's rules are raised.
 	Trouble_TROUBLE_WAITING_ARCHIVE Trouble = 11
+	// The node cannot delete a validator key that has lost its seat.
+	Trouble_TROUBLE_RETIRED_KEY Trouble = 12
 )
 
 // Enum value maps for Trouble.
@@ -249,6 +253,7 @@ var (
 		9:  "TROUBLE_LOST_BLOCK",
 		10: "TROUBLE_UNVERSIONED_ARCHIVE",
 		11: "TROUBLE_WAITING_ARCHIVE",
+		12: "TROUBLE_RETIRED_KEY",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_UNSPECIFIED":         0,
@@ -263,6 +268,7 @@ var (
 		"TROUBLE_LOST_BLOCK":          9,
 		"TROUBLE_UNVERSIONED_ARCHIVE": 10,
 		"TROUBLE_WAITING_ARCHIVE":     11,
+		"TROUBLE_RETIRED_KEY":         12,
 	}
 )
 
@@ -3999,7 +4005,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\xd1\x02\n" +
+	"\rSECTION_PROOF\x10\a*\xea\x02\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -4013,7 +4019,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12TROUBLE_LOST_BLOCK\x10\t\x12\x1f\n" +
 	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
 	"\x12\x1b\n" +
-	"\x17TROUBLE_WAITING_ARCHIVE\x10\v2\xe6\n" +
+	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
+	"\x13TROUBLE_RETIRED_KEY\x10\f2\xe6\n" +
 	"\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
