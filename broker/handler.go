@@ -20,6 +20,8 @@ const (
 	MaxSends = limit.HandlerSends
 	// MaxWrittenBytes bounds its keys, values and logs together.
 	MaxWrittenBytes = limit.HandlerBytes
+	// maxOneLogBytes leaves room for the rest of a response, which gRPC bounds at 4 MiB.
+	maxOneLogBytes = MaxWrittenBytes - 1<<10
 	// maxErrorBytes fits any peer's terms.
 	maxErrorBytes = limit.LeastPayloadBytes
 	// Logs stay in their block, and count toward its bytes in full. Writes count for one part in so many.
@@ -53,6 +55,8 @@ type handlerContext struct {
 	sends   []send
 	endings []*ending
 	timers  []timer
+	// sentBytes leaves out the app's own call, which its transaction has paid for.
+	sentBytes int
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
 	logsFrom int
 	keysFrom uint64
@@ -69,15 +73,15 @@ type write struct {
 
 // failure is how a handler failed.
 type failure struct {
-	text               string
-	notReady, panicked bool
+	text                           string
+	notReady, notPending, panicked bool
 }
 
 // open starts a run, which ends with commit or discard.
 func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
 	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
-	h.writes, h.sends, h.written = h.writes[:0], h.sends[:0], 0
+	h.writes, h.sends, h.written, h.sentBytes = h.writes[:0], h.sends[:0], 0, 0
 	h.latest, h.endings, h.timers = nil, nil, nil
 	h.aside.Handler, h.mayDefer, h.defers = "", false, false
 	return h
@@ -128,7 +132,10 @@ func guard(inBroker *bool, word func(string) string, handler func() error, panic
 		}
 	}()
 	if err := handler(); err != nil {
-		return &failure{text: word(err.Error()), notReady: errors.Is(err, contract.ErrNotReady)}
+		return &failure{
+			text: word(err.Error()), notReady: errors.Is(err, contract.ErrNotReady),
+			notPending: errors.Is(err, contract.ErrNotPending),
+		}
 	}
 	return nil
 }
@@ -156,7 +163,9 @@ func (h *handlerContext) commit() {
 	}
 	logged := len(b.events.Logs) - h.logsFrom
 	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
-		b.sendsWrote += size
+		if b.sendsWrote += size; b.settings.mended() {
+			b.sendsWrote += h.sentBytes
+		}
 	} else {
 		b.produced += size
 	}
@@ -171,11 +180,11 @@ func (h *handlerContext) commit() {
 		b.save(&h.sends[i])
 	}
 	for _, e := range h.endings {
-		b.takeCompletion(e)
+		b.takeCompletion(e, h.queued)
 		b.stats.Steps++
 	}
 	for i := range h.timers {
-		b.setTimer(h.service, &h.timers[i])
+		b.setTimer(h.service, &h.timers[i], h.timers[i].dueMs)
 	}
 }
 
@@ -245,6 +254,9 @@ func (h *handlerContext) Set(key string, value []byte) {
 func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
 
 func (h *handlerContext) Log(data []byte) {
+	if len(data) > maxOneLogBytes && h.block.settings.mended() {
+		panic(codeWritesTooLarge)
+	}
 	h.charge(len(data))
 	log := event.Log{Service: h.service, Data: data}
 	h.block.events.Logs = log.AppendTo(h.block.events.Logs)
@@ -271,13 +283,13 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		}
 		op.SetLegs(request.Legs)
 	}
-	if len(op.Body) > limit.PayloadBytes {
+	b := h.block
+	if op.PayloadBytes() > limit.PayloadBytes || !b.settings.mended() && len(op.Body) > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
 	}
 	if op.Validate() != nil {
 		return contract.Call{}, errors.New(codeInvalidRequest)
 	}
-	b := h.block
 	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
 	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
 
@@ -287,7 +299,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	h.inBrokerDo(func() {
 		t := b.targetOf(&op)
 		call, refusal = h.reserve(&op, t)
-		busy = refusal.Code == event.Full && h.mustNotWait(t.pair)
+		busy = refusal.Code == event.Full && b.waitsForList(t) && h.mustNotWait(t.pair)
 	})
 	if busy {
 		return contract.Call{}, contract.ErrBusy
@@ -296,6 +308,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		return contract.Call{}, sendError(refusal)
 	}
 	b.brokerKeys++
+	h.sentBytes += len(op.Body)
 	call.Payload = request.Payload
 	return call, nil
 }

@@ -81,6 +81,9 @@ func (b *Block) addPending(p *pair, index uint64, c *pendingCall) {
 // takeEnding passes over one for a call that is not pending, since its first verdict stands.
 func (b *Block) takeEnding(message *arrival) {
 	p, index := message.pair, message.index
+	if index <= p.received {
+		b.freeLongPlace(p, index)
+	}
 	switch c, _ := b.pendingCall(p, index); {
 	case c.call.leg:
 		b.takeLegsEnd(message)
@@ -130,15 +133,16 @@ func (b *Block) settleLate(twin *pair) bool {
 	if !b.apply(twin, &route.Message{Index: index, Reason: c.reason, Body: c.result}, &c.call, c.waived, heard) {
 		return false
 	}
-	if b.dropPending(p, index); d != nil {
-		b.dropDeal(d)
+	if b.dropPending(p, index, c.reason); d != nil {
+		b.dropDeal(d, &c)
 	}
 	b.releaseKey(p, index, &c.call)
 	b.finish(twin, c.reason, false)
 	return true
 }
 
-func (b *Block) dropPending(p *pair, index uint64) {
+func (b *Block) dropPending(p *pair, index uint64, reason contract.Reason) {
+	b.countLateRollback(p, index, reason)
 	b.store.Delete(b.keys.numbered(tagPending, p.id, index))
 	b.logLate(p, index)
 }
@@ -195,7 +199,7 @@ func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.Cal
 // lateStatus is that of a twin's pair, with the twin's hold.
 func (v *View) lateStatus(twin *pair) *ferryv1.PairStatus {
 	status, head := v.pairStatus(twin.early), v.inbox(twin, twin.done+1)
-	status.Hold, status.HeldSinceUnixMs, status.HoldDetail = twin.hold, twin.heldSinceMs, twin.holdDetail
+	status.Hold, status.HeldSinceUnixMs, status.HoldDetail = twin.hold, v.heldSinceUnixMs(twin), twin.holdDetail
 	status.HeldIndex = indexIn(&head)
 	return status
 }
