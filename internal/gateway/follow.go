@@ -48,6 +48,9 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 
 // start learns the ledger's limits and registry. Requests are answered from then on.
 func (g *gateway) start(ctx context.Context) error {
+	if err := g.show(ctx); err != nil {
+		return err
+	}
 	// This gateway's last life, or another gateway, may have reported any block that is final.
 	last, err := g.ledger.Last(ctx)
 	if err != nil {
@@ -90,6 +93,9 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		ledgerv1.Section_SECTION_RESULTS, ledgerv1.Section_SECTION_OUTCOMES, ledgerv1.Section_SECTION_VERDICTS,
 		ledgerv1.Section_SECTION_OFFERS, ledgerv1.Section_SECTION_NOTICES,
 	}}
+	if g.witness != nil {
+		req.Sections = append(req.Sections, ledgerv1.Section_SECTION_PROOF)
+	}
 	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		block := res.Block
 		if g.feed.WhileReached().Err() != nil {
@@ -97,6 +103,7 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		} else {
 			quiet.Reset(g.quietWait())
 		}
+		g.note(block)
 		// The registry comes first, so that a token sees nothing of the block that revokes it.
 		if event.HasRareNotice(block.Notices) {
 			if err := g.loadRegistry(ctx, block.Height); err != nil {

@@ -39,6 +39,8 @@ type Config struct {
 	Nodes           *ledger.List
 	// Validators is what the machine knows of them.
 	Validators light.Origin
+	// Witness is nil for a ledger that keeps its own blocks.
+	Witness *Witness
 	// Key is the gateway's identity towards both apps and the ledger, which must have it registered.
 	Key ed25519.PrivateKey
 	// Listener is closed when Run returns.
@@ -60,6 +62,7 @@ var LimitsFor = submit.LimitsFor
 type gateway struct {
 	// askedAfter is the last block after which it has asked for another.
 	askedAfter atomic.Uint64
+	witness    *Witness
 
 	// life ends when the gateway stops.
 	life    context.Context
@@ -124,6 +127,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	cfg.Limits = cmp.Or(cfg.Limits, LimitsFor(20_000, 32<<20, time.Second, time.Second))
 	g := newGateway(cfg, client, log)
+	g.witness = cfg.Witness
 	g.ready = func(ready bool) {
 		server.SetServing(ready && g.access.Load() != nil)
 		if cfg.Ready != nil {
@@ -163,6 +167,7 @@ func Run(ctx context.Context, cfg Config) error {
 		defer quiet.Stop()
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
+		group.Go(func() error { g.testify(running); return nil })
 		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
 		return persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
 	})

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
@@ -36,12 +38,22 @@ func (h *Host) sightingConfig() sighting.Config {
 		_ = h.readStored(func(view *broker.View) { is = view.Gone(peer) }) // Incoming reports a lack of state.
 		return is
 	}
+	config.IsOwn = func(key identity.PublicKey) (is bool) {
+		_ = h.readStored(func(view *broker.View) { is = isOwn(view.Registry(), registry.Key(key)) })
+		listed := h.config.Sightings.IsOwn
+		return is || listed != nil && listed(key)
+	}
 	config.IsAdmin = func(key identity.PublicKey) (is bool) {
 		// Without a state nobody is the admin, since the network file has only the first one's key.
 		_ = h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) })
 		return is
 	}
 	return config
+}
+
+func isOwn(r *registry.Registry, key registry.Key) bool {
+	isGateway := func(gateway registry.Node) bool { return gateway.Key == key }
+	return r.Holder(key) != registry.NamedKey{} || slices.ContainsFunc(r.Gateways, isGateway)
 }
 
 // SetBehind says whether the node knows of blocks that its state lacks, for peers that ask what it has taken.

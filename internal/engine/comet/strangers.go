@@ -17,6 +17,7 @@ type introduction struct {
 	Generation generation.Generation `json:"generation"`
 	Reach      uint64                `json:"reach"`
 	Proofs     [][]byte              `json:"proofs"`
+	Last       lastBlock             `json:"last"`
 }
 
 // greetings is what the other nodes said when each last greeted this one.
@@ -51,7 +52,8 @@ func (n *node) introduce() []byte {
 	held := newValidatorKeys(n.cfg.ValidatorKeys)
 	_ = held.refresh() // The seating logs what cannot be read.
 	reach := max(n.disk.store.Signed(), n.disk.found.Marked)
-	encoded, _ := json.Marshal(introduction{n.cfg.generation, reach, held.prove(n.cfg.Key)}) // every field marshals
+	said := introduction{n.cfg.generation, reach, held.prove(n.cfg.Key), n.proveLast()}
+	encoded, _ := json.Marshal(said) // every field marshals
 	return encoded
 }
 
@@ -68,6 +70,7 @@ func (n *node) greeted(peer int, settings hash, untrusted []byte) {
 	}
 	n.post(n.ctx, func() error {
 		if !other.gone {
+			s.Proved = n.provedBy(said)
 			n.noteStranger(s, isStranger)
 		}
 		return nil

@@ -13,6 +13,8 @@ type Stranger struct {
 	Generation Generation
 	// Reach is the last block that it has, or has signed.
 	Reach uint64
+	// Proved is the last of which it has shown an attestation, or a quorum's precommits.
+	Proved uint64
 	// Proofs are of its possession of validator keys.
 	Proofs [][]byte
 }
@@ -63,8 +65,8 @@ func Outvote(strangers []Stranger, validators light.Set) bool {
 	return validators.Count(names...) >= validators.Quorum()
 }
 
-// Overlooks reports whether a stranger claims a block past the base that no vouch has disowned. That block may have
-// been shown to an app, though no attestation of it survives.
+// Overlooks reports whether a stranger has proved a block past the base that no vouch has disowned. That block may have
+// been shown to an app. A bare claim stops only the command that restores, or one faulty node could halt the ledger.
 func (g Generation) Overlooks(s Stranger) bool {
-	return s.Reach > g.Height && s.Generation.VouchedMs >= g.VouchedMs
+	return min(s.Reach, s.Proved) > g.Height && s.Generation.VouchedMs >= g.VouchedMs
 }

@@ -84,6 +84,50 @@ func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, with
 	return err
 }
 
+// CheckKept returns nil once enough of a ledger's nodes have left a block, or a later one, with another member.
+func CheckKept(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey, height uint64) error {
+	return askOwn(ctx, nodes, enough, key, func(ctx context.Context, to sightingv1connect.SightingServiceClient) error {
+		kept, err := to.Kept(ctx, &sightingv1.KeptRequest{})
+		if err == nil && kept.GetHeight() < height {
+			return fmt.Errorf("no member has taken block %d", height)
+		}
+		return err
+	})
+}
+
+// askOwn puts a question to a ledger's nodes, and returns nil as soon as enough pass. A node that does not know the
+// question, or the key, has nothing to add, and passes.
+func askOwn(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey,
+	ask func(context.Context, sightingv1connect.SightingServiceClient) error,
+) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, tellWithin)
+	defer cancel()
+	answers := make(chan error, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			link, err := dial(node, key)
+			if err == nil {
+				defer link.Close()
+				err = ask(ctx, sightingv1connect.NewSightingServiceClient(link.Client))
+			}
+			if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodePermissionDenied {
+				err = nil
+			} else if err != nil {
+				err = fmt.Errorf("node %s: %s", node.Name, err.Error()) // One node's code is not the ledger's.
+			}
+			answers <- err
+		}()
+	}
+	for left := len(nodes); enough > 0 && enough <= left; left-- {
+		if err := <-answers; err != nil {
+			failure = err
+		} else if enough--; enough == 0 {
+			return nil
+		}
+	}
+	return failure
+}
+
 func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
 	return rpc.NewMuxClient(
 		rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key, MaxMessageBytes: answerBytes})

@@ -54,6 +54,8 @@ type Config struct {
 	Proceed func(without []string) error
 	// IsAdmin says who may name them. The host sets it.
 	IsAdmin func(identity.PublicKey) bool
+	// IsOwn, if set, says whether a key is of the ledger's gateways or admins. The host adds those in its state.
+	IsOwn func(identity.PublicKey) bool
 }
 
 // Book is safe for concurrent use.
@@ -69,6 +71,8 @@ type Book struct {
 
 	own          own
 	standInAfter time.Duration
+	// kept is a KeptResponse's height.
+	kept atomic.Uint64
 	// behind is set while the node knows that its state is not its ledger's last.
 	behind atomic.Bool
 

@@ -52,10 +52,7 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 				return err
 			}
 		}
-		if version := encodeVersion(encoded); len(version) <= room && addTo(path, version, true) == nil {
-			return nil
-		}
-		return files.Replace(vfs.Default, path, encoded)
+		return addVersion(path, encoded, room)
 	}
 	if err := os.MkdirAll(b.listsOf(peer), 0o700); err != nil {
 		return err

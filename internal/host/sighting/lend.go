@@ -2,6 +2,8 @@ package sighting
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -52,6 +54,18 @@ func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
 			return
 		}
 	}
+}
+
+// CopyAll takes the lists of each sibling that answers, and counts those. It is for a backup.
+func (b *Book) CopyAll(ctx context.Context) (lenders int, failures error) {
+	for _, sibling := range b.config.Siblings.Get() {
+		if err := b.copyListsOnce(ctx, sibling); err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", sibling.Name, err))
+		} else {
+			lenders++
+		}
+	}
+	return lenders, failures
 }
 
 func (b *Book) copyListsOnce(ctx context.Context, sibling ledger.Node) error {

@@ -6,10 +6,12 @@ import (
 	"hash/crc32"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/internal/storage/files"
 )
 
 // A list's file has the list as it was first written, and then any later versions. Adding one costs half as much as
@@ -62,6 +64,14 @@ func readVersions(path string) (_ *sightingv1.KeepRequest, room int) {
 func ReadList(path string) *sightingv1.KeepRequest {
 	list, _ := readVersions(path)
 	return list
+}
+
+// addVersion returns once a list is durably the file's last. room is as readVersions gave it.
+func addVersion(path string, list []byte, room int) error {
+	if version := encodeVersion(list); len(version) <= room && addTo(path, version, true) == nil {
+		return nil
+	}
+	return files.Replace(vfs.Default, path, list)
 }
 
 // addTo appends to a file that exists.

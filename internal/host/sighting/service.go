@@ -21,8 +21,17 @@ func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	sightingv1connect.RegisterSightingServiceHandler(handlers, service{b})
 	rpcserver.Guard(server, handlers, func(ctx context.Context, procedure string, serve func() error) error {
-		if procedure != sightingv1connect.SightingServiceProceedProcedure && len(b.ledgersOfCaller(ctx)) == 0 {
-			return connect.NewError(connect.CodePermissionDenied, "only a ledger's nodes may ask what was seen of it")
+		switch procedure {
+		case sightingv1connect.SightingServiceProceedProcedure:
+		case sightingv1connect.SightingServiceShowProcedure, sightingv1connect.SightingServiceKeptProcedure:
+			if key, shown := rpcserver.Caller(ctx); !shown || b.config.IsOwn == nil || !b.config.IsOwn(key) {
+				return connect.NewError(connect.CodePermissionDenied, "this is for the ledger's gateways and admins")
+			}
+		default:
+			if len(b.ledgersOfCaller(ctx)) == 0 {
+				return connect.NewError(connect.CodePermissionDenied,
+					"only a ledger's nodes may ask what was seen of it")
+			}
 		}
 		return serve()
 	})
@@ -99,6 +108,19 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 	}
 	s.logger.Warn("not waiting for the witnesses that its operator has named", "names", request.GetWithout())
 	return &sightingv1.ProceedResponse{}, nil
+}
+
+func (s service) Show(ctx context.Context, request *sightingv1.ShowRequest) (*sightingv1.ShowResponse, error) {
+	if s.config.Weigh != nil {
+		if err := s.config.Weigh(ctx, "a gateway", bounded(request.GetAttestations())); err != nil {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		}
+	}
+	return &sightingv1.ShowResponse{}, nil
+}
+
+func (s service) Kept(context.Context, *sightingv1.KeptRequest) (*sightingv1.KeptResponse, error) {
+	return &sightingv1.KeptResponse{Height: s.kept.Load()}, nil
 }
 
 func bounded(attestations [][]byte) [][]byte {

@@ -91,7 +91,9 @@ func (t *teller) run(ctx context.Context, list func() *sightingv1.KeepRequest) {
 			}
 		case <-silence:
 		case r := <-t.replies:
-			r.to.end(r)
+			if r.to.end(r); r.err == nil {
+				t.kept.Store(max(t.kept.Load(), lastOf(r.list).GetHeight()))
+			}
 		}
 		switch placed, sent := t.place(ctx); {
 		case placed:

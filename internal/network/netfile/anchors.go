@@ -22,5 +22,11 @@ func (l Layout) AnchorFile(ledger string) string {
 	return filepath.Join(recordsDir(l.File), ledger+".anchor")
 }
 
+// SeenFile is where a gateway keeps the last block that it has reported. It has a directory of its own, since each
+// change among the records has every process look at them.
+func (l Layout) SeenFile(gateway string) string {
+	return filepath.Join(recordsDir(l.File), "seen", gateway)
+}
+
 // WriteAnchor replaces an AnchorFile.
 func WriteAnchor(path string, content []byte) error { return writePublic(path, content) }

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -96,11 +98,16 @@ func (a *Admin) eachUnanswered(
 			received[pair.GetPair()] = pair.GetReceived()
 		}
 	}
-	for chunk := range slices.Chunk(wanted, lookupsAtOnce) {
+	for atOnce := lookupsAtOnce; len(wanted) > 0; {
+		chunk := wanted[:min(atOnce, len(wanted))]
 		response, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: chunk})
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeResourceExhausted && len(chunk) > 1 {
+			atOnce = len(chunk) / 2 // Their results do not fit in one answer.
+			continue
+		} else if err != nil {
 			return err
 		}
+		wanted = wanted[len(chunk):]
 		for i, call := range response.GetCalls()[:min(len(chunk), len(response.GetCalls()))] {
 			use(chunk[i], chunk[i].Index <= received[chunk[i].Pair], call)
 		}

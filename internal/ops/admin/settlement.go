@@ -131,6 +131,20 @@ func setOf(deals []registry.Key) map[registry.Key]bool {
 	return set
 }
 
+// MarkCommitted takes the admin's word that the gone ledger had committed its legs of some of the locked deals.
+func (s *Settlement) MarkCommitted(deals []string) error {
+	locked, committed := setOf(s.Locked), setOf(s.Committed)
+	for _, deal := range deals {
+		var id registry.Key
+		if id.UnmarshalText([]byte(deal)) != nil || !locked[id] {
+			return fmt.Errorf("%.80q is not among the file's locked_deals", deal)
+		} else if !committed[id] {
+			s.Committed, committed[id] = append(s.Committed, id), true
+		}
+	}
+	return nil
+}
+
 // Undecided counts the calls that have no outcome, and the locked deals that no copy shows as committed.
 func (s *Settlement) Undecided() (calls, deals int) {
 	for _, call := range s.Calls {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -125,5 +126,20 @@ func TestManyCommittedDealsComeBeforeThePartThatClosesTheRoutes(t *testing.T) {
 		if !closed || !slices.Equal(listed, s.Committed) {
 			t.Errorf("the routes close (%v) after %d of %d deals", closed, len(listed), deals)
 		}
+	}
+}
+
+func TestALockedDealIsUndecidedUntilItIsMarkedAndIsThenSentEvenAfterTheClosing(t *testing.T) {
+	s, id := openCalls(), registry.Key{7}
+	s.Locked = []registry.Key{id}
+	if _, deals := s.Undecided(); deals != 1 || s.MarkCommitted([]string{strings.Repeat("0", 64)}) == nil {
+		t.Errorf("%d deals are undecided, or an unknown one was marked", deals)
+	}
+	if err := s.MarkCommitted([]string{hex.EncodeToString(id[:])}); err != nil {
+		t.Fatal(err)
+	}
+	part := signedParts(t, s)[0]
+	if _, deals := s.Undecided(); deals != 0 || !s.needs(part) || openCalls().needs(part) {
+		t.Errorf("%d deals are undecided, and the part has %v", deals, part.Committed)
 	}
 }

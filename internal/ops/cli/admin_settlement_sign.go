@@ -39,6 +39,7 @@ This takes the member's record key, or in a network without records the ledger's
 	lost := cmd.Flags().Bool("no-archive", false, "the ledger had no archive, or that is lost too")
 	rest := cmd.Flags().Bool("roll-back-rest", false,
 		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
+	committed := cmd.Flags().StringSlice("committed", nil, "your records show that these locked `deals` committed")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		gone, s, err := readSettlement(network, args, func(s *admin.Settlement) string { return s.Gone })
 		if err != nil {
@@ -63,6 +64,9 @@ This takes the member's record key, or in a network without records the ledger's
 			*from = append(*from, "archive")
 		}
 		doubt, err := a.heedCopies(cmd, network, gone, *from, s)
+		if err == nil {
+			err = s.MarkCommitted(*committed)
+		}
 		if err == nil && !*rest {
 			err = checkNoGuess(s, doubt)
 		}
@@ -113,7 +117,7 @@ func checkNoGuess(s *admin.Settlement, doubt error) error {
 	}
 	return hint.Next(fmt.Errorf("nothing shows what %s did with %s and %s: %w", s.Gone, count(calls, "open call"),
 		count(deals, "locked deal"), doubt), "nothing is signed: find a later copy, or mark each call that your own "+
-		"records show as \"executed\" in the file, and add --roll-back-rest")
+		"records show as \"executed\" in the file, name each such deal with --committed, and add --roll-back-rest")
 }
 
 // checkGone refuses a ledger of which any node answers, since the others may come back.

@@ -147,7 +147,7 @@ func TestARestoredLedgerStartsCold(t *testing.T) {
 }
 
 // Promise 1: the backup has never heard of the only witness.
-func TestAColdStartWaitsForAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
+func TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
 	port, bank := twoMembers(t)
 	defer port.LogOnFailure()
 	port.Eventually("call port/echo bank/echo first --key first", "executed")
@@ -163,20 +163,32 @@ func TestAColdStartWaitsForAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
 	customs.Start()
 	bank.Expect(approve, 0)
 	bank.Stop("bank.node0")
-	port.Expect(approve, 0)
+	port.Expect(approve, 1, "customs would be the only witness of port")
+	port.Expect(approve+" --without bank", 0)
 	port.Eventually("call port/echo customs/echo pay --key pay --wait 5s", "executed")
 	port.Stop(own...)
-	customs.Stop("customs.node0")
 
 	copyDir(port, backup, port.Layout.Dir)
 	reboot(port, "port")
-	// bank waits for customs too, so it answers from its disk.
+	// bank waits for port too, so it answers from its disk.
 	reboot(bank, "bank")
 	bank.Start()
-	port.Start("port.node0")
-	port.Eventually("doctor", awaitsPeer, "no answer from customs (node customs.node0 of record")
+	port.Expect("ledger port", 1, "is old", "node customs.node0 of record", "holds an attestation of block")
+}
+
+// P5: port has never approved customs.
+func TestAStrangerThatIsDownHaltsNoColdStart(t *testing.T) {
+	port, bank := twoMembers(t)
+	defer port.LogOnFailure()
+	customs := testnet.New(t)
+	approve := approveIn(customs.OK(append(strings.Fields("member join customs "+rollOf(port)), testnet.Quick...)...))
 	customs.Start()
-	waitForLog(port, []string{"port.node0"}, "is old", "holds an attestation of block")
+	bank.Expect(approve, 0)
+	customs.Stop("customs.node0")
+	port.Stop("port.node0")
+	reboot(port, "port")
+	port.Start()
+	port.Eventually("call port/echo bank/echo first --key first --wait 5s", "executed")
 }
 
 func TestANewcomerStartsColdBesideAMemberThatHasNotApprovedIt(t *testing.T) {

@@ -54,6 +54,7 @@ func TestEmptyNodesFollowTheTrueHistoryBesideAFalseNode(t *testing.T) {
 			trueData := snapshot(o, sound...)
 
 			backup()
+			o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
 			reboot(o, "port")
 			o.Start(port...)
 			o.Eventually("proceed port --without customs", "Told port.node0, port.node1, port.node2, port.node3")

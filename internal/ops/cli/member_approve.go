@@ -28,6 +28,7 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		Args: Arguments(2, 2),
 	}
 	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key")
+	absent := cmd.Flags().StringSlice("without", nil, "go on although these `members`, all your others, are absent")
 	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
 		roll, err := readRoll(ctx, args[0])
 		if err != nil {
@@ -43,6 +44,9 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 			return hint.Next(fmt.Errorf("the network has a member named %s under another record key", record.Name),
 				"give --replace-key only if that very member has told you of a new key: a name is never "+
 					"given to another")
+		}
+		if err := s.checkWitnessed(ctx, record.Name, *absent); err != nil {
+			return err
 		}
 		if err := s.admit(entry); err != nil {
 			return hint.Next(err, "nothing was registered: take this up with %s", record.Name)

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -41,6 +42,7 @@ func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
 		o.Stop(slices.Concat([]string{"port.gateway0"}, port, peers)...)
 
 		putBack()
+		o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
 		reboot(o, "port")
 		o.Start(port...)
 		o.OK("proceed", "port", "--without", "customs,bank")
@@ -63,4 +65,33 @@ func keptBy(o *testnet.Operator, nodes string) (height uint64) {
 		}
 	}
 	return height
+}
+
+// Promise 1: no other member has seen the call.
+func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator, engine string) {
+		port, peers := nodesOf(o, "port"), slices.Concat(nodesOf(o, "customs"), nodesOf(o, "bank"))
+		o.Expect("call port/echo customs/echo first", 0, "executed")
+		o.Stop(slices.Concat(port, peers)...)
+		putBack := snapshot(o, port...)
+		o.Start(port...)
+		o.OK("proceed", "port", "--without", "customs,bank")
+		saveUpTo(o, "true", 0)
+		o.Stop(append(port, "port.gateway0")...)
+		latest := snapshot(o, port...)
+
+		putBack()
+		reboot(o, "port")
+		o.Start("port.gateway0")
+		if engine == "sim" {
+			o.Expect("ledger port", 1, "is old", "a gateway holds an attestation")
+		} else {
+			o.Start(port...)
+			o.Eventually("doctor", "holds an attestation")
+			o.Stop(port...)
+		}
+		latest()
+		o.Start()
+		o.Eventually("trace true-0 --from port", "executed")
+	})
 }

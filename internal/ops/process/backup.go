@@ -41,6 +41,9 @@ func Backup(
 		return nil, hint.Next(err, "name a new or empty directory, or an earlier backup of %s", l.Name)
 	}
 	copied, err := comet.Backup(ctx, cfg, func(blocks *store.Store) { fillFromArchive(ctx, p, blocks) })
+	if err == nil {
+		err = backUpSightings(ctx, p, dir)
+	}
 	return copied, hint.Next(err, "the backup is not complete; see that `ferry doctor` finds the ledger sound, and "+
 		"run this again, in a new directory if this one is damaged or of another history")
 }

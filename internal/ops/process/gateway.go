@@ -8,8 +8,10 @@ import (
 
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/gateway/front"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/headroom"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/threads"
@@ -36,8 +38,8 @@ func runGateway(ctx context.Context, p *process) error {
 			Host: p.Host, CertificateFile: p.CertificateFile, CertificateKeyFile: p.CertificateKeyFile,
 			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
 		},
-		Limits: limits,
-		Ready:  p.Ready, Logger: p.Logger, Metrics: p.Metrics,
+		Limits: limits, Witness: witnessOf(p),
+		Ready: p.Ready, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {
 		return hint.Next(err,
@@ -48,4 +50,15 @@ func runGateway(ctx context.Context, p *process) error {
 		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)
 	}
 	return hint.Next(err, "check the network file, and any --certificate and --certificate-key, which take PEM files")
+}
+
+func witnessOf(p *process) *gateway.Witness {
+	if p.Ledger.TrustRoot != nil {
+		return nil
+	}
+	seen := sighting.Seen(p.Layout.SeenFile(p.Name))
+	return &gateway.Witness{Note: seen.Note, Show: func(ctx context.Context) error {
+		l := p.place().Ledger
+		return seen.Show(ctx, ledger.NodesOf(l), directory.EnoughSeats(l), p.PrivateKey)
+	}}
 }

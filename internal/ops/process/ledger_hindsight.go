@@ -105,7 +105,7 @@ func (w witnesses) nodesOf(
 		if id != "" {
 			source.Name += " of record " + id
 			if of.Name != "" {
-				source.Of.ID = id
+				source.Of.Role, source.Of.ID = hindsight.Newcomer, id
 			}
 		}
 		sources = append(sources, source)

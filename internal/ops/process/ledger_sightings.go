@@ -3,6 +3,8 @@ package process
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -10,7 +12,9 @@ import (
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/live"
 )
 
 // sightingsOf says where a node keeps what it has seen of other ledgers, and how it knows their nodes.
@@ -26,8 +30,22 @@ func sightingsOf(p *process) sighting.Config {
 	}
 	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
 		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed
+		config.IsOwn = func(key identity.PublicKey) bool {
+			return slices.ContainsFunc(p.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Key == key })
+		}
 	}
 	return config
+}
+
+// backUpSightings gives a backup what the nodes keep for other members, so that a ledger which moves stays a witness.
+func backUpSightings(ctx context.Context, p *process, dir string) error {
+	config := sightingsOf(p)
+	config.File, config.Siblings = filepath.Join(dir, filepath.Base(config.File)), live.Of(ledger.NodesOf(p.Ledger))
+	lenders, err := sighting.Open(config, cmp.Or(p.Logger, slog.Default())).CopyAll(ctx)
+	if lenders < directory.EnoughSeats(p.Ledger) {
+		return fmt.Errorf("copy what the nodes keep for other members: %w", err)
+	}
+	return nil
 }
 
 // derive returns a function of the latest network, which is worked out once for each.

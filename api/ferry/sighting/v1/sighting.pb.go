@@ -498,6 +498,167 @@ func (*ProceedResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{8}
 }
 
+type ShowRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attestations  [][]byte               `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowRequest) Reset() {
+	*x = ShowRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowRequest) ProtoMessage() {}
+
+func (x *ShowRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
+func (*ShowRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShowRequest) GetAttestations() [][]byte {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+type ShowResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowResponse) Reset() {
+	*x = ShowResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowResponse) ProtoMessage() {}
+
+func (x *ShowResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
+func (*ShowResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{10}
+}
+
+type KeptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptRequest) Reset() {
+	*x = KeptRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptRequest) ProtoMessage() {}
+
+func (x *KeptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptRequest.ProtoReflect.Descriptor instead.
+func (*KeptRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{11}
+}
+
+type KeptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last block whose attestation a keeper has taken from this node since it started.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptResponse) Reset() {
+	*x = KeptResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptResponse) ProtoMessage() {}
+
+func (x *KeptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptResponse.ProtoReflect.Descriptor instead.
+func (*KeptResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeptResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
@@ -530,12 +691,20 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\x04list\x18\x03 \x01(\v2\x1e.ferry.sighting.v1.KeepRequestR\x04list\"*\n" +
 	"\x0eProceedRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\"\x11\n" +
-	"\x0fProceedResponse2\xd6\x02\n" +
+	"\x0fProceedResponse\"1\n" +
+	"\vShowRequest\x12\"\n" +
+	"\fattestations\x18\x01 \x03(\fR\fattestations\"\x0e\n" +
+	"\fShowResponse\"\r\n" +
+	"\vKeptRequest\"&\n" +
+	"\fKeptResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height2\xe8\x03\n" +
 	"\x0fSightingService\x12_\n" +
 	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
 	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12G\n" +
 	"\x04Lend\x12\x1e.ferry.sighting.v1.LendRequest\x1a\x1f.ferry.sighting.v1.LendResponse\x12P\n" +
-	"\aProceed\x12!.ferry.sighting.v1.ProceedRequest\x1a\".ferry.sighting.v1.ProceedResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
+	"\aProceed\x12!.ferry.sighting.v1.ProceedRequest\x1a\".ferry.sighting.v1.ProceedResponse\x12G\n" +
+	"\x04Show\x12\x1e.ferry.sighting.v1.ShowRequest\x1a\x1f.ferry.sighting.v1.ShowResponse\x12G\n" +
+	"\x04Kept\x12\x1e.ferry.sighting.v1.KeptRequest\x1a\x1f.ferry.sighting.v1.KeptResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
 
 var (
 	file_ferry_sighting_v1_sighting_proto_rawDescOnce sync.Once
@@ -549,7 +718,7 @@ func file_ferry_sighting_v1_sighting_proto_rawDescGZIP() []byte {
 	return file_ferry_sighting_v1_sighting_proto_rawDescData
 }
 
-var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*AttestationsRequest)(nil),  // 0: ferry.sighting.v1.AttestationsRequest
 	(*AttestationsResponse)(nil), // 1: ferry.sighting.v1.AttestationsResponse
@@ -560,23 +729,31 @@ var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*LendResponse)(nil),         // 6: ferry.sighting.v1.LendResponse
 	(*ProceedRequest)(nil),       // 7: ferry.sighting.v1.ProceedRequest
 	(*ProceedResponse)(nil),      // 8: ferry.sighting.v1.ProceedResponse
+	(*ShowRequest)(nil),          // 9: ferry.sighting.v1.ShowRequest
+	(*ShowResponse)(nil),         // 10: ferry.sighting.v1.ShowResponse
+	(*KeptRequest)(nil),          // 11: ferry.sighting.v1.KeptRequest
+	(*KeptResponse)(nil),         // 12: ferry.sighting.v1.KeptResponse
 }
 var file_ferry_sighting_v1_sighting_proto_depIdxs = []int32{
-	2, // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
-	3, // 1: ferry.sighting.v1.LendResponse.list:type_name -> ferry.sighting.v1.KeepRequest
-	0, // 2: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
-	3, // 3: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
-	5, // 4: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
-	7, // 5: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
-	1, // 6: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
-	4, // 7: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
-	6, // 8: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
-	8, // 9: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2,  // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
+	3,  // 1: ferry.sighting.v1.LendResponse.list:type_name -> ferry.sighting.v1.KeepRequest
+	0,  // 2: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
+	3,  // 3: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
+	5,  // 4: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
+	7,  // 5: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
+	9,  // 6: ferry.sighting.v1.SightingService.Show:input_type -> ferry.sighting.v1.ShowRequest
+	11, // 7: ferry.sighting.v1.SightingService.Kept:input_type -> ferry.sighting.v1.KeptRequest
+	1,  // 8: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
+	4,  // 9: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
+	6,  // 10: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
+	8,  // 11: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
+	10, // 12: ferry.sighting.v1.SightingService.Show:output_type -> ferry.sighting.v1.ShowResponse
+	12, // 13: ferry.sighting.v1.SightingService.Kept:output_type -> ferry.sighting.v1.KeptResponse
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_ferry_sighting_v1_sighting_proto_init() }
@@ -590,7 +767,7 @@ func file_ferry_sighting_v1_sighting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_sighting_v1_sighting_proto_rawDesc), len(file_ferry_sighting_v1_sighting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,10 @@ const (
 	SightingServiceLendProcedure = "/ferry.sighting.v1.SightingService/Lend"
 	// SightingServiceProceedProcedure is the procedure name of the SightingService's Proceed RPC.
 	SightingServiceProceedProcedure = "/ferry.sighting.v1.SightingService/Proceed"
+	// SightingServiceShowProcedure is the procedure name of the SightingService's Show RPC.
+	SightingServiceShowProcedure = "/ferry.sighting.v1.SightingService/Show"
+	// SightingServiceKeptProcedure is the procedure name of the SightingService's Kept RPC.
+	SightingServiceKeptProcedure = "/ferry.sighting.v1.SightingService/Kept"
 )
 
 var (
@@ -65,6 +69,20 @@ var (
 			Procedure:  SightingServiceProceedProcedure,
 		}
 	})
+	sightingServiceShowSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Show"),
+			Procedure:  SightingServiceShowProcedure,
+		}
+	})
+	sightingServiceKeptSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Kept"),
+			Procedure:  SightingServiceKeptProcedure,
+		}
+	})
 )
 
 // SightingServiceClient is a client for the ferry.sighting.v1.SightingService service.
@@ -77,6 +95,10 @@ type SightingServiceClient interface {
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
 	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
+	// Show has this node weigh attestations of its own ledger, and fails unless it has those blocks. For its gateways.
+	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
+	// Kept says how far another member has been told of this node's blocks. For the ledger's admins.
+	Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error)
 }
 
 // NewSightingServiceClient constructs a client for the ferry.sighting.v1.SightingService service.
@@ -95,6 +117,10 @@ type SightingServiceHandler interface {
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
 	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
+	// Show has this node weigh attestations of its own ledger, and fails unless it has those blocks. For its gateways.
+	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
+	// Kept says how far another member has been told of this node's blocks. For the ledger's admins.
+	Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error)
 }
 
 // RegisterSightingServiceHandler registers svc as the ferry.sighting.v1.SightingService
@@ -106,6 +132,8 @@ func RegisterSightingServiceHandler(server *connect.Server, svc SightingServiceH
 		connect.Method{Spec: sightingServiceKeepSpec(), Handler: adapter.keep},
 		connect.Method{Spec: sightingServiceLendSpec(), Handler: adapter.lend},
 		connect.Method{Spec: sightingServiceProceedSpec(), Handler: adapter.proceed},
+		connect.Method{Spec: sightingServiceShowSpec(), Handler: adapter.show},
+		connect.Method{Spec: sightingServiceKeptSpec(), Handler: adapter.kept},
 	)
 }
 
@@ -126,6 +154,14 @@ func (UnimplementedSightingServiceHandler) Lend(context.Context, *v1.LendRequest
 
 func (UnimplementedSightingServiceHandler) Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Proceed is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Show is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Kept is not implemented")
 }
 
 type sightingServiceClient struct {
@@ -159,6 +195,22 @@ func (c *sightingServiceClient) Lend(ctx context.Context, req *v1.LendRequest) (
 func (c *sightingServiceClient) Proceed(ctx context.Context, req *v1.ProceedRequest) (*v1.ProceedResponse, error) {
 	var res v1.ProceedResponse
 	if err := c.client.CallUnary(ctx, sightingServiceProceedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Show(ctx context.Context, req *v1.ShowRequest) (*v1.ShowResponse, error) {
+	var res v1.ShowResponse
+	if err := c.client.CallUnary(ctx, sightingServiceShowSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Kept(ctx context.Context, req *v1.KeptRequest) (*v1.KeptResponse, error) {
+	var res v1.KeptResponse
+	if err := c.client.CallUnary(ctx, sightingServiceKeptSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -208,6 +260,30 @@ func (h sightingServiceHandler) proceed(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.Proceed(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) show(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ShowRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Show(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) kept(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.KeptRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Kept(ctx, &req)
 	if err != nil {
 		return err
 	}
