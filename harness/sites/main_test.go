@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 			os.Unsetenv("AWS_SESSION_TOKEN"), os.Unsetenv("AWS_REGION"))
 	}
 	contracts := testnet.Troublesome()
-	contracts["books"] = books()
+	contracts["books"], contracts["papers"] = books(), papers()
 	testnet.Main(m, contracts)
 }
 

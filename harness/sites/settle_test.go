@@ -9,9 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func (w *world) editSettlement(from, to string, edit func(*admin.Settlement)) {
@@ -148,4 +150,30 @@ func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
 	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
 	w.Expect(sign+" --from "+late+" --roll-back-rest", 0, "Rolled back: 1")
 	w.Expect("admin settlement apply bank "+file, 0, "final at height")
+}
+
+// papers defers each long call, and gives any other a large result.
+func papers() contract.Contract {
+	return contract.Contract{
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Long {
+				return nil, ctx.Defer()
+			}
+			return make([]byte, 250<<10), nil
+		},
+		Abandon: func(contract.Context, contract.Outcome) error { return nil },
+	}
+}
+
+func TestLargeResultsBehindAPendingCallStopNoDraft(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, testnet.Ledger("port", [2]string{"papers", "papers"}), testnet.Ledger("bank"))
+	n.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	n.OK("call", "bank/echo", "port/papers", "--long", "--timeout", "1h", "--detach")
+	for range 70 {
+		n.OK("call", "bank/echo", "port/papers", "--detach")
+	}
+	n.OK("call", "bank/echo", "port/papers")
+	n.OK("admin", "peer", "suspend", "bank", "port")
+	n.Expect("admin settlement draft bank port "+filepath.Join(t.TempDir(), "draft.json"), 0, "1 open call")
 }

@@ -159,7 +159,7 @@ func (n *node) heedStrangers() error {
 	} else if overlooked >= 0 && own.Inherits(height) {
 		s := heard.strangers[overlooked]
 		heard.held = fmt.Sprintf("it was recovered to block %d, but node %s, of generation %s, has a later block: "+
-			"restore from its data, or if that block is lost or that node is faulty, stop it and restart this one",
+			"restore from its data, or if that block is lost, stop it and restart this one",
 			own.Height, s.Name, s.Generation)
 	} else if heard.outvoted && own.Inherits(height) {
 		heard.held = fmt.Sprintf("its recovery has not reached the other validators: if their history is true, "+

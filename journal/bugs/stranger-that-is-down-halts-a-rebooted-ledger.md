@@ -1,0 +1,9 @@
+# A stranger that was down halted a ledger that had booted
+
+An independent tester, a model, found it. The ledger answered nothing until `ferry proceed`. Only a peer had approved the absent member.
+
+Old data cannot tell whether it approved that member later, so a cold start waited for it.
+
+Such a member is now asked until its first request ends. In exchange, `member approve` first has an older member take a fresh block, which takes up to 2 s, and refuses without one unless `--without` names them all.
+
+`TestAStrangerThatIsDownHaltsNoColdStart`, `TestANewcomerIsHeardButNotWaitedFor` and `TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup` show it.
