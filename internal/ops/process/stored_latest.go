@@ -43,10 +43,11 @@ func (s *Stored) CheckLatest(ctx context.Context, peer string, heard route.Hash)
 
 // hasSealed reports whether a link is that of the last segment which a peer has acked, or of a later one.
 func (s *Stored) hasSealed(peer string, link route.Hash) bool {
-	head, at, _ := s.Outgoing(peer)
-	for at.Link != link && at.Segment < head.Segment {
-		next, _ := s.Segment(peer, at.Segment+1)
-		at = next.Head
+	head, acked, _ := s.Outgoing(peer)
+	for number := acked.Segment + 1; number <= head.Segment; number++ {
+		if segment, kept := s.Segment(peer, number); kept && segment.Head.Link == link {
+			return true
+		}
 	}
-	return at.Link == link
+	return acked.Link == link
 }

@@ -17,8 +17,6 @@ const (
 	MostSettled = 20_000
 	// MostCommitted is how many deals fill a Settlement that has no calls.
 	MostCommitted = 3900
-	// PrefaceRules is the first version of the rules that has prefaces.
-	PrefaceRules = 6
 
 	settlementDomain = "ferry/settlement/v1"
 )
