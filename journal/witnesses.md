@@ -24,6 +24,7 @@ A start did not read the archive's copies, `restore` gave them 10 s, and `sign` 
 
 - The check that no node of the gone ledger answers took a refused connection for an answer, since the transport marks both as remote.
 - The first comparison of a late proof went by commitments alone, and passed a false history in half its runs. A simulated ledger's empty blocks all have the same.
+- A node that could not read its own block refused the gateway that showed it, so one damaged block kept that gateway from starting. Such a block is now passed over, unless it has already been found to differ.
 - Engines that tests run with no list of witnesses waited for an operator for ever. No list now means that none is needed.
 - Many of the testers' scripts restart a ledger while its only peer is down, and now need `ferry proceed`. Operators of a network of two will meet the same.
 

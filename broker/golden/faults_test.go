@@ -7,6 +7,8 @@ var faults = map[string]story{
 	"waitlist at a rotation":   {waitlistAtARotation, smallWindows},
 	"waitlist at a suspension": {waitlistAtASuspension, smallWindows},
 
+	"committed deal in a later part": {play: committedDealInALaterPart},
+
 	"effects with no handler":     {play: effectsWithNoHandler},
 	"no effects and no handler":   {play: noEffectsAndNoHandler},
 	"contract is away":            {play: contractIsAway},

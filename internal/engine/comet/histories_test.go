@@ -96,7 +96,13 @@ func (c *cluster) runFalseHistory(longer uint64, backUp func(node int) func()) (
 		goBack = append(goBack, c.snapshot(node))
 	}
 	c.start(c.all()...)
-	top = c.save(0) + longer
+	saved := c.save(0)
+	// A node that lacked this block might have only what both histories share.
+	for _, node := range c.all() {
+		c.firstAnswer(node)
+		c.blocks(node, saved, saved)
+	}
+	top = saved + longer
 	c.stop(c.all()...)
 	for _, node := range c.all() {
 		putBack = append(putBack, backUp(node))

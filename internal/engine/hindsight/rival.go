@@ -12,6 +12,8 @@ import (
 // ErrRival ends a node that has gone on from old data.
 var ErrRival = errors.New("its ledger has two histories")
 
+var errUnread = errors.New("a block that a witness has shown cannot be compared with this node's")
+
 // Chain is a running node's blocks.
 type Chain struct {
 	Tip
@@ -21,8 +23,19 @@ type Chain struct {
 }
 
 // Compare judges attestations that a running node is shown. It returns the highest proof of a block after the tip, and
-// ErrRival if the node has another block at the height of one. Any other error leaves that open.
-func (s *Search) Compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, _ error) {
+// ErrRival if the node has another block at the height of one. A block that it cannot read is passed over, or one
+// damaged block or a silent archive would keep every gateway from starting, and every keeper from being told.
+func (s *Search) Compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (*Proof, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	later, err := s.compare(ctx, own, source, untrusted...)
+	if errors.Is(err, errUnread) {
+		return later, nil
+	}
+	return later, err
+}
+
+func (s *Search) compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, _ error) {
 	since := own.Tip
 	since.Height = own.Began
 	proofs, open := s.weigh(since, source, untrusted)
@@ -32,7 +45,7 @@ func (s *Search) Compare(ctx context.Context, own Chain, source string, untruste
 				later = proof
 			}
 		} else if block, err := own.Block(ctx, proof.Height); err != nil {
-			open = err
+			open = fmt.Errorf("%w: %w", errUnread, err)
 		} else if !proof.isOf(block) {
 			return nil, errors.Join(fmt.Errorf("%w: %s holds an attestation of another block %d than this node's: put "+
 				"back the data that has that block, or give up its calls with `ferry vouch`", ErrRival, source,
@@ -51,7 +64,7 @@ func (s *Search) CheckRival(ctx context.Context, own Chain) error {
 		return nil
 	}
 	own.Began = 0
-	proof, err := s.Compare(ctx, own, source, rival)
+	proof, err := s.compare(ctx, own, source, rival)
 	if proof != nil {
 		err = s.Keep(source, rival)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // cast reads witnesses such as "bank++- archive!". Each sign is a source, which denies a later block, is silent, or
@@ -121,4 +122,16 @@ func TestANewcomerIsHeardButNotWaitedFor(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		paused := of("customs", 1, showing("customs", 8*time.Second, n.block(9, ago(0))))
+		var wrong error
+		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
+			wrong = fmt.Errorf("it went on after %v", took)
+		}
+		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness.", wrong)
+	})
 }

@@ -1,12 +1,14 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -94,4 +96,19 @@ func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
 		o.Start()
 		o.Eventually("trace true-0 --from port", "executed")
 	})
+}
+
+func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
+	o := testnet.Running(t, "--ledgers", "port,customs,bank")
+	defer o.LogOnFailure()
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	o.Stop("port.node0")
+	o.OK("admin", "peer", "suspend", "bank", "port")
+	o.OK("admin", "settlement", "draft", "bank", "port", file)
+	o.OK("admin", "settlement", "sign", "port", file, "--no-archive")
+	o.OK("admin", "settlement", "apply", "bank", file)
+	o.Start()
+	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
+	openbug.Shows(t, "A ledger that has been settled with can still be started.", errors.New("it has made a call"))
 }
