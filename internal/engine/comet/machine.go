@@ -28,6 +28,13 @@ func (n *node) runMachine(view *decide.Outlook) (err error) {
 	return err
 }
 
+func (n *node) lastSync() time.Duration {
+	if n.machine == nil {
+		return 0
+	}
+	return n.machine.LastSync()
+}
+
 func (n *node) stopMachine() {
 	if n.machine != nil {
 		n.machine.Stop()
@@ -75,14 +82,14 @@ func (n *node) hearMachine(output any) error {
 // cast sends out one of this node's own votes.
 func (n *node) cast(vote decide.Vote) {
 	parcel := voteParcel(vote)
-	if n.core.Votes().Wants(vote) {
+	if !n.core.Votes().Has(vote) {
 		n.courier.Count(parcel)
 	}
 	n.core.Cast(vote)
 	n.dispatch(parcel)
 }
 
-func (n *node) giveVotes(votes []decide.Vote) {
+func (n *node) giveVotes(votes ...decide.Vote) {
 	for _, vote := range votes {
 		n.machine.GiveVote(vote, len(n.core.Votes().InPlaceOf(vote)) > 1)
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +54,10 @@ add this admin's signature to the order in FILE. Either way the network file get
 					"nothing was signed: get the order as it was written, or write a new one")
 			}
 		}
+		if roots := l.Roots(); slices.ContainsFunc(roots[:len(roots)-1], root.Equal) {
+			return hint.Next(process.ErrFormerSet, "run `ferry member key NODE` on one of their machines, and order "+
+				"that key in place of its old one")
+		}
 		sign := func(client *admin.Admin) error { order.Sign(client.Key()); return nil }
 		if err := s.asAdmin(l.Name, sign); err != nil {
 			return err
@@ -73,6 +79,19 @@ add this admin's signature to the order in FILE. Either way the network file get
 	})
 }
 
+// mayBeInOffice gives the fingerprint of the latest set that this machine knows. The network file gets an order's set
+// before anything has carried that out, so until it has been seen in office the one before may be there still.
+func mayBeInOffice(origin light.Origin, l *netfile.Ledger) (fingerprints []string, _ error) {
+	for listed := len(l.Rotations); ; listed-- {
+		origin.Roots = origin.Roots[:listed+1]
+		anchor, err := origin.Anchor()
+		fingerprints = append(fingerprints, light.Fingerprint(anchor.Root))
+		if err != nil || listed == 0 || !l.Rotations[listed-1].Reseated {
+			return slices.Compact(fingerprints), err
+		}
+	}
+}
+
 func (s *session) newReseating(l *netfile.Ledger, validators []string, path string) (*process.Reseating, error) {
 	if netfile.Has(path) {
 		return nil, hint.Next(fmt.Errorf("%s exists", path), "leave out --validators to sign it, or name another file")
@@ -81,11 +100,10 @@ func (s *session) newReseating(l *netfile.Ledger, validators []string, path stri
 	if err != nil {
 		return nil, err
 	}
-	origin := light.OriginOf(s.network.Name, l).KeptIn(s.layout())
-	anchor, err := origin.Anchor()
+	from, err := mayBeInOffice(light.OriginOf(s.network.Name, l).KeptIn(s.layout()), l)
 	order := &process.Reseating{
 		Network: s.network.Name, Ledger: l.Name, GenesisMs: l.GenesisUnixMS, Validators: keys,
-		From: light.Fingerprint(anchor.Root),
+		From: strings.Join(from, ","),
 	}
 	return order, err
 }

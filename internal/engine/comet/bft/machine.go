@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	abcicli "github.com/cometbft/cometbft/abci/client"
 	"github.com/cometbft/cometbft/config"
@@ -50,6 +51,7 @@ type Machine struct {
 	proposal chan decide.Hash
 	verdict  chan bool
 	ticker   consensus.TimeoutTicker
+	lastSync atomic.Int64
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -175,6 +177,9 @@ func (m *Machine) give(input func()) {
 	default:
 	}
 }
+
+// LastSync is how long its last sync took.
+func (m *Machine) LastSync() time.Duration { return time.Duration(m.lastSync.Load()) }
 
 // SetOutlook changes the timeouts of the steps to come.
 func (m *Machine) SetOutlook(outlook *decide.Outlook) { m.outlook.Store(outlook) }
