@@ -132,6 +132,6 @@ func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
 			wrong = fmt.Errorf("it went on after %v", took)
 		}
-		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness.", wrong)
+		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness", wrong)
 	})
 }

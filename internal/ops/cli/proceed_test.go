@@ -110,5 +110,5 @@ func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
 	o.OK("admin", "settlement", "apply", "bank", file)
 	o.Start()
 	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
-	openbug.Shows(t, "A ledger that has been settled with can still be started.", errors.New("it has made a call"))
+	openbug.Shows(t, "A ledger that has been settled with can still be started", errors.New("it has made a call"))
 }
