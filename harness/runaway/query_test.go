@@ -32,7 +32,11 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {
 		for range 3 {
-			o.RunsOut("query customs/desk hang --wait 3s", "the Query handler of desk has not returned")
+			if why := "the Query handler of desk has not returned"; len(nodes(o)) == 1 {
+				o.Expect("query customs/desk hang", 1, why)
+			} else {
+				o.RunsOut("query customs/desk hang --wait 3s", why) // One node's refusal is not final.
+			}
 		}
 		o.Expect("query customs/desk behave", 0, "answered")
 		for _, node := range nodes(o) {

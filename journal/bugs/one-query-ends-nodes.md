@@ -9,6 +9,10 @@ My first version trusted a failure that was marked as remote to mean that the no
 
 A query now takes three round trips to the nodes, and not one. An input that was on its way when its node died of something else waits until that node is back, or for the minute.
 
+On a ledger with several nodes, a query that is endless or takes over a second gets `BACKPRESSURE` for that minute, with the node's words, where it used to be refused for good after a second. A client that retries waits that long.
+A prompt final refusal needs either one node's word, which a liar could give of any query, or a second node's run. After one second a loop looks just like a stack that is about to overflow, so that run could end the second node.
+A ledger with one node still refuses at once.
+
 The one node still ends, which stays open: child processes were tried before, and broke sound programs. An app that takes the input to a second gateway, or sends a second fatal input, can end a second node.
 
 `TestOneQueryDoesNotHaltALedger`, `TestAnInputThatMayEndANodeGoesToOneAtATime` and `TestALyingTasterDelaysOneInputOnce` show it.
