@@ -9,14 +9,12 @@
 package ledgerv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-
+	reflect "reflect"
+	sync "sync"
 	v1 "tidewater.example/ferry/api/ferry/v1"
+	unsafe "unsafe"
 )
 
 const (
