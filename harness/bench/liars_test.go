@@ -16,7 +16,7 @@ func TestLiarsCauseNoWrongAnswerAndNoRefusal(t *testing.T) {
 	keep := filepath.Join(t.TempDir(), "kept")
 	r := newMachine(t).report("bench", shipped("liars-small"), "--keep", keep)
 	if r.Refused+r.Stalled+r.Expired != 0 || r.Clear != r.Offered {
-		t.Errorf("calls were lost to the liars, or excused by them: %+v", r.Counts)
+		t.Errorf("calls were lost to the liars, or excused by them: %+v %+v", r.Counts, r.Refusals)
 	}
 	var all fault.Event
 	for _, f := range r.Faults {

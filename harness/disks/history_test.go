@@ -93,7 +93,7 @@ func TestABlockWithOneSoundCopySurvivesNewDisksAndIsMended(t *testing.T) {
 	flipBit(n, "port.node1", height)
 	giveNewDisk(t, n, 3)
 	giveNewDisk(t, n, 2)
-	n.Eventually("calls port/echo", "invoice")
+	n.Succeeds("calls port/echo", "invoice")
 
 	n.Revive("port.node0")
 	n.Until("the node has mended its disk", func() bool {
@@ -158,6 +158,6 @@ func TestArchivedSpansOutliveEveryDisk(t *testing.T) {
 		giveNewDisk(t, n, node)
 	}
 	n.Revive("port.gateway0")
-	n.Eventually("calls port/echo", "first", "invoice")
+	n.Succeeds("calls port/echo", "first", "invoice")
 	n.Eventually("doctor", "Found 0 problems")
 }

@@ -32,7 +32,7 @@ func TestNothingOfTheHistoryThatAVouchLeftIsEverRead(t *testing.T) {
 	}
 
 	n.Start(port...)
-	n.Eventually("call port/echo bank/echo pay --detach --key abandoned", "saved")
+	n.Succeeds("call port/echo bank/echo pay --detach --key abandoned", "saved")
 	far := n.Metric(port[0], "ferry_ledger_height") + 2*catalog.SpanBlocks
 	n.Until("the false history has whole spans", func() bool {
 		archived := n.Metric(port[0], "ferry_history_unarchived_blocks") < catalog.SpanBlocks
@@ -59,7 +59,7 @@ func TestNothingOfTheHistoryThatAVouchLeftIsEverRead(t *testing.T) {
 		giveNewDisk(t, n, node)
 	}
 	n.Revive("port.gateway0")
-	n.Eventually("calls port/echo", "invoice", "genuine")
+	n.Succeeds("calls port/echo", "invoice", "genuine")
 	if listed := n.OK("calls", "port/echo"); strings.Contains(listed, "abandoned") {
 		t.Errorf("the listing has a call of the false history:\n%s", listed)
 	}

@@ -181,7 +181,7 @@ func TestABadArchiveIsRefusedAndChangesNothing(t *testing.T) {
 	w.Must(w.each(archive, "port.recovery/*/b*/h*"+filepath.Ext(copies[0]), flipAByte))
 	w.Expect("restore port", 0, "Restored port")
 	w.Start()
-	w.Eventually("calls port/echo", "last", "later")
+	w.Succeeds("calls port/echo", "last", "later")
 	w.Eventually("call port/echo bank/echo --key restored", "executed", "index 3")
 
 	// These nodes have no log of the early blocks, so a backup copies their state, and the history apart from it.

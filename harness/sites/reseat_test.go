@@ -26,7 +26,7 @@ func (w *world) named(names ...string) []netfile.Process {
 // reconnect has bank's admin agree to port's new validators.
 func (w *world) reconnect(validators string) {
 	w.Helper()
-	w.Eventually("call port/echo bank/echo --detach --key waits", "saved")
+	w.Succeeds("call port/echo bank/echo --detach --key waits", "saved")
 	w.Expect("call port/echo bank/echo --key waits --wait 2s", 1)
 	w.Expect("admin peer trust bank port --validators "+validators, 0)
 	w.Expect("admin peer reseal port bank", 0)

@@ -103,7 +103,7 @@ func TestAColdStartHearsOfACallThatWasNeverRelayed(t *testing.T) {
 		o.Stop(append(port, "relay-0")...)
 		putBack, backedUp := snapshot(o, port...), time.Now()
 		o.Start(port...)
-		o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+		o.Succeeds("call port/echo customs/echo --detach --key pay", "saved")
 		waitUntil(o, "a peer keeps a later block", func() bool {
 			lists, _ := filepath.Glob(filepath.Join(o.Layout.NodeData("bank.*"), "handovers", "port", "*"))
 			return slices.ContainsFunc(lists, func(path string) bool {
@@ -264,5 +264,5 @@ func TestAWarmStartNeedsNoOtherLedger(t *testing.T) {
 	o.Stop(append(nodesOf(o, "customs"), port[0], port[1])...)
 	reboot(o, "port")
 	o.Start(port[0])
-	o.Eventually("call port/echo customs/echo --detach --key next", "saved")
+	o.Succeeds("call port/echo customs/echo --detach --key next", "saved")
 }

@@ -13,7 +13,7 @@ import (
 func saveUpTo(o *testnet.Operator, prefix string, height uint64) uint64 {
 	for number := 0; ; number++ {
 		key := fmt.Sprint(prefix, "-", number)
-		o.Eventually("call port/echo customs/echo --detach --key "+key, "saved")
+		o.Succeeds("call port/echo customs/echo --detach --key "+key, "saved")
 		var saved struct {
 			Height uint64 `json:"saved_height"`
 		}
@@ -71,7 +71,7 @@ func TestEmptyNodesFollowTheTrueHistoryBesideAFalseNode(t *testing.T) {
 			onMachineOf(o, port[1:], "vouch", "port")
 			o.Start(append([]string{misled}, sound...)...)
 			o.Start(own...)
-			o.Eventually("call port/echo customs/echo --detach --key afterwards", "saved")
+			o.Succeeds("call port/echo customs/echo --detach --key afterwards", "saved")
 			o.Expect("trace true-0 --from port", 0, "saved")
 			o.Expect("trace false-0 --from port", 1, "no call")
 			for _, node := range port[1:] {

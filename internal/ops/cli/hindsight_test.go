@@ -75,7 +75,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 				o.Start(port...)
 				o.Eventually("doctor", reason)
 				o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
-				o.Eventually(fmt.Sprint("call port/echo customs/echo next --detach --key next-", index), "saved")
+				o.Succeeds(fmt.Sprint("call port/echo customs/echo next --detach --key next-", index), "saved")
 				o.Stop(port...)
 			}
 
@@ -139,7 +139,7 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 			o.OK("vouch", "port")
 			putBack := snapshot(o, port...)
 			o.Start(port...)
-			o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+			o.Succeeds("call port/echo customs/echo --detach --key pay", "saved")
 			o.Stop(port...)
 			latest := snapshot(o, port...)
 			o.Start(nodesOf(o, "customs")...)
@@ -220,7 +220,7 @@ func TestABackupFromBeforeAnOperatorsWordHeedsWhatItsMachineRemembers(t *testing
 	putBack := snapshot(o, "port.node0")
 	o.OK("vouch", "port")
 	o.Start("port.node0")
-	o.Eventually("call port/echo customs/echo --detach --key pay", "saved")
+	o.Succeeds("call port/echo customs/echo --detach --key pay", "saved")
 	o.Stop("port.node0")
 
 	putBack()

@@ -65,5 +65,5 @@ func TestRestoreTakesAGapAsArchivedOnlyIfAllOfItIs(t *testing.T) {
 	o.Expect("restore port "+restored, 0, "Restored port")
 	expectUnreadable(t, o, "port.node0")
 	o.Start()
-	o.Eventually("calls port/echo", "invoice")
+	o.Succeeds("calls port/echo", "invoice")
 }

@@ -69,7 +69,7 @@ func TestRestoreGivesOutNoDataThatLacksOldBlocks(t *testing.T) {
 	copyDir(o, whole, o.Layout.NodeData(nodes[2]))
 	o.Expect("restore port "+young, 0, "Restored port")
 	o.Start()
-	o.Eventually("calls port/echo", "invoice")
+	o.Succeeds("calls port/echo", "invoice")
 	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
 }
 

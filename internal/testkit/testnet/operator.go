@@ -139,6 +139,19 @@ func (o *Operator) Eventually(line string, want ...string) {
 	o.repeat(line, want, func(int) bool { return true })
 }
 
+// Succeeds runs a command line until it exits with 0, and that run must print what is wanted.
+func (o *Operator) Succeeds(line string, want ...string) {
+	o.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		switch stdout, stderr, code := o.Try(strings.Fields(line)...); {
+		case code == 0 && containsAll(stdout, want):
+			return
+		case code == 0 || time.Now().After(deadline):
+			o.Fatalf("ferry %s: exit code %d, want 0 with %q:\n%s%s", line, code, want, stdout, stderr)
+		}
+	}
+}
+
 // RunsOut is Eventually for a command whose short --wait must run out each time. On a busy machine it may do so before
 // the step that is meant to hold it up.
 func (o *Operator) RunsOut(line string, want ...string) {
