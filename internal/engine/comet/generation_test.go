@@ -195,7 +195,9 @@ func TestAClaimHoldsNoEmptiedNodeOnceTheGenerationHasGoneOn(t *testing.T) {
 	// The emptied node hears the claim before it meets the others.
 	c.stop(0, 1)
 	c.start(2, 3)
-	c.wantHeld(2, "has a later block")
+	c.until("it has heard the claim", func() bool {
+		return strings.Contains(c.log.String(), `another generation: see docs/generations.md" node=2`)
+	})
 	c.start(0, 1)
 	c.audit(2, c.save(2))
 }
