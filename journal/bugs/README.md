@@ -2,18 +2,35 @@
 
 Each entry says who found one bug, how it showed, its cause, the fix with its cost, and the test. The testers were models.
 
+- [abandon-that-is-not-ready-never-runs-again](abandon-that-is-not-ready-never-runs-again.md): An Abandon that was not ready never ran again.
 - [abandoned-retire-is-invisible-to-doctor](abandoned-retire-is-invisible-to-doctor.md): `doctor` missed a member that had begun to retire.
+- [absent-peers-completions-stop-every-pair](absent-peers-completions-stop-every-pair.md): Completions for an absent peer stopped all others.
 - [absent-spares-keep-ledger-halted](absent-spares-keep-ledger-halted.md): Three validators of four stayed halted for want of their spares.
+- [absent-validator-blocks-the-first-block](absent-validator-blocks-the-first-block.md): One absent validator kept a new ledger from its first block.
+- [absent-validator-costs-many-turns-on-slow-disks](absent-validator-costs-many-turns-on-slow-disks.md): On slow disks, one absent validator cost seven rounds.
+- [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
+- [added-validator-fails-every-rotation](added-validator-fails-every-rotation.md): After a validator was added, every rotation failed half way.
 - [admin-change-on-a-full-disk](admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
 - [admin-command-under-sudo](admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
+- [admin-show-forgets-a-final-change](admin-show-forgets-a-final-change.md): A command believed a liar and a node that was cut off.
+- [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
+- [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answers-over-4-mib](answers-over-4-mib.md): A gRPC client dropped the answer to a large batch.
+- [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
 - [app-mempool-and-full-block-halt-the-chain](app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
 - [app-mempool-fills-full-nodes](app-mempool-fills-full-nodes.md): With the SDK's app-side mempool, full nodes filled up.
 - [app-mempool-strands-calls-of-several-adapters](app-mempool-strands-calls-of-several-adapters.md): With the SDK's app-side mempool and three adapters, calls stalled for minutes.
+- [app-user-gets-the-connectors-rights](app-user-gets-the-connectors-rights.md): An app's user could borrow the connector's rights.
 - [app-without-the-vote-can-be-stopped](app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
+- [approved-commands-never-finish](approved-commands-never-finish.md): Approved commands never finished.
+- [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
+- [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
+- [archive-outage-stops-a-restarted-connector](archive-outage-stops-a-restarted-connector.md): An archive's outage stopped a connector that restarted.
+- [archive-reader-ignores-the-buckets-versions](archive-reader-ignores-the-buckets-versions.md): Some readers ignored the bucket's versions.
 - [archive-refuses-true-data](archive-refuses-true-data.md): A false history kept the true data from starting.
+- [archive-that-is-set-again-is-said-to-be-whole](archive-that-is-set-again-is-said-to-be-whole.md): An archive that was set again passed for whole.
 - [attach-step-fails-with-three-adapters](attach-step-fails-with-three-adapters.md): The step that joins a Cosmos chain failed with three adapters, and in a large network.
 - [attached-ledger-believes-one-adapter](attached-ledger-believes-one-adapter.md): A ledger with under four adapters believed any one of them.
 - [attached-ledger-cannot-gain-an-adapter](attached-ledger-cannot-gain-an-adapter.md): An attached ledger could not gain an adapter.
@@ -23,20 +40,28 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backlog-never-drains-over-slow-link](backlog-never-drains-over-slow-link.md): A relay gave up every read of a backlog on a slow link.
 - [backup-after-vouch-forks-ledger](backup-after-vouch-forks-ledger.md): A backup made just after `ferry vouch` started without asking anyone.
 - [backup-from-before-a-vouch-gets-through](backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
+- [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
+- [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
+- [batch-of-payments-is-stalled-by-its-own-commits](batch-of-payments-is-stalled-by-its-own-commits.md): A batch's own commits stalled the next payment.
 - [booted-ledger-waits-for-peer-that-moved](booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
 - [brief-survey-lags-its-block](brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
+- [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-queries-are-all-answered-too-late](busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
 - [busy-worker-hides-a-stalled-pair](busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
+- [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
+- [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
+- [cancel-ends-an-overdue-call](cancel-ends-an-overdue-call.md): A cancel ran Abandon again for an overdue call.
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
+- [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
@@ -44,12 +69,21 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
+- [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
+- [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
+- [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
+- [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.
+- [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
+- [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
+- [corrected-reseat-order-is-refused](corrected-reseat-order-is-refused.md): An order that was never carried out spoilt the next one.
 - [cosmos-burst-shuts-out-a-worker](cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
+- [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
+- [cut-state-file-crashes-the-webhook-connector](cut-state-file-crashes-the-webhook-connector.md): A state file that was cut short crashed the webhook connector.
 - [damaged-block-fails-other-look-ups](damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
 - [damaged-block-keeps-new-nodes-out](damaged-block-keeps-new-nodes-out.md): One damaged block kept every empty node from answering.
@@ -59,22 +93,39 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-runs-deletes-history](damaged-runs-deletes-history.md): One wrong bit in the list of runs made a refused start delete the history.
 - [damaged-salt-erases-the-log](damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
 - [damaged-secret-is-deleted](damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
+- [dead-copies-lock-out-shared-workers](dead-copies-lock-out-shared-workers.md): Dead copies filled a crew, and no worker could join it again.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
+- [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
+- [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
+- [deals-flood-their-second-leg](deals-flood-their-second-leg.md): Deals got no backpressure from their later legs.
+- [default-archive-cannot-bring-back-a-lost-site](default-archive-cannot-bring-back-a-lost-site.md): An archive with the default settings could not bring back a lost site.
 - [deleted-index-forgets-archive](deleted-index-forgets-archive.md): Deleting the index made a node forget where its archive was.
 - [deleted-indexes-believe-earlier-ledger](deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
 - [deleted-indexes-stall-calls](deleted-indexes-stall-calls.md): Three nodes with no index waited for the dead fourth.
+- [deleted-row-comes-back-as-a-stray](deleted-row-comes-back-as-a-stray.md): A row that was deleted as it ended came back as a stray.
 - [deleted-table-goes-unnoticed](deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
+- [deployed-services-are-open-to-every-member](deployed-services-are-open-to-every-member.md): Services on real hosts were open to every member.
 - [disk-error-says-delete-last-signed](disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
 - [distant-gateway-never-ends-a-listing](distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](diverged-validators-all-say-delete.md): Every validator advised deleting its data.
+- [doctor-blames-a-worker-after-a-large-call](doctor-blames-a-worker-after-a-large-call.md): `doctor` blamed a sound worker after a large call.
 - [doctor-misses-a-dead-worker](doctor-misses-a-dead-worker.md): `doctor` missed a dead worker whose calls all expired.
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
+- [drill-hides-the-real-history](drill-hides-the-real-history.md): Readers of the archive followed the wrong generation.
+- [dropped-contract-skips-commit](dropped-contract-skips-commit.md): A contract that was away for a while missed its Commit, Abandon and Timer.
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.
+- [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
+- [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
 - [empty-nodes-wait-for-each-other](empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
+- [empty-validator-waits-for-its-archive](empty-validator-waits-for-its-archive.md): An empty validator and its siblings waited for each other.
+- [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
 - [ended-streams-swamp-their-gateway](ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
+- [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
+- [exception-with-a-code-stalls-its-pair](exception-with-a-code-stalls-its-pair.md): An exception with a code of its own stalled its pair.
+- [export-hands-out-retired-validators](export-hands-out-retired-validators.md): `member export` handed out retired validators.
 - [export-restart-expires-the-trust-root](export-restart-expires-the-trust-root.md): A Cosmos chain that restarted from an export rotated to an expired root.
 - [export-restart-hides-calls-from-listings](export-restart-hides-calls-from-listings.md): After a Cosmos chain restarted from an export, listings by time left out calls.
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
@@ -83,26 +134,36 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-blocks-outlive-a-copy-of-the-state](false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
 - [false-decision-passes-for-a-parent](false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
+- [false-history-erases-its-witnesses-proof](false-history-erases-its-witnesses-proof.md): A false history erased the proof against it.
 - [false-historys-key-outlives-the-thaw](false-historys-key-outlives-the-thaw.md): A key that was made on a backup outranked the true ledger's.
 - [false-node-keeps-three-from-starting](false-node-keeps-three-from-starting.md): One node with a false history kept three sound validators from starting.
 - [false-node-stays-ready](false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
 - [false-precommits-halt-the-true-history](false-precommits-halt-the-true-history.md): A node that returned with a false history's precommits halted the true one.
 - [faltering-ledger-is-refused-as-overload](faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
+- [far-votes-halt-the-ledger](far-votes-halt-the-ledger.md): A flood of one validator's votes halted or stalled its ledger.
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
+- [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
+- [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
+- [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
+- [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
+- [gone-leg-keeps-a-deal-open](gone-leg-keeps-a-deal-open.md): A leg that was gone kept its deal open for good.
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
+- [handlers-calls-become-strays](handlers-calls-become-strays.md): Handlers' calls became strays.
 - [handlers-overfill-a-block](handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [handlers-that-send-one-call-deadlock](handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
+- [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
 - [history-is-served-with-a-former-root](history-is-served-with-a-former-root.md): A node that copied the state could serve its block with a former trust root.
@@ -111,13 +172,20 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-blocks-start](hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
+- [hung-copy-shuts-out-its-standby](hung-copy-shuts-out-its-standby.md): A hung copy's heartbeats kept its standby from every call.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
+- [idle-ledger-believes-a-brief-clock-jump](idle-ledger-believes-a-brief-clock-jump.md): An idle simulated ledger believed a brief jump of its clock.
+- [idle-ledger-never-takes-its-upgrade](idle-ledger-never-takes-its-upgrade.md): An idle simulated ledger never took its upgrade.
 - [info-time-falls-back-after-outage](info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
+- [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
+- [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
+- [invocations-overfill-a-block](invocations-overfill-a-block.md): Small invocations, or the end of an outage, made a block of any size.
 - [json-offers-outgrow-grpc-limit](json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
@@ -129,25 +197,46 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lanes-starve-a-worker](lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
 - [large-certificates-exhaust-node-memory](large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
+- [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
+- [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
+- [largest-block-halts-the-ledger-for-good](largest-block-halts-the-ledger-for-good.md): One padded block halted a ledger for good.
+- [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
+- [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
+- [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
+- [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
+- [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [liar-hides-last-block](liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
 - [liar-spoils-attestations-after-a-lost-rotation](liar-spoils-attestations-after-a-lost-rotation.md): After a lost rotation, one liar could give a new node bad attestations.
+- [liars-legs-expire-deals-between-honest-ledgers](liars-legs-expire-deals-between-honest-ledgers.md): A liar's legs made deals between honest ledgers expire.
 - [listing-misses-settled-call](listing-misses-settled-call.md): After a failover, the Go client listed from before an outcome that it had returned.
+- [listing-omits-a-deals-other-legs](listing-omits-a-deals-other-legs.md): A source's listing left out a deal's later legs.
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
+- [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
+- [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
+- [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
+- [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
+- [lone-node-deletes-the-second-copy](lone-node-deletes-the-second-copy.md): A lone node deleted the second copy of its history.
 - [lone-node-serves-false-history](lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
 - [long-blocks-make-the-client-resend](long-blocks-make-the-client-resend.md): Long blocks made the Go client resend.
+- [long-call-past-its-limit-kills-the-ledger](long-call-past-its-limit-kills-the-ledger.md): A long call past its limit crashed every node of a ledger.
 - [long-keys-save-two-calls-a-block](long-keys-save-two-calls-a-block.md): A Sender saved two calls a block if their keys were long.
+- [long-listing-hides-the-last-blocks](long-listing-hides-the-last-blocks.md): A long listing hid the last blocks.
 - [long-query-key-takes-down-adapters](long-query-key-takes-down-adapters.md): A query with a long name stopped every adapter of a Cosmos chain.
 - [long-round-trip-keeps-runs-of-one](long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
 - [long-state-key-halts-the-chain](long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [look-up-fails-while-nodes-differ-in-what-they-hold](look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
 - [lost-pins-and-a-hole](lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lost-span-fails-todays-listing](lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
+- [low-disk-offers-peers-all-its-room](low-disk-offers-peers-all-its-room.md): A ledger that was short of disk still offered its peers all its room.
+- [lying-source-strands-a-leg-after-another-ended](lying-source-strands-a-leg-after-another-ended.md): A deadline in a hundred years kept a leg prepared.
 - [lying-spare-and-validator-halt-ledger](lying-spare-and-validator-halt-ledger.md): A lying spare took a validator's seat, and with one lying validator halted the ledger.
+- [lying-spare-keeps-an-emptied-validator-out](lying-spare-keeps-an-emptied-validator-out.md): A spare's claim kept an emptied validator out.
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
+- [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -156,48 +245,98 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [member-publishes-in-every-block](member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
+- [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
+- [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
+- [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
 - [move-drops-recoverable-objects](move-drops-recoverable-objects.md): A move was declared over though an object was missing.
+- [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
 - [move-passes-over-bad-objects](move-passes-over-bad-objects.md): A move took a truncated object for a copy.
+- [moved-call-keeps-only-the-rest-of-its-stall-limit](moved-call-keeps-only-the-rest-of-its-stall-limit.md): A call that moves to another copy has only the rest of its stall limit.
+- [moved-data-is-not-durable](moved-data-is-not-durable.md): A node built on files that had not reached its disk.
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
+- [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
+- [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
+- [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
+- [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
+- [new-network-repeats-webhook-ids](new-network-repeats-webhook-ids.md): A new network repeated a pilot's webhook IDs.
 - [new-node-key-and-no-index-lose-history](new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
 - [new-proofs-need-old-objects](new-proofs-need-old-objects.md): The proof of a new call failed when the archive had lost an old rotation.
 - [newcomer-by-files-has-other-fingerprints](newcomer-by-files-has-other-fingerprints.md): A newcomer that joined by files showed another fingerprint.
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
+- [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
+- [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
+- [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
+- [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
+- [one-dead-connection-stops-a-copys-pairs](one-dead-connection-stops-a-copys-pairs.md): One dead connection stopped a copy's pairs.
+- [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
 - [one-ledgers-echo-stops-adoption](one-ledgers-echo-stops-adoption.md): A third ledger's false echo stopped the adoption of healthy routes.
+- [one-node-backdates-the-gateways-clock](one-node-backdates-the-gateways-clock.md): One node put a gateway's clock back by a month.
+- [one-node-chooses-the-call-to-skip](one-node-chooses-the-call-to-skip.md): One node chose the call that the admin skipped.
 - [one-node-destroys-archived-history](one-node-destroys-archived-history.md): One faulty node could destroy the only copy of old blocks.
+- [one-node-fills-a-gateways-memory](one-node-fills-a-gateways-memory.md): One node filled a gateway's memory with a false block.
+- [one-node-makes-skip-deny-a-skip](one-node-makes-skip-deny-a-skip.md): One node made `admin skip` deny a skip.
+- [one-node-rewords-a-querys-refusal](one-node-rewords-a-querys-refusal.md): One node reworded a contract's refusal of a query.
+- [one-node-swells-a-new-nodes-history](one-node-swells-a-new-nodes-history.md): One node swelled a new node's history.
+- [one-nodes-junk-object-blocks-a-restore](one-nodes-junk-object-blocks-a-restore.md): One junk object made `restore` refuse, and an empty folder hid later blocks.
 - [one-of-three-adapters-is-believed-about-records](one-of-three-adapters-is-believed-about-records.md): One adapter of three could replace its ledger's record.
+- [one-pause-lets-silent-copies-keep-their-pairs](one-pause-lets-silent-copies-keep-their-pairs.md): After one pause, silent copies kept their pairs for as long.
+- [one-query-ends-nodes](one-query-ends-nodes.md): One query ended two nodes, and halted its ledger.
+- [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
+- [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
+- [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
+- [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
+- [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
+- [paused-copy-keeps-its-connections](paused-copy-keeps-its-connections.md): A paused copy kept its connections.
 - [paused-full-node-makes-query-blame-the-contract](paused-full-node-makes-query-blame-the-contract.md): A paused full node made Query blame the contract.
 - [paused-gateway-obeys-a-revoked-token](paused-gateway-obeys-a-revoked-token.md): A gateway that woke from a pause obeyed a revoked token.
 - [paused-ledgers-silence-prompts](paused-ledgers-silence-prompts.md): With half the ledgers paused, a healthy route waited for a relay's turn.
 - [paused-node-makes-query-blame-the-contract](paused-node-makes-query-blame-the-contract.md): A paused ledger made Query blame the contract.
 - [peer-calls-gives-up-on-a-full-pair](peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
+- [peer-calls-lists-another-peers-legs](peer-calls-lists-another-peers-legs.md): The list of a peer's open calls named another peer's leg.
+- [peer-defeats-its-own-suspension](peer-defeats-its-own-suspension.md): A peer could void its own suspension.
+- [peers-calls-fill-the-disk-past-its-reserve](peers-calls-fill-the-disk-past-its-reserve.md): A peer's calls filled a disk past its reserve.
+- [peers-deadline-ties-up-the-postgres-connector](peers-deadline-ties-up-the-postgres-connector.md): A peer's deadline tied up the PostgreSQL connector.
+- [peers-result-breaks-pg-dump](peers-result-breaks-pg-dump.md): A peer's JSON broke backups, and its errors halted the connector.
+- [peers-rotations-slow-every-block](peers-rotations-slow-every-block.md): One peer's rotations slowed every block.
+- [peers-small-transactions-shut-out-every-app](peers-small-transactions-shut-out-every-app.md): One peer's small transactions shut out every app and the admin.
+- [pending-prints-no-json-object](pending-prints-no-json-object.md): `ferry pending --json` printed a list.
+- [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
+- [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
+- [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
+- [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
+- [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
+- [put-back-ledger-denies-what-its-gateway-confirmed](put-back-ledger-denies-what-its-gateway-confirmed.md): A gateway denied calls that it had confirmed.
 - [put-back-ledger-does-not-ask-a-retired-peer](put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
 - [put-back-ledger-ignores-archive](put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
 - [put-back-ledger-ignores-its-own-trace](put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
 - [put-back-ledger-outruns-paused-peer](put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
 - [put-back-validator-ignores-running-spare](put-back-validator-ignores-running-spare.md): Validators that were put back signed a second history beside a running spare.
+- [put-back-validator-never-catches-up](put-back-validator-never-catches-up.md): A validator that was put back to between two rotations never caught up.
+- [python-caller-clears-by-anothers-call](python-caller-clears-by-anothers-call.md): The Python caller cleared a row by another's call.
 - [python-caller-dies-on-an-outcome](python-caller-dies-on-an-outcome.md): A zero byte in any result stopped the Python caller for good.
 - [python-worker-cannot-keep-up](python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
 - [queries-of-one-service-stop-every-app](queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
@@ -206,28 +345,44 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [quiet-route-keeps-old-key](quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
 - [raised-accept-lets-stuck-callee-take-reserve](raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
 - [rare-call-is-refused-beside-many-floods](rare-call-is-refused-beside-many-floods.md): A service's only call was refused beside many floods.
+- [read-as-root-locks-a-node-out](read-as-root-locks-a-node-out.md): A read as root locked a node out of its data.
 - [read-gives-up-while-nodes-restart](read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
+- [reading-a-simulated-archive-panics](reading-a-simulated-archive-panics.md): `--from archive` panicked for a simulated ledger.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
+- [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
 - [relay-reads-exhaust-source-memory](relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
+- [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
 - [relay-talks-peer-back-to-retired-key](relay-talks-peer-back-to-retired-key.md): A relay could talk a peer back to a retired encryption key.
 - [relays-shun-sound-adapters](relays-shun-sound-adapters.md): Relays shunned a Cosmos chain's sound adapters.
 - [relays-swamp-ledgers-uplink-for-good](relays-swamp-ledgers-uplink-for-good.md): After a cut, relays filled a ledger's uplink with copies of one read.
+- [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
 - [repeated-member-add-revives-a-replaced-relay-key](repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](repeated-removals-fail.md): Repeating a removal failed.
 - [repeated-token-create-destroys-the-secret](repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
 - [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
+- [replaced-admin-key-starts-the-ledger-afresh](replaced-admin-key-starts-the-ledger-afresh.md): A replaced admin key could start an emptied ledger afresh.
 - [replaced-nodes-forget-a-rewritten-span](replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
 - [replaced-nodes-lose-what-the-archive-lost](replaced-nodes-lose-what-the-archive-lost.md): Replacing validators in turn lost blocks that the archive had lost.
+- [replaced-validators-lock-other-admins-out](replaced-validators-lock-other-admins-out.md): Replacing validators locked the other admins out.
 - [replacement-node-never-learns-of-the-archive](replacement-node-never-learns-of-the-archive.md): A replacement node never learned of the archive.
+- [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
+- [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
+- [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
+- [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
+- [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
+- [reseat-overlooks-a-restarted-nodes-block](reseat-overlooks-a-restarted-nodes-block.md): `restore` overlooked a running node's last block.
+- [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
+- [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
@@ -236,100 +391,171 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-denies-saved-call](restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-is-swamped-by-its-streams](restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
 - [restarts-keep-checkpoints-from-ever-running](restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
+- [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
+- [restore-heeds-a-disowned-block](restore-heeds-a-disowned-block.md): `restore` heeded a block that a vouch had disowned.
 - [restore-ignores-the-trace](restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
+- [restore-in-place-skips-verdicts](restore-in-place-skips-verdicts.md): A restore under a running connector skipped verdicts for good.
+- [restore-into-a-new-database-sends-empty-calls](restore-into-a-new-database-sends-empty-calls.md): An outbox row with no call was sent as an empty call.
 - [restore-lacks-an-attestation-after-a-catch-up](restore-lacks-an-attestation-after-a-catch-up.md): A restore cannot fill a gap from the log of a node that had just caught up.
 - [restore-mends-nothing-in-the-last-file](restore-mends-nothing-in-the-last-file.md): `restore` mended nothing in the history's last file.
 - [restore-misses-blocks-after-rotation](restore-misses-blocks-after-rotation.md): `restore` took old data that ended in a rotation.
 - [restore-passes-over-unreadable-archive](restore-passes-over-unreadable-archive.md): One bad object hid a whole archive from `restore`.
+- [restore-refuses-a-gap-that-other-nodes-have](restore-refuses-a-gap-that-other-nodes-have.md): `restore` refused data whose gap other nodes could fill.
 - [restore-refuses-read-only-backup](restore-refuses-read-only-backup.md): `restore` wrote to its source, and refused one that was read-only.
 - [restore-spreads-a-damaged-block](restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
 - [restore-takes-data-without-its-history](restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
 - [restore-takes-data-without-its-votes](restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
 - [restored-callers-call-is-never-offered](restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
+- [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
+- [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
+- [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
+- [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
+- [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
+- [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
+- [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
+- [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
+- [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
+- [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.
 - [second-adapter-locks-its-ledger](second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
+- [second-admin-half-removes-a-relay](second-admin-half-removes-a-relay.md): A second admin half removed a relay.
 - [second-copy-stalls-calls-near-the-limit](second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
+- [second-insert-of-a-statement-leaves-first](second-insert-of-a-statement-leaves-first.md): The second insert of a statement left first.
+- [second-move-to-the-connector-pays-twice](second-move-to-the-connector-pays-twice.md): A second move to the connector paid twice.
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
+- [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
+- [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
+- [sender-drops-a-calls-own-after](sender-drops-a-calls-own-after.md): A Sender dropped a call's own `After`.
 - [sender-overruns-intake-rate](sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
+- [sender-reorders-a-deals-later-legs](sender-reorders-a-deals-later-legs.md): A Sender let calls overtake a deal's later legs.
 - [sender-resend-reorders-calls](sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
+- [settled-deal-never-gets-its-outcome](settled-deal-never-gets-its-outcome.md): A settlement with no copy aborted a deal that the gone ledger had committed.
+- [settled-member-returns-and-executes-refunded-calls](settled-member-returns-and-executes-refunded-calls.md): A ledger that had been settled with ran again.
+- [settlement-cannot-read-an-older-archive](settlement-cannot-read-an-older-archive.md): An archive from before rules 5 passed for an empty one.
+- [settlement-is-read-otherwise-than-applied](settlement-is-read-otherwise-than-applied.md): A settlement's file could read otherwise than it acted.
+- [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
+- [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
+- [silent-keepers-leave-blocks-unwitnessed](silent-keepers-leave-blocks-unwitnessed.md): Silent keepers left blocks unwitnessed.
+- [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
 - [skip-reports-another-handler](skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.
 - [skip-with-a-high-height-is-denied](skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-archive-fails-every-look-up](slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
+- [slow-bucket-lets-a-backup-replace-later-blocks](slow-bucket-lets-a-backup-replace-later-blocks.md): `restore` went on when the archive was slow.
+- [slow-call-hands-every-pair-to-a-dead-copy](slow-call-hands-every-pair-to-a-dead-copy.md): One slow call handed every pair to a dead copy.
 - [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload (open).
 - [slow-callee-is-throttled-without-load](slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-directory-fills-with-parts](slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
 - [slow-finality-leaves-a-worker-idle](slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
 - [slow-finality-never-answers](slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
+- [slow-finality-stalls-every-workers-call](slow-finality-stalls-every-workers-call.md): A finality over the stall limit stalled every worker's call.
 - [slow-full-node-makes-query-blame-the-contract](slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
+- [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
+- [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
+- [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
+- [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
+- [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
+- [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
 - [standby-never-takes-over-from-expiring-calls](standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
 - [starved-machine-misjudges-handlers](starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
+- [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.
 - [strict-after-never-follows-a-first-call](strict-after-never-follows-a-first-call.md): A strict after never followed the first call of a chain.
 - [stuck-callbacks-fill-the-reserve](stuck-callbacks-fill-the-reserve.md): Stuck callbacks, or many stuck callees, filled a route's reserve.
 - [stuck-callee-fills-the-waitlist](stuck-callee-fills-the-waitlist.md): A stuck callee took the whole waitlist, and healthy pairs deadlocked.
 - [stuck-driver-goes-unnoticed](stuck-driver-goes-unnoticed.md): Nothing watched the CometBFT engine's loop.
+- [stuck-listener-stops-every-outcome](stuck-listener-stops-every-outcome.md): A stuck listener stopped every outcome.
 - [stuck-send-with-nul-key-cannot-be-skipped](stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
+- [survivor-signs-both-sides-of-a-settlement](survivor-signs-both-sides-of-a-settlement.md): `verify` said "by agreement" of a settlement that one side had signed alone.
+- [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
+- [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
+- [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
 - [thaw-needs-the-archive](thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
+- [thawed-peer-holds-the-mempools-lock](thawed-peer-holds-the-mempools-lock.md): A thawed peer's refused deliveries held the mempool's lock, and stayed in memory.
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
+- [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.
+- [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
+- [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
+- [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
+- [two-leg-deal-commits-and-leaves-its-source-in-doubt](two-leg-deal-commits-and-leaves-its-source-in-doubt.md): A deal of two legs leaves its source in doubt while one leg is silent.
 - [two-messages-are-unavailable](two-messages-are-unavailable.md): A unary request with two messages was told to retry.
 - [two-senders-of-one-key](two-senders-of-one-key.md): A key that was sent elsewhere too broke a Sender's order.
 - [two-short-outages-are-refused-as-overload](two-short-outages-are-refused-as-overload.md): Two short pauses of a ledger were taken for its peer's overload.
 - [two-slow-ledgers-delay-takeover-elsewhere](two-slow-ledgers-delay-takeover-elsewhere.md): Two slow ledgers delayed a takeover on a healthy route by 20 s.
 - [unanswered-call-puts-off-a-takeover](unanswered-call-puts-off-a-takeover.md): A call that a worker left unanswered kept its standby from taking over.
+- [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
 - [unchecked-seam-stops-live-calls](unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
+- [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
+- [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
 - [varying-round-trips-keep-runs-short](varying-round-trips-keep-runs-short.md): Round trips that vary kept a Go worker's runs short.
+- [verify-accepts-an-abandoned-history](verify-accepts-an-abandoned-history.md): With a flag, `verify` accepted a proof from an abandoned history.
 - [verify-confirms-forged-time](verify-confirms-forged-time.md): `verify` printed a time that retired validators had forged.
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [voided-signature-counts-again](voided-signature-counts-again.md): A void signature counted again.
+- [vote-loses-its-result](vote-loses-its-result.md): A webhook's vote lost its result.
 - [vouch-fails-on-a-ledger-that-is-ahead](vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
 - [waiting-gateway-exits-when-added](waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
+- [waiting-node-says-that-all-is-archived](waiting-node-says-that-all-is-archived.md): A waiting node reported no unarchived blocks.
+- [waiting-proof-sends-the-client-back-to-a-hung-gateway](waiting-proof-sends-the-client-back-to-a-hung-gateway.md): A waiting proof sent the client back to a hung gateway.
+- [waiting-row-withholds-earlier-outcomes](waiting-row-withholds-earlier-outcomes.md): A row that waited withheld the outcomes of earlier rows.
+- [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
+- [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
+- [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
+- [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
+- [webhook-trouble-outlasts-its-call](webhook-trouble-outlasts-its-call.md): An offer's trouble outlasted its call.
+- [webhook-without-its-file-misses-a-rollback](webhook-without-its-file-misses-a-rollback.md): A webhook connector without its file missed a rollback.
+- [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
+- [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
+- [withdrawn-retirement-retires-the-member](withdrawn-retirement-retires-the-member.md): A reader could retire a member with a withdrawn proposal.
 - [woken-gateway-offers-calls-to-a-revoked-token](woken-gateway-offers-calls-to-a-revoked-token.md): A gateway that woke from a pause offered new calls to a revoked token.
+- [worker-counts-on-a-void-vote](worker-counts-on-a-void-vote.md): A worker's vote counted on a void one, and paid from a deposit that was rolled back.
 - [worker-never-recovers-from-backlog](worker-never-recovers-from-backlog.md): A worker never recovered from a backlog on many lanes.
+- [wrapped-secret-is-refused](wrapped-secret-is-refused.md): A wrapped secret was refused.
 - [wrong-clock-stalls-a-workers-pair](wrong-clock-stalls-a-workers-pair.md): After a clock was ahead, a worker's pair stalled every call.
-- [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
-- [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
+- [young-ledger-starts-again-from-nothing](young-ledger-starts-again-from-nothing.md): A young ledger started again from nothing.
