@@ -145,7 +145,9 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, running := errgroup.WithContext(ctx)
 	g.life = running
-	wrap := func(api http.Handler) http.Handler { return withInterrupt(quota.WithUploads(&g.uploads, api)) }
+	wrap := func(api http.Handler) http.Handler {
+		return withInterrupt(g.offers.WithArrivals(quota.WithUploads(&g.uploads, api)))
+	}
 	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })

@@ -172,6 +172,19 @@ func TestTheRunsBehindAnInheritedCallDoNotMoveItAgainW5(t *testing.T) {
 	}
 }
 
+func TestAnInheritedCallExcusesNoOtherRunInHandW5(t *testing.T) {
+	r, now := busyHeir(t)
+	r.desk.concurrency = 2
+	own := r.desk.runs[1]
+	own.sent = now
+	if r.benchIfHung(now.Add(leastHang)); !r.crew.bench.since.IsZero() {
+		t.Error("the heir is taken out before its own run is overdue")
+	}
+	if r.benchIfHung(now.Add(2 * leastHang)); r.crew.bench.since.IsZero() {
+		t.Error("the heir hangs on a run of its own, and keeps its pairs")
+	}
+}
+
 func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
 	r, _ := busyHeir(t)
 	var wrong error

@@ -77,12 +77,13 @@ type runs struct {
 	suspects, probe, longestProbe uint64
 }
 
-// free is how many more runs may be sent.
+// free is how many more runs may be sent. A pair takes one place, since its next run may wait for a void one without
+// taking a hand.
 func (d *desk) free() int {
 	if d.bytes >= maxDeskBytes {
 		return 0
 	}
-	return max(0, d.concurrency+1+d.ahead-len(d.runs))
+	return max(0, d.concurrency+1+d.ahead-len(d.byCaller))
 }
 
 // length is the most offers in the pair's next run.

@@ -2,6 +2,7 @@ package offer
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,12 +11,13 @@ import (
 
 // serveDesk keeps a desk full for a worker that takes so long for each offer, and returns the last run's length.
 func serveDesk(d *desk, o *offered, each time.Duration, runs int) (length int) {
-	now := time.Now()
+	now, callers := time.Now(), 0
 	for range runs {
 		for d.free() > 0 && (o == nil || o.current == nil) {
 			h := &handed{pair: o}
 			if o == nil {
-				h.pair = &offered{}
+				callers++
+				h.pair = &offered{from: caller{service: strconv.Itoa(callers)}}
 			}
 			for i := range d.length(h.pair) {
 				h.open = append(h.open, i+1)
@@ -66,6 +68,23 @@ func TestARunIsInHandOnlyOnceThoseBeforeItAreAnsweredW6(t *testing.T) {
 	d.carried(100, at(26), at(29))
 	if held := d.held(second, at(30)); held != 5*time.Second {
 		t.Errorf("after 10 s, of which large votes took 5, the run has been in hand for %v", held)
+	}
+}
+
+func TestAPairTakesOnePlaceHoweverManyOfItsRunsAreVoidW5(t *testing.T) {
+	d, now := &desk{concurrency: 8}, time.Now()
+	var pairs []*offered
+	for lane := range uint8(5) {
+		pairs = append(pairs, &offered{from: caller{lane: lane}})
+		d.hand(&handed{pair: pairs[lane], open: []uint64{1}}, now)
+	}
+	before := d.free()
+	for _, o := range pairs {
+		d.decided(o, 1, contract.Expired, now)
+		d.hand(&handed{pair: o, round: 1, open: []uint64{2}}, now)
+	}
+	if d.free() != before || d.isSwamped(now, false) {
+		t.Errorf("%d of %d places are left, and swamped is %t", d.free(), before, d.isSwamped(now, false))
 	}
 }
 

@@ -2,6 +2,7 @@ package offer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/internal/gateway/cause"
@@ -87,13 +88,18 @@ func (b *bench) decided(o *offered, index uint64, voted bool) {
 }
 
 // benchIfHung leaves the stream open, since its worker would at once open another. A call that has already held up
-// another copy says nothing of this one, and nor do the runs behind it. So a slow call moves only once.
+// another copy says nothing of this one, and nor do the runs that wait for a hand. Any other run in hand does.
 func (s *stream) benchIfHung(now time.Time) {
 	allowed := min(max(gapFactor*s.offering.longestGap(s.service, 0, now), leastHang), s.stallLimit)
-	oldest := s.desk.runs[0]
+	at := slices.IndexFunc(s.desk.inHand(), func(h *handed) bool {
+		return h.open[0] != h.pair.inherited || h.open[0] <= h.pair.decided
+	})
+	if at < 0 {
+		return
+	}
+	oldest := s.desk.runs[at]
 	overdue := now.Sub(s.desk.owedSince) > allowed && now.Sub(oldest.sent) > allowed
-	excused := oldest.open[0] == oldest.pair.inherited && oldest.open[0] > oldest.pair.decided
-	if !s.crew.bench.since.IsZero() || !overdue || excused || !s.canTellTheDead(now) {
+	if !s.crew.bench.since.IsZero() || !overdue || !s.canTellTheDead(now) {
 		return
 	}
 	s.crew.bench = bench{since: now, held: map[*offered]uint64{}}

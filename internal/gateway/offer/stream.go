@@ -35,6 +35,8 @@ type stream struct {
 	shared   bool
 	// replaces names the shift of the copy's last stream, or is zero.
 	replaces uint32
+	// connection is the far end of the one that carries the stream.
+	connection string
 	// request is the stream's own context, and fail ends it.
 	request context.Context
 	fail    context.CancelCauseFunc
@@ -91,6 +93,7 @@ func (srv *Server) newStream(
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),
 	}
+	s.connection, _ = ctx.Value(connectionKey{}).(string)
 	_, s.notedMs = srv.feed.Tip()
 	if s.request, s.fail = context.WithCancelCause(ctx); req.Concurrency > 0 {
 		s.desk = &desk{concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun), inParts: req.InParts}

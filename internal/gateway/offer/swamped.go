@@ -23,7 +23,7 @@ func (d *desk) isSwamped(now time.Time, strained bool) bool {
 	if strained && !slices.ContainsFunc(d.inHand(), func(h *handed) bool { return d.held(h, now) > quickRun }) {
 		return true
 	}
-	if len(d.runs) < d.concurrency || d.ration.binds() {
+	if len(d.byCaller) < d.concurrency || d.ration.binds() {
 		return d.ration.binds()
 	}
 	last := d.runs[len(d.runs)-1]
