@@ -52,6 +52,8 @@ func sendError(refusal event.Result) error {
 		return errors.New(codeUnknownPeer)
 	case refusal.Code == event.PeerClosed:
 		return errors.New(codePeerClosed)
+	case refusal.Code == event.TooLarge && refusal.Detail == codeTooManySends:
+		return errors.New(codeTooManySends)
 	case refusal.Code == event.TooLarge:
 		return errors.New(codePayloadTooLarge)
 	}

@@ -94,6 +94,9 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 	}
 	whyFull := h.fullOfOpenCalls
 	if b.settings.mended() {
+		if whole, _ := h.outgrowsLong(p, op); whole {
+			return event.Result{Code: event.TooLarge, Detail: codeTooManySends}
+		}
 		whyFull = h.fullLongWindow
 	}
 	if why := whyFull(p, op); why != "" {

@@ -73,12 +73,29 @@ func (b *Block) freeLongPlace(p *pair, index uint64) {
 	}
 }
 
-// fullLongWindow is fullWindow for the two windows that only long calls use.
-func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
-	terms, who := &p.routes.peer.Send, h.claimant()
-	limits := [2]usage{
+// longLimits are those of a pair's two tallies.
+func (p *pair) longLimits() [2]usage {
+	terms := &p.routes.peer.Send
+	return [2]usage{
 		{calls: routeLongWindows * terms.RouteCalls, bytes: terms.RouteBytes},
 		{calls: terms.RouteCalls, bytes: terms.RouteBytes / routeLongWindows},
+	}
+}
+
+// outgrowsLong reports which of those a handler's own calls would pass with one more, even if nothing were open.
+func (h *handlerContext) outgrowsLong(p *pair, op *txn.Op) (whole, half bool) {
+	size, own, limits := keptBytes(&route.Message{Leg: op.Deal, Body: op.Body}), h.reservedLong(p), p.longLimits()
+	passes := func(i int) bool {
+		return h.queued && (own[i].calls >= limits[i].calls || own[i].bytes+size > limits[i].bytes)
+	}
+	return passes(0), passes(1)
+}
+
+// fullLongWindow is fullWindow for the two windows that only long calls use.
+func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
+	limits, who := p.longLimits(), h.claimant()
+	if _, half := h.outgrowsLong(p, op); half {
+		limits[1] = limits[0] // The half is only for fairness, and no wait would make this run fit it.
 	}
 	names := [2]string{"the route", "the callee's half of the route"}
 	size, reserved := keptBytes(&route.Message{Leg: op.Deal, Body: op.Body}), h.reservedLong(p)

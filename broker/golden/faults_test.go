@@ -31,6 +31,9 @@ var faults = map[string]story{
 	"gaps in a calendar":             {play: gapsInACalendar},
 	"a second that is often emptied": {play: aSecondThatIsOftenEmptied},
 	"far deadlines":                  {play: farDeadlines},
+	"runs that outgrow long windows": {runsThatOutgrowLongWindows, func(t *registry.Terms) {
+		t.PairCalls, t.RouteCalls, t.PairBytes, t.RouteBytes = 8, 16, 1<<19, 1<<20
+	}},
 	"large legs that wait": {largeLegsThatWait, func(t *registry.Terms) {
 		t.PairBytes, t.RouteBytes = 1<<20, 4<<20
 	}},

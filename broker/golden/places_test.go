@@ -62,6 +62,37 @@ func largeLegsThatWait(w *world) {
 	s.is(s.try(s.a, large()), 1)
 }
 
+// With nothing open, one Callback makes more than a callee's half of the route holds, or more than all of it.
+func runsThatOutgrowLongWindows(w *world) {
+	long := contract.Request{To: txn.AddressOf("b/app"), Long: true}
+	deal := contract.Request{Legs: []contract.Leg{
+		{To: long.To, Payload: make([]byte, 100_000)}, {To: txn.AddressOf("c/app")},
+	}}
+	play := func(count int, request contract.Request) (s *stage, err error) {
+		handlers := clerk()
+		handlers.Callback = func(ctx contract.Context, o contract.Outcome) error {
+			if o.To.Service == "echo" {
+				err = sendMany(ctx, count, request)
+			}
+			return nil
+		}
+		s = w.stage("abc", clerk()).acquainted()
+		install(s.a, handlers)
+		s.do(s.a, s.call("c/echo", ""))
+		s.rounds(16)
+		return s, err
+	}
+	s, err := play(6, deal)
+	s.is([]any{err, s.ran(s.b, "Commit")}, "[<nil> 6]")
+	s, err = play(11, deal)
+	s.mends(err, "not ready: window_full", "too_many_sends")
+	s.mends(s.ran(s.b, "Commit"), 8, 10)
+	s, err = play(32, long)
+	s.mends([]any{err, routeOf(s.b, s.a).Deferred}, "[not ready: window_full 16]", "[<nil> 32]")
+	s, err = play(33, long)
+	s.mends(err, "not ready: window_full", "too_many_sends")
+}
+
 func legsThatOutliveTheirDeals(w *world) {
 	handlers := clerk()
 	handlers.Abort = func(contract.Context, contract.Call) error { return errors.New("jammed") }
