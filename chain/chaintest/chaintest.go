@@ -43,11 +43,12 @@ type Ledger struct {
 
 // Run starts one ledger of the engine, and checks it.
 func Run(t *testing.T, engine Engine) {
+	var used seeds
 	ledgertest.RunWith(t, chain.NewVerifiers(engine.Verifiers),
 		func(t *testing.T, wanted ledgertest.Spec) ledgertest.Ledger {
 			spec := adaptertest.SpecOf(wanted)
 			running := engine.Start(t, spec)
-			adapters := adaptertest.Start(t, spec, running.Nodes...)
+			adapters := adaptertest.Start(t, spec, used.watch(running.Nodes)...)
 			return ledgertest.Ledger{
 				Nodes: adapters.Nodes, NextRoot: running.NextRoot, Rotate: running.Rotate,
 				VaryingAttestations: running.VaryingAttestations,
@@ -58,4 +59,5 @@ func Run(t *testing.T, engine Engine) {
 				},
 			}
 		})
+	used.check(t)
 }

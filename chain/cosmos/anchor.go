@@ -224,7 +224,12 @@ func (a *Anchor) checkPath() error {
 
 // CheckStore checks that the value in a proof is the root of the module's store, as a header has it.
 func CheckStore(header *types.Header, untrusted *ics23.ExistenceProof) error {
-	if err := untrusted.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(header.AppHash), []byte(StoreName),
+	return CheckNamedStore(header, StoreName, untrusted)
+}
+
+// CheckNamedStore is CheckStore for any of the chain's stores.
+func CheckNamedStore(header *types.Header, store string, untrusted *ics23.ExistenceProof) error {
+	if err := untrusted.Verify(ics23.TendermintSpec, ics23.CommitmentRoot(header.AppHash), []byte(store),
 		untrusted.Value); err != nil {
 		return fmt.Errorf("the proof of the store: %w", err)
 	}

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/node"
 
 	"github.com/cosmos/cosmos-sdk/codec"
@@ -37,7 +39,7 @@ func Command() *cobra.Command {
 type Session struct {
 	Command *cobra.Command
 	Ledger  *node.Ledger
-	// Node is the full node of the ledger's first adapter.
+	// Node is the full node of the first adapter for which this machine's network file names one.
 	Node *link.Node
 }
 
@@ -48,7 +50,8 @@ func OnLedger(command *cobra.Command, run func(context.Context, Session, []strin
 		if s.Ledger, err = node.LoadLedger(command, Name, args[0]); err != nil {
 			return err
 		}
-		settings := s.Ledger.Nodes[0].Settings
+		first := slices.IndexFunc(s.Ledger.Nodes, func(n chain.Node) bool { return len(n.Settings) > 0 })
+		settings := s.Ledger.Nodes[max(first, 0)].Settings
 		if s.Node, err = link.Dial(settings[SettingRPC], settings[SettingGRPC]); err != nil {
 			return err
 		}

@@ -81,16 +81,25 @@ func (c *Chain) verify(ctx context.Context, chainHeight int64) (*tip, error) {
 	if err := checkExpiry(trusted.root); err != nil {
 		return nil, c.askForTrust(err)
 	}
+	kept := trusted.head
+	if last, err := c.latest(); err == nil {
+		trusted.head, trusted.header = last.Head, last.Header
+	}
 	next, err := c.tipAt(ctx, trusted, chainHeight)
-	if errors.Is(err, errUntrusted) {
+	switch {
+	case errors.Is(err, errUntrusted):
 		return nil, c.askForTrust(err)
-	} else if err != nil {
+	case errors.Is(err, errLacksProven):
+		return nil, fmt.Errorf("%w. The node is behind, or its chain went back. To give up the later blocks for good, "+
+			"give what `ferry cosmos root %s --chain-id %s` prints to `ferry cosmos trust %[2]s` on this machine",
+			err, c.ledger, trusted.root.ChainID)
+	case err != nil:
 		return nil, err
 	}
 	if !next.root.TrustRoot().Equal(trusted.root.TrustRoot()) {
 		err = c.memory.saveRoot(next.root)
 	}
-	if next.Head != trusted.head {
+	if next.Head != kept {
 		err = errors.Join(err, c.memory.saveHead(next.Head))
 	}
 	if err != nil && time.Since(c.warnedAt) > time.Minute {

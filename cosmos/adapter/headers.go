@@ -26,6 +26,9 @@ const (
 // errUntrusted marks what only an operator can mend, if the node is of the right chain.
 var errUntrusted = errors.New("the node's chain does not follow from the trust root")
 
+// errLacksProven is for a node that is behind, or whose chain went back to an earlier export.
+var errLacksProven = errors.New("the node's ledger lacks the last block that this machine has proven")
+
 // A tip is a header that follows from a trust root, with what it proves of the state after the block before it.
 type tip struct {
 	link.Anchor
@@ -74,7 +77,7 @@ func (s *source) tipAt(ctx context.Context, trusted footing, chainHeight int64) 
 		if t.params.Network != s.network || t.params.Ledger != s.ledger {
 			return fmt.Errorf("the node's chain is ledger %q of network %q", t.params.Ledger, t.params.Network)
 		}
-		if err := trusted.checkRestart(t, stored); err != nil {
+		if err := trusted.checkLog(t, stored); err != nil {
 			return err
 		}
 		registered := s.broker.View(stored).Registry()
@@ -84,19 +87,31 @@ func (s *source) tipAt(ctx context.Context, trusted footing, chainHeight int64) 
 	})
 }
 
-// checkRestart takes a new chain ID only with a log that goes on from the last one seen. A rehearsal's does not, unless
-// it began from a later export.
-func (f footing) checkRestart(t *tip, stored ferry.Stored) error {
-	if t.Header.ChainID == f.root.ChainID {
-		return nil
+// checkLog takes only a log that goes on from the last one proven here. A new chain ID needs such a log to go on from.
+// A rehearsal's does not go on, unless it began from a later export.
+func (f footing) checkLog(t *tip, stored ferry.Stored) error {
+	goesOn, err := f.leadsTo(t, stored)
+	switch {
+	case err != nil:
+		return err
+	case t.Header.ChainID != f.root.ChainID && (f.head.Blocks == 0 || !goesOn):
+		return fmt.Errorf("%w: its ID is %.64q and not %q, and it does not go on from a last block that this "+
+			"machine has seen", errUntrusted, t.Header.ChainID, f.root.ChainID)
+	case !goesOn:
+		return fmt.Errorf("%w, which is %d", errLacksProven, f.head.Blocks-1)
 	}
-	if f.head.Blocks > 0 && f.head.Blocks <= t.Head.Blocks {
-		if tree, err := stored.Tree(f.head.Blocks); err != nil || tree == f.head.Tree {
-			return err
-		}
+	return nil
+}
+
+func (f footing) leadsTo(t *tip, stored ferry.Stored) (bool, error) {
+	switch {
+	case t.Head.Blocks <= f.head.Blocks:
+		return t.Head == f.head, nil
+	case f.head.Blocks == 0, f.header != nil && bytes.Equal(t.Header.LastBlockID.Hash, f.header.Hash()):
+		return true, nil
 	}
-	return fmt.Errorf("%w: its ID is %.64q and not %q, and it does not go on from a last block that this "+
-		"machine has seen", errUntrusted, t.Header.ChainID, f.root.ChainID)
+	tree, err := stored.Tree(f.head.Blocks)
+	return tree == f.head.Tree, err
 }
 
 // checkAnchor follows the ledger's rotations from a root, until it has one that attests the anchor. No stake is lost by
@@ -154,6 +169,9 @@ func (s *source) ancestor(ctx context.Context, trusted *types.Header, chainHeigh
 	}
 	for trusted.Height > chainHeight {
 		hash := trusted.LastBlockID.Hash
+		if len(hash) == 0 {
+			return nil, fmt.Errorf("header %d is the chain's first, so it proves no earlier one", trusted.Height)
+		}
 		parent, known := s.headers.Get(string(hash))
 		if !known {
 			signed, err := s.node.SignedHeader(ctx, trusted.Height-1)

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	ics23 "github.com/cosmos/ics23/go"
 	"google.golang.org/grpc"
 
@@ -118,6 +120,8 @@ func behindLiar(t *testing.T, config chain.Config) (chain.Config, *liar) {
 	l, server := &liar{sound: linkTo(t, config)}, grpc.NewServer()
 	cmtservice.RegisterServiceServer(server, l)
 	modulev1.RegisterQueryServer(server, l)
+	authtypes.RegisterQueryServer(server, &dearAuth{sound: authtypes.NewQueryClient(l.sound.GRPC)})
+	banktypes.RegisterQueryServer(server, &soundBank{sound: banktypes.NewQueryClient(l.sound.GRPC)})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(listener) }() // The adapter reports a node that does not answer.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cometbft/cometbft/types"
 	"github.com/google/renameio/v2"
 
 	"tidewater.example/ferry/chain"
@@ -22,6 +23,8 @@ type footing struct {
 	root attestation.Root
 	// head is the last of the ledger's log that was proven here, or zero.
 	head attestation.Head
+	// header is the one that proved head, if it is at hand. Its child needs no other proof that it goes on from there.
+	header *types.Header
 }
 
 func expiryOf(root attestation.Root) string {
@@ -71,7 +74,28 @@ func (m memory) saveRoot(root attestation.Root) error {
 
 // saveHead does not wait for the disk, since it runs for every block. Without a head, a new chain ID must be named.
 func (m memory) saveHead(head attestation.Head) error {
-	return os.WriteFile(filepath.Join(m.dir, headFile), m.hashed(head.Encode()), 0o600)
+	path := filepath.Join(m.dir, headFile)
+	if err := os.WriteFile(path+".next", m.hashed(head.Encode()), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".next", path)
+}
+
+// trust takes an operator's root, and gives up the blocks proven so far, since its chain may lack them. A root that
+// only takes the place of an expired one gives up none.
+func (m memory) trust(root attestation.Root) error {
+	kept, err := m.read(rootFile, m.first)
+	if err != nil {
+		return err
+	}
+	if err := m.saveRoot(root); err != nil {
+		return err
+	}
+	former, err := attestation.DecodeRoot(kept)
+	if err == nil && former.ChainID == root.ChainID && checkExpiry(former) != nil {
+		return nil
+	}
+	return os.RemoveAll(filepath.Join(m.dir, headFile))
 }
 
 func (m memory) hashed(content []byte) []byte {

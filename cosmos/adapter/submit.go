@@ -96,7 +96,20 @@ func (c *Chain) Funds(ctx context.Context) (transactions float64, held string, e
 	return account.Affords(ctx, gas, MaxTransactionBytes)
 }
 
+// payer returns the adapter's account, which pays what the last header proves.
 func (c *Chain) payer(ctx context.Context) (*link.Account, error) {
+	account, err := c.openAccount(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := c.latest()
+	if err != nil {
+		return nil, err
+	}
+	return account, account.Prove(ctx, now.Header)
+}
+
+func (c *Chain) openAccount(ctx context.Context) (*link.Account, error) {
 	c.mu.Lock()
 	account := c.account
 	c.mu.Unlock()

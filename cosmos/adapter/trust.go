@@ -21,7 +21,8 @@ func trustCommand() *cobra.Command {
 		Long: `Have this machine's adapters check the chain from a trust root that "ferry cosmos root" has printed.
 
 An adapter needs this once its own root has expired, or if its chain does not follow from that. It need not be
-restarted.`,
+restarted. Unless its root has only expired, it also stops requiring the blocks that it has proven. If the chain lacks
+one that it has shown, it exits, and follows the chain at its next start.`,
 		Args: node.Arguments(2, 2),
 	}, setTrust)
 }
@@ -37,7 +38,7 @@ func setTrust(_ context.Context, s Session, args []string) error {
 		if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if err := memoryIn(dir, s.Ledger.Spec).saveRoot(root); err != nil {
+		if err := memoryIn(dir, s.Ledger.Spec).trust(root); err != nil {
 			return err
 		}
 		adapters = append(adapters, adapter.Name)

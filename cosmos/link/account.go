@@ -9,6 +9,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	errorsmod "cosmossdk.io/errors"
@@ -51,17 +52,18 @@ type Account struct {
 	node     *Node
 	key      ed25519.PrivateKey
 	gasPrice sdk.DecCoins
-	chainID  string
 	number   uint64
-	byteGas  uint64
+	tariff   atomic.Pointer[tariff]
 
 	mu sync.Mutex
 	// timeout is that of the last transaction. The SDK takes it for a nonce, so each must differ.
 	timeout time.Time
 }
 
-// Account fails until the key's account exists, which it does once it has been sent coins.
-func (n *Node) Account(ctx context.Context, key ed25519.PrivateKey, gasPrice sdk.DecCoins) (*Account, error) {
+// Account fails until the key's account exists, which it does once it has been sent coins. Its fees rest on the
+// node's word until Prove.
+func (n *Node) Account(ctx context.Context, key ed25519.PrivateKey, gasPrice sdk.DecCoins) (_ *Account, err error) {
+	defer withstand(&err)
 	address, err := n.Address(ctx, key.Public().(ed25519.PublicKey))
 	if err != nil {
 		return nil, err
@@ -76,10 +78,9 @@ func (n *Node) Account(ctx context.Context, key ed25519.PrivateKey, gasPrice sdk
 	if err := errors.Join(errParams, errStatus); err != nil {
 		return nil, err
 	}
-	return &Account{
-		Address: address, node: n, key: key, gasPrice: gasPrice,
-		chainID: status.NodeInfo.Network, number: info.Info.AccountNumber, byteGas: params.Params.TxSizeCostPerByte,
-	}, nil
+	account := &Account{Address: address, node: n, key: key, gasPrice: gasPrice, number: info.Info.AccountNumber}
+	account.tariff.Store(&tariff{chainID: status.NodeInfo.Network, byteGas: params.Params.TxSizeCostPerByte})
+	return account, nil
 }
 
 // Send returns the transaction's hash once the node's mempool has it. The gas is what the messages themselves
@@ -90,6 +91,7 @@ func (a *Account) Send(ctx context.Context, gas uint64, msgs ...sdk.Msg) (hash s
 
 // SendUntil is Send for a transaction that expires after one of the chain's heights, unless that is zero.
 func (a *Account) SendUntil(ctx context.Context, height int64, gas uint64, msgs ...sdk.Msg) (hash string, err error) {
+	defer withstand(&err)
 	signed, err := a.sign(height, gas, msgs)
 	if err != nil {
 		return "", err
@@ -116,6 +118,7 @@ func (a *Account) Simulate(ctx context.Context, msg sdk.Msg) error {
 
 // Affords says for how many transactions of this gas and size the account can pay, and what it holds.
 func (a *Account) Affords(ctx context.Context, gas uint64, size int) (transactions float64, held string, err error) {
+	defer withstand(&err)
 	_, fee := a.price(gas, size)
 	transactions, held = stdmath.Inf(1), "the account "+a.Address
 	for _, coin := range fee {
@@ -135,7 +138,7 @@ func (a *Account) Affords(ctx context.Context, gas uint64, size int) (transactio
 
 // price adds what the chain charges for any transaction to the messages' gas.
 func (a *Account) price(messagesGas uint64, size int) (gas uint64, fee sdk.Coins) {
-	gas = messagesGas + baseGas + a.byteGas*uint64(size)
+	gas = messagesGas + baseGas + a.tariff.Load().byteGas*uint64(size)
 	for _, price := range a.gasPrice {
 		fee = fee.Add(sdk.NewCoin(price.Denom, price.Amount.MulInt(math.NewIntFromUint64(gas)).Ceil().RoundInt()))
 	}
@@ -171,7 +174,7 @@ func (a *Account) sign(lastHeight int64, gas uint64, msgs []sdk.Msg) ([]byte, er
 		SignerInfos: []*tx.SignerInfo{{PublicKey: public, ModeInfo: direct}}, Fee: &tx.Fee{Amount: fee, GasLimit: gas},
 	}).Marshal()
 	document, errDocument := (&tx.SignDoc{
-		BodyBytes: body, AuthInfoBytes: auth, ChainId: a.chainID, AccountNumber: a.number,
+		BodyBytes: body, AuthInfoBytes: auth, ChainId: a.tariff.Load().chainID, AccountNumber: a.number,
 	}).Marshal()
 	if err := errors.Join(errBody, errAuth, errDocument); err != nil {
 		return nil, err

@@ -20,8 +20,9 @@ type Anchor struct {
 
 // Anchor proves the module's log as it was after one of the chain's blocks. The node must have that
 // block's state, and the commit of the next.
-func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
-	inStore, inChain, err := n.proofs(ctx, chainHeight, []byte(attestation.HeadKey))
+func (n *Node) Anchor(ctx context.Context, chainHeight int64) (_ Anchor, err error) {
+	defer withstand(&err)
+	inStore, inChain, err := n.proofs(ctx, chainHeight, attestation.StoreName, []byte(attestation.HeadKey))
 	if err != nil {
 		return Anchor{}, err
 	}
@@ -46,13 +47,21 @@ func (n *Node) Anchor(ctx context.Context, chainHeight int64) (Anchor, error) {
 }
 
 // SignedHeader returns one of the chain's headers with its commit, and checks no signature.
-func (n *Node) SignedHeader(ctx context.Context, chainHeight int64) (types.SignedHeader, error) {
+func (n *Node) SignedHeader(ctx context.Context, chainHeight int64) (_ types.SignedHeader, err error) {
+	defer withstand(&err)
 	result, err := n.RPC.Commit(ctx, &chainHeight)
 	if err != nil {
 		return types.SignedHeader{}, err
 	}
 	if result.Header == nil || result.Commit == nil || result.Height != chainHeight {
 		return types.SignedHeader{}, fmt.Errorf("the node has no commit at height %d", chainHeight)
+	}
+	if err := result.Header.ValidateBasic(); err != nil {
+		return types.SignedHeader{}, fmt.Errorf("%w: header %d: %w", errMalformed, chainHeight, err)
+	}
+	// CometBFT gives such a header an empty hash, which is also what a chain's first header has of its parent.
+	if len(result.ValidatorsHash) == 0 {
+		return types.SignedHeader{}, fmt.Errorf("%w: header %d names no validators", errMalformed, chainHeight)
 	}
 	return result.SignedHeader, nil
 }
@@ -63,7 +72,10 @@ type validatorSet struct {
 }
 
 // Validators returns those who sign one of the chain's blocks, whom a header names by a hash. They must not be changed.
-func (n *Node) Validators(ctx context.Context, chainHeight int64, hash []byte) ([]attestation.Validator, error) {
+func (n *Node) Validators(
+	ctx context.Context, chainHeight int64, hash []byte,
+) (_ []attestation.Validator, err error) {
+	defer withstand(&err)
 	if last := n.lastSet.Load(); last != nil && bytes.Equal(last.hash, hash) {
 		return last.validators, nil
 	}

@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -19,31 +18,46 @@ const commitPoll, commitLimit = 20 * time.Millisecond, 10 * time.Second
 
 // Leaf returns a value of the module's store that a header proves, or nil if it proves that there is none. The state is
 // that after the block before the header's.
-func (n *Node) Leaf(ctx context.Context, trusted *types.Header, key []byte) (value []byte, err error) {
-	inStore, inChain, err := n.proofs(ctx, trusted.Height-1, key)
+func (n *Node) Leaf(ctx context.Context, trusted *types.Header, key []byte) ([]byte, error) {
+	return n.leafIn(ctx, trusted, attestation.StoreName, key)
+}
+
+func (n *Node) leafIn(ctx context.Context, trusted *types.Header, store string, key []byte) ([]byte, error) {
+	inStore, inChain, err := n.proofs(ctx, trusted.Height-1, store, key)
 	if err != nil {
 		return nil, err
 	}
-	storeRoot := inChain.Value
-	if absence := inStore.GetNonexist(); absence != nil {
-		err = absence.Verify(ics23.IavlSpec, storeRoot, key)
-	} else {
-		value = inStore.GetExist().Value
-		err = inStore.GetExist().Verify(ics23.IavlSpec, storeRoot, key, value)
-	}
-	if err := errors.Join(err, attestation.CheckStore(trusted, inChain)); err != nil {
+	value, err := checkLeaf(trusted, store, key, inStore, inChain)
+	if err != nil {
 		return nil, fmt.Errorf("header %d does not prove the node's answer for %.64q: %w", trusted.Height, key, err)
 	}
 	return value, nil
 }
 
-// proofs returns a proof of existence or of absence in the module's store, and one of that store. It checks neither.
+// checkLeaf goes from the header downward, so that nothing is checked against a root of the node's choosing.
+func checkLeaf(
+	trusted *types.Header, store string, key []byte, inStore *ics23.CommitmentProof, inChain *ics23.ExistenceProof,
+) (value []byte, err error) {
+	defer withstand(&err)
+	if err := attestation.CheckNamedStore(trusted, store, inChain); err != nil {
+		return nil, err
+	}
+	storeRoot := inChain.Value
+	if absence := inStore.GetNonexist(); absence != nil {
+		return nil, absence.Verify(ics23.IavlSpec, storeRoot, key)
+	}
+	value = inStore.GetExist().Value
+	return value, inStore.GetExist().Verify(ics23.IavlSpec, storeRoot, key, value)
+}
+
+// proofs returns a proof of existence or of absence in a store, and one of that store. It checks neither.
 func (n *Node) proofs(
-	ctx context.Context, chainHeight int64, key []byte,
-) (*ics23.CommitmentProof, *ics23.ExistenceProof, error) {
+	ctx context.Context, chainHeight int64, store string, key []byte,
+) (_ *ics23.CommitmentProof, _ *ics23.ExistenceProof, err error) {
+	defer withstand(&err)
 	// The RPC's own query would wait for any block that is running. This one does not.
 	client, request := cmtservice.NewServiceClient(n.GRPC), &cmtservice.ABCIQueryRequest{
-		Path: "/store/" + attestation.StoreName + "/key", Data: key, Height: chainHeight, Prove: true,
+		Path: "/store/" + store + "/key", Data: key, Height: chainHeight, Prove: true,
 	}
 	proven, err := client.ABCIQuery(ctx, request)
 	// While the next block commits, IAVL's index lacks the keys that it deletes. The SDK then sets out to prove their

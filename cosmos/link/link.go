@@ -67,7 +67,8 @@ func (n *Node) Close() error {
 func (n *Node) Redial() { n.transport.CloseIdleConnections() }
 
 // Height is that of the node's last block, on its own word. It fails if the node knows that it is behind.
-func (n *Node) Height(ctx context.Context) (int64, error) {
+func (n *Node) Height(ctx context.Context) (_ int64, err error) {
+	defer withstand(&err)
 	status, err := n.RPC.Status(ctx)
 	if err != nil {
 		return 0, err
@@ -90,6 +91,7 @@ func (gogoCodec) Name() string { return "proto" }
 
 func (gogoCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
 
-func (gogoCodec) Unmarshal(data []byte, message any) error {
+func (gogoCodec) Unmarshal(data []byte, message any) (err error) {
+	defer withstand(&err)
 	return proto.Unmarshal(data, message.(proto.Message))
 }

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"sync"
@@ -73,6 +74,8 @@ func (l *Ledger) makeBlock() {
 	defer l.mu.Unlock()
 	height, last := uint64(len(l.blocks)), l.blocks[len(l.blocks)-1]
 	now := time.UnixMilli(max(time.Now().UnixMilli(), last.record.GetTimeUnixMs()))
+	// Each block needs a secret of its own. With a known one, its hashes would confirm guesses at its calls.
+	_, _ = rand.Read(l.proposal.Seed[:]) // documented never to fail
 	state := maps.Clone(last.state)
 	open := l.broker.Begin(state, broker.Env{
 		Height: height, Time: now, Interval: time.Second, Steps: l.spec.BlockSteps, Bytes: l.spec.BlockBytes,

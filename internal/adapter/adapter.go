@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -66,11 +67,12 @@ type adapter struct {
 	host   *host.Host
 	sender *sender
 	// shown is the last block that clients may have seen.
-	shown  uint64
+	shown  *chain.Block
 	warned time.Time
 }
 
-// Run serves the chain until ctx ends. It outlasts any failure of the chain.
+// Run serves the chain until ctx ends. It outlasts any failure of the chain, but
+// the loss of a block that it has shown.
 func Run(ctx context.Context, config Config) (err error) {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -97,28 +99,28 @@ func Run(ctx context.Context, config Config) (err error) {
 		return rpcserver.Serve(ctx, a.Listener, services,
 			rpcserver.ServerConfig{Key: a.Key, Claim: a.host.Claim, Logger: a.Logger})
 	})
-	group.Go(func() error {
-		a.keepFollowing(ctx)
-		return nil
-	})
+	group.Go(func() error { return a.keepFollowing(ctx) })
 	return group.Wait()
 }
 
-func (a *adapter) keepFollowing(ctx context.Context) {
+func (a *adapter) keepFollowing(ctx context.Context) error {
 	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
-		before := a.shown
+		before := a.shown.GetHeight()
 		err := a.follow(ctx)
-		if a.shown > before {
+		if a.shown.GetHeight() > before {
 			pause = firstRetry
 		}
 		a.host.Unload()
 		a.Answering(false)
+		if errors.Is(err, errRewound) {
+			return err
+		}
 		if ctx.Err() == nil && time.Since(a.warned) >= warnEvery {
 			a.warned = time.Now()
 			a.Logger.Warn("not answering until the chain's node can be read", "reason", err)
 		}
 		if !wake.Sleep(ctx, pause) {
-			return
+			return nil
 		}
 	}
 }

@@ -61,8 +61,16 @@ func (a *adapter) follow(ctx context.Context) error {
 // load starts the host at the node's newest final block.
 func (f *follower) load() (err error) {
 	defer kv.Catch(&err)
-	for f.at.Final < max(f.shown, 1) {
+	for f.at.Final < max(f.shown.GetHeight(), 1) {
 		if f.at, err = f.await(); err != nil {
+			return err
+		}
+		if err := f.checkShown(); err != nil {
+			return err
+		}
+	}
+	if f.shown == nil {
+		if err := f.host.CheckIndex(f.at.Final); err != nil {
 			return err
 		}
 	}
@@ -75,7 +83,7 @@ func (f *follower) load() (err error) {
 	if err != nil {
 		return err
 	}
-	f.shown = f.at.Final
+	f.shown = final.Block
 	f.host.Start(final, tip)
 	f.sender.executed(f.at.Executed, f.broker.View(tip).OwnKey())
 	return nil
@@ -132,7 +140,7 @@ func (f *follower) publish(height uint64) error {
 	if err != nil {
 		return err
 	}
-	f.shown = height
+	f.shown = final.Block
 	f.host.Publish(prepared)
 	return nil
 }
