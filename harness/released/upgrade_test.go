@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -24,12 +23,9 @@ import (
 // Port and bank run on CometBFT, and carrier is simulated.
 var members = []string{"port", "bank", "carrier"}
 
-// lastRelease is the commit whose networks must upgrade while they run. Its newest rules are broker.OldestRules.
-const lastRelease = "3cac4e4d5fbedfeeee0a68695aa2ebb8817f0580"
-
 func TestTheLastRelease(t *testing.T) {
 	t.Parallel()
-	released := buildLastRelease(t)
+	released := testnet.BuildLastRelease(t, "examples/trade/ferry-trade")
 	t.Run("upgrades under load", func(t *testing.T) { upgradeUnderLoad(t, released) })
 	t.Run("is told what to install", func(t *testing.T) { leaveOneOut(t, released) })
 	t.Run("serves under the newest rules", func(t *testing.T) { overlookItsGateway(t, released) })
@@ -106,21 +102,6 @@ type upgrading struct {
 	old     *testnet.Operator
 	ctx     context.Context
 	clients map[string]*client.Client
-}
-
-// buildLastRelease compiles it from the repository's history, with the contracts that this test has.
-func buildLastRelease(t *testing.T) string {
-	dir := t.TempDir()
-	for _, command := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", filepath.Join(dir, "source.tar"), lastRelease},
-		{"tar", "--extract", "--directory", dir, "--file", filepath.Join(dir, "source.tar")},
-		{"go", "-C", dir, "build", "-o", "ferry", "./examples/trade/ferry-trade"},
-	} {
-		if output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%q: %v\n%s", command, err, output)
-		}
-	}
-	return filepath.Join(dir, "ferry")
 }
 
 // foundOn starts a network on a released program, once edit has changed its file.

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/muster"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
 )
 
 // musterService ties relays' streams to the roll (R16).
@@ -108,6 +109,12 @@ func (h *Host) owed(peers []string) (owed []broker.Owed) {
 func (h *Host) tellRoll(p *Publication) {
 	h.feed.roll.SetKeyReplaced(p.key.Height > 1)
 	h.feed.roll.SetInterval(h.interval())
+	// A frozen peer owes nothing, and a thaw cuts no segment.
+	for notice, err := range event.Notices(p.block.GetNotices()) {
+		if err == nil && notice.Kind == event.Thawed {
+			go h.feed.roll.Sealed([]string{notice.Peer})
+		}
+	}
 	if len(p.pushes) == 0 {
 		return
 	}

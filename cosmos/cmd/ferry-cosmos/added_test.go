@@ -13,7 +13,7 @@ func TestCommandsRunWhereOnlyALaterAdapterHasAFullNode(t *testing.T) {
 	bank := n.Ledger("bank")
 	bank.Nodes[0].Chain = nil
 	must(t, n.Write(n.layout.File))
-	must(t, os.MkdirAll(n.layout.StateDir("bank.node1"), 0o700))
+	must(t, os.MkdirAll(n.layout.NodeState("bank.node1"), 0o700))
 	said := n.ferry("cosmos", "trust", "bank", base64.StdEncoding.EncodeToString(bank.TrustRoot.Data))
 	if !strings.Contains(said, "bank.node1 now checks") {
 		t.Errorf("it says %q", said)

@@ -47,6 +47,8 @@ type network struct {
 	ctx    context.Context
 	layout netfile.Layout
 	group  *launch.Group
+	// binary, if set, is what start runs in place of this build.
+	binary string
 }
 
 // exampleChain plans a chain whose payment service anyone may call.
@@ -84,7 +86,11 @@ func (n *network) start() {
 			}
 		}
 	})
-	must(n.TB, n.group.StartAll(n.ctx, launch.Specs(n.layout, n.Processes())))
+	specs := launch.Specs(n.layout, n.Processes())
+	for i := range specs {
+		specs[i].Binary = n.binary
+	}
+	must(n.TB, n.group.StartAll(n.ctx, specs))
 }
 
 func (n *network) log(process string) string {

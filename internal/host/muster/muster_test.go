@@ -29,6 +29,7 @@ type fakeRelay struct {
 	delay            time.Duration
 	last             *musterv1.AttendResponse
 	summonses, check int
+	overdue          []string
 }
 
 func newParade(t *testing.T, relays int) *parade {
@@ -65,6 +66,7 @@ func (p *parade) join() {
 			if summons := r.Next(); summons != nil {
 				p.do(func() {
 					r.last, r.summonses, r.check = summons, r.summonses+1, r.check+len(summons.GetOverdue())
+					r.overdue = append(r.overdue, summons.GetOverdue()...)
 					time.AfterFunc(r.delay, func() { r.Answer(rank) })
 				})
 			}
@@ -165,7 +167,7 @@ func TestR16CallsThatAreAnsweredSummonNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newParade(t, 8)
 		for receipts := range uint64(100) {
-			p.seal(broker.Owed{Calls: 5, Receipts: receipts, Ack: true})
+			p.seal(broker.Owed{Calls: 5, Receipts: receipts, Ack: true, Acked: receipts})
 			p.pass(time.Second)
 		}
 		p.do(func() { p.owed = broker.Owed{Receipts: 105} })

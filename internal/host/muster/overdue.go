@@ -27,6 +27,9 @@ const (
 	// A segment with no call may go unacked for ever (R13). It may also hold a rotation that nobody has carried, so one
 	// relay is asked to look now and then.
 	firstAckRest, longestAckRest = time.Minute, time.Hour
+	// A cancel or a greeting may go unacked though it was carried. So once every relay has been summoned for one, there
+	// is a rest, which doubles until it is longestAckRest for each relay.
+	firstRoundRest = 8 * time.Second
 	// grain lets many peers be looked at in one wake-up.
 	grain = time.Second
 )
@@ -59,7 +62,13 @@ type debt struct {
 	// since is when the debt fell overdue, or zero, and summoned counts the summonses from then on.
 	since    time.Time
 	summoned int
+	// servedAt is when it last had a summons, and rest is the last pause between two rounds.
+	servedAt time.Time
+	rest     time.Duration
 }
+
+// awaited reports whether a caller waits for what is owed.
+func (d *debt) awaited() bool { return d.owed.Calls > 0 || d.owed.Pressing > 0 }
 
 func (d *debts) stop() {
 	if d.timer != nil {
@@ -67,18 +76,18 @@ func (d *debts) stop() {
 	}
 }
 
-// sample is of the peers whose receipts are overdue.
+// sample is of the peers that are overdue with what a caller waits for.
 func (d *debts) sample() map[string]bool {
 	peers := map[string]bool{}
 	for peer, debt := range d.byPeer {
-		if debt.owed.Calls > 0 && !debt.since.IsZero() && len(peers) < visitorSample {
+		if debt.awaited() && !debt.since.IsZero() && len(peers) < visitorSample {
 			peers[peer] = true
 		}
 	}
 	return peers
 }
 
-// Sealed reports the peers for which the last published block has segments. It reads the ledger.
+// Sealed reports the peers for which the last published block has segments, or that it thawed. It reads the ledger.
 func (r *Roll) Sealed(peers []string) {
 	defer r.lockToRead()()
 	if r.gathered {
@@ -119,9 +128,25 @@ func (r *Roll) expect(peers []string) {
 	}
 	for i, owed := range r.owed(fresh) {
 		debt := d.byPeer[fresh[i]]
-		debt.renew(now, owed, r.interval)
+		debt.review(now, owed, r.interval)
 		r.lookAt(debt.dueAt)
 	}
+}
+
+// review reports whether the debt stands, and renews it if not. It never puts off a wait that has begun.
+func (d *debt) review(now time.Time, owed broker.Owed, interval time.Duration) (stands bool) {
+	if !d.stands(owed) {
+		d.renew(now, owed, interval)
+		return false
+	}
+	if owed.Pressing != d.owed.Pressing {
+		if d.rest > 0 {
+			d.summoned = 0
+		}
+		d.owed.Pressing, d.rest = owed.Pressing, 0
+		d.dueAt = now.Add(min(d.dueAt.Sub(now), d.patience))
+	}
+	return true
 }
 
 // renew starts the wait afresh.
@@ -132,7 +157,7 @@ func (d *debt) renew(now time.Time, owed broker.Owed, interval time.Duration) {
 	}
 	least := answerSlack + 2*interval
 	*d = debt{owed: owed, patience: min(max(patience, least), max(2*least, longestPatience))}
-	if owed.Calls > 0 {
+	if d.awaited() {
 		d.dueAt = now.Add(d.patience)
 	} else if owed.Ack {
 		d.dueAt = now.Add(firstAckRest)
@@ -158,7 +183,7 @@ func (r *Roll) look() {
 		}
 	}
 	live := r.live()
-	for _, peer := range r.standing(now, due) {
+	for _, peer := range r.standing(now, due, len(live)) {
 		for _, a := range d.wave(now, d.byPeer[peer], live) {
 			a.overdue[peer] = true
 			a.ask()
@@ -170,36 +195,46 @@ func (r *Roll) look() {
 	}
 }
 
-// standing returns the peers that have not paid, the longest overdue first, and renews the debts of the rest.
-func (r *Roll) standing(now time.Time, peers []string) (overdue []string) {
+// standing returns the peers that have not paid, in the order of their turns, and renews the debts of the rest.
+func (r *Roll) standing(now time.Time, peers []string, relays int) (overdue []string) {
 	d := &r.debts
 	for i, owed := range r.owed(peers) {
-		if debt := d.byPeer[peers[i]]; debt.stands(owed) {
+		if debt := d.byPeer[peers[i]]; debt.review(now, owed, r.interval) {
 			debt.since, overdue = cmp.Or(debt.since, now), append(overdue, peers[i])
-		} else {
-			debt.renew(now, owed, r.interval)
 		}
 	}
 	slices.SortFunc(overdue, func(a, b string) int {
-		return cmp.Or(d.byPeer[a].since.Compare(d.byPeer[b].since), cmp.Compare(a, b))
+		return cmp.Or(d.byPeer[a].queuedAt(relays).Compare(d.byPeer[b].queuedAt(relays)), cmp.Compare(a, b))
 	})
 	return overdue
 }
 
-// stands reports that nothing of what was owed at the last look has come.
-func (d *debt) stands(owed broker.Owed) bool {
-	if d.owed.Calls > 0 {
-		return owed.Calls > 0 && owed.Receipts == d.owed.Receipts
+// queuedAt lets a debt keep its place until every relay has been summoned. Each later wave sends it to the back.
+func (d *debt) queuedAt(relays int) time.Time {
+	if d.summoned < relays {
+		return d.since
 	}
-	return owed.Calls == 0 && owed.Ack
+	return d.servedAt
+}
+
+// stands reports that what was awaited at the last look has not come. While a segment is unacked, that is its ack, since
+// receipts for earlier calls say nothing of it.
+func (d *debt) stands(owed broker.Owed) bool {
+	if (owed.Calls > 0) != (d.owed.Calls > 0) || (owed.Pressing > 0) != (d.owed.Pressing > 0) {
+		return false
+	}
+	if d.owed.Ack {
+		return owed.Ack && owed.Acked == d.owed.Acked
+	}
+	return owed.Calls > 0 && owed.Receipts == d.owed.Receipts
 }
 
 // wave returns the relays to summon now, and sets the next look. Half of the ration is kept for the first waves about
-// calls, so that a peer which stays away uses none of that.
+// what a caller waits for, so that a peer which stays away uses none of that.
 func (d *debts) wave(now time.Time, debt *debt, live []*Attendant) (wave []*Attendant) {
 	first, count, rest, kept := debt.summoned, (len(live)+repeatWaves-1)/repeatWaves, repeatEvery, refillTime/2
 	switch {
-	case debt.owed.Calls == 0:
+	case !debt.awaited():
 		first, count = rand.IntN(len(live)+1), min(len(live), 1)
 		rest = min(now.Sub(debt.since)+2*firstAckRest, longestAckRest)
 	case first < len(live):
@@ -207,7 +242,11 @@ func (d *debts) wave(now time.Time, debt *debt, live []*Attendant) (wave []*Atte
 	}
 	price := refillTime / time.Duration(max(leastRation, 2*len(live)))
 	for len(wave) < count && d.ration.Spend(now.Sub(d.openedAt), price, refillTime-kept) {
-		wave = append(wave, live[(first+len(wave))%len(live)])
+		wave, debt.servedAt = append(wave, live[(first+len(wave))%len(live)]), now
+	}
+	if debt.owed.Pressing > 0 && len(wave) > 0 && slices.Contains(wave, live[len(live)-1]) {
+		debt.rest = min(max(2*debt.rest, firstRoundRest), longestAckRest*time.Duration(len(live)))
+		rest = debt.rest
 	}
 	debt.summoned, debt.dueAt = debt.summoned+len(wave), now.Add(rest)
 	return wave

@@ -64,7 +64,7 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 		if f.current.Member(theirs.Name) == nil {
 			if homeless && !asked[theirs.Name] {
 				asked[theirs.Name] = true
-				f.askFirstRecord(ctx, theirs.Name)
+				f.askFirstRecord(ctx, theirs)
 			}
 			continue
 		}
@@ -100,14 +100,23 @@ func (f *follower) tellWaiting(ctx context.Context, ledger string) {
 	}
 }
 
-// askFirstRecord learns the record key of a ledger from the nodes that the network file gives it.
-func (f *follower) askFirstRecord(ctx context.Context, name string) {
+// askFirstRecord learns the record key of a ledger from the nodes that the network file gives it. If those have been
+// replaced, it turns to the ones in a record that anyone may have made, which count only as validators in office.
+func (f *follower) askFirstRecord(ctx context.Context, untrusted *member.Record) {
+	name := untrusted.Name
 	l := f.trusted.Ledger(name)
 	if l == nil {
 		return
 	}
+	known := Of(f.trusted, l)
 	// Too few answers have no records.
-	answers, _ := Exchange(ctx, Of(f.trusted, l), f.Key, new(memberv1.ExchangeRequest))
+	answers, _ := Exchange(ctx, known, f.Key, new(memberv1.ExchangeRequest))
+	if len(answers.Records()) == 0 && len(known.Origin.Roots) > 0 && untrusted.Verify() == nil {
+		if heard := f.trusted.With(untrusted).Ledger(name); heard != nil {
+			known.Nodes, known.hearsay = heard.Nodes, true
+			answers, _ = Exchange(ctx, known, f.Key, new(memberv1.ExchangeRequest))
+		}
+	}
 	for _, record := range answers.Records() {
 		if record.Name == name {
 			f.approve(record)

@@ -145,6 +145,8 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	overtaken := r.steppingIn && r.cursor.Pending > r.restingAt
 	if overtaken {
 		r.role.falseAlarm(now)
+		// A try that began with no hesitation shows that this relay is no quicker.
+		r.slowness.losing = r.slowness.losing && r.slowness.triedAt < r.slowness.gapAt
 	}
 	if !lagging || overtaken {
 		r.behind, r.steppingIn = false, false
@@ -166,6 +168,7 @@ func (r *Route) watchProgress(now time.Duration, fx *Effects) {
 	// The question queues behind the owner's delivery, if there is one. So a
 	// busy destination, or a pause of this relay, makes no duplicate.
 	r.steppingIn, r.restingAt, r.destination.wanted = true, r.cursor.Pending, true
+	r.slowness.triedAt = now
 	r.fetchFrom(now, r.cursor.Pending, fx)
 }
 

@@ -13,6 +13,8 @@ const (
 	// A route has a backlog if its cursor is backlogAge behind, or backlogSegments when the relay first sees it.
 	backlogAge      = 5 * time.Second
 	backlogSegments = 4
+	// A backlog is measured once in gapEvery.
+	gapEvery = 15 * time.Second
 )
 
 // slowness is what a relay has seen of a route's pace.
@@ -26,6 +28,13 @@ type slowness struct {
 	backlog bool
 	// level says that the cursor was at the head when the route last looked.
 	level bool
+	// gap is how many segments the cursor was behind at gapAt. losing says that it had grown, and that the relay has not
+	// been overtaken since.
+	gap    uint64
+	gapAt  time.Duration
+	losing bool
+	// triedAt is when the relay last began to step in.
+	triedAt time.Duration
 }
 
 // followPace counts the time that a ledger is out of reach as time behind.
@@ -33,7 +42,7 @@ func (r *Route) followPace(now time.Duration) {
 	s, known := &r.slowness, r.endsKnown()
 	switch {
 	case known && !s.seen:
-		*s = slowness{seen: true, goal: r.head.Segment, goalAt: now}
+		*s = slowness{seen: true, goal: r.head.Segment, goalAt: now, gapAt: now - gapEvery}
 		s.backlog = r.head.Segment >= r.cursor.Pending+backlogSegments
 	case s.level:
 		s.goal, s.goalAt, s.backlog = r.head.Segment, now, false
@@ -43,6 +52,13 @@ func (r *Route) followPace(now time.Duration) {
 		s.backlog = true
 	}
 	s.level = known && r.cursor.Pending >= r.head.Segment
+	switch {
+	case s.level || r.cursor.Blocked:
+		s.gap, s.gapAt, s.losing = 0, now-gapEvery, false
+	case known && now-s.gapAt >= gapEvery:
+		gap := r.head.Segment - r.cursor.Pending
+		s.gap, s.gapAt, s.losing = gap, now, s.gap >= backlogSegments && gap > s.gap
+	}
 }
 
 func (s *slowness) observe(took time.Duration, bytes int) {
@@ -55,9 +71,10 @@ func (s *slowness) observe(took time.Duration, bytes int) {
 }
 
 // Hesitation is how long to put a Fetch off, in case the cursor moves. A standby that follows a live route goes by
-// the pace that it has seen, and any other relay by the slowest. The first on duty has nobody to wait for.
+// the pace that it has seen, and any other relay by the slowest. The first on duty has nobody to wait for, and
+// nobody waits for a carrier that is losing ground.
 func (r *Route) Hesitation() time.Duration {
-	if r.role.rank == 0 || r.role.carrying || r.head.Segment <= r.cursor.Pending {
+	if r.role.rank == 0 || r.role.carrying || r.slowness.losing || r.head.Segment <= r.cursor.Pending {
 		return 0
 	}
 	perKiB := slowPerKiB * (lastTurn - 1 + r.role.turn()) / lastTurn

@@ -1,6 +1,8 @@
 package mux
 
 import (
+	"crypto/tls"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,8 @@ const (
 	receiptWait = 5 * time.Second
 	// A link may be slowdown times as slow as it has been at its best.
 	slowdown = 4
+	// packetWait lets the slowest link bring a few more packets of a frame.
+	packetWait = time.Second
 )
 
 // awaited is the answers that a server owes. A ping waits behind the requests, so they get time to cross the link.
@@ -19,6 +23,8 @@ type awaited struct {
 	*silence.Watch
 	// bytes counts the requests'. fastest is the most a second at which one was answered, since the last silence.
 	bytes, fastest atomic.Int64
+	// midway says that part of a frame has come.
+	midway atomic.Bool
 }
 
 func (t *Transport) newAwaited() *awaited {
@@ -32,7 +38,24 @@ func (t *Transport) newAwaited() *awaited {
 	return a
 }
 
+// hearUnderTLS takes any bytes for a sign of life, since a whole record takes seconds on a slow link.
+func (a *awaited) hearUnderTLS(socket net.Conn) {
+	if secure, is := socket.(*tls.Conn); is {
+		if tuned, is := secure.NetConn().(interface{ OnArrival(func()) }); is {
+			tuned.OnArrival(a.heardPart)
+		}
+	}
+}
+
+func (a *awaited) heardPart() {
+	a.midway.Store(true)
+	a.Heard()
+}
+
 func (a *awaited) mayBeCrossing(silence time.Duration) bool {
+	if a.midway.Load() && silence < packetWait {
+		return true
+	}
 	rate := max(slowestBytes, a.fastest.Load()/slowdown)
 	return silence < receiptWait && silence.Seconds()*float64(rate) < float64(a.bytes.Load())
 }

@@ -28,6 +28,8 @@ type Transport struct {
 
 	mu     sync.Mutex
 	latest *attempt
+
+	unreachable atomic.Bool
 }
 
 // An attempt is one dial, which outlives any caller that gives up on it.
@@ -56,6 +58,9 @@ func NewTransport(dial func(context.Context) (net.Conn, error), config Config) *
 	return t
 }
 
+// Unreachable reports whether the last dial that ended has failed.
+func (t *Transport) Unreachable() bool { return t.unreachable.Load() }
+
 // Close fails the calls in progress and all later ones.
 func (t *Transport) Close() {
 	t.mu.Lock()
@@ -76,10 +81,12 @@ func (t *Transport) attempt() (*attempt, error) {
 		t.running.Go(func() {
 			defer t.awaited.Heard() // The next connection is judged afresh.
 			var socket net.Conn
-			if socket, a.err = t.dial(t.life); a.err != nil {
+			socket, a.err = t.dial(t.life)
+			if t.unreachable.Store(a.err != nil); a.err != nil {
 				close(a.done)
 				return
 			}
+			t.awaited.hearUnderTLS(socket)
 			a.conn = newConn(t.life, socket, t.config)
 			a.conn.moved, a.conn.awaited = &t.moved, t.awaited
 			t.open.Store(a.conn)

@@ -217,7 +217,7 @@ func (c *conn) Read(into []byte) (int, error) {
 	n, err := c.socket.Read(into)
 	c.heard.Store(int64(time.Since(c.born)))
 	if c.awaited != nil {
-		c.awaited.Heard()
+		c.awaited.heardPart()
 	}
 	return n, err
 }
@@ -225,6 +225,9 @@ func (c *conn) Read(into []byte) (int, error) {
 func (c *conn) read() error {
 	var encoded [headerBytes]byte
 	for {
+		if c.awaited != nil {
+			c.awaited.midway.Store(false)
+		}
 		if _, err := io.ReadFull(c, encoded[:]); err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type gatheringConn struct {
 	corked bool
 	// failed is the error of a write, which the timer has nobody to return to.
 	failed error
+
+	arrived func()
 }
 
 // gather returns a connection that writes a run of full TLS records in one system call.

@@ -45,7 +45,11 @@ func BoundHandshake(tuned net.Conn, config *tls.Config) *tls.Config {
 func (c *gatheringConn) Read(into []byte) (int, error) {
 	switch {
 	case c.unproven == nil:
-		return c.Conn.Read(into)
+		n, err := c.Conn.Read(into)
+		if n > 0 && c.arrived != nil {
+			c.arrived()
+		}
+		return n, err
 	case *c.unproven == 0:
 		return 0, errLongHandshake
 	}
@@ -53,3 +57,6 @@ func (c *gatheringConn) Read(into []byte) (int, error) {
 	*c.unproven -= n
 	return n, err
 }
+
+// OnArrival has each read that brings bytes call a function, though TLS may pass none on yet. No read may be under way.
+func (c *gatheringConn) OnArrival(arrived func()) { c.arrived = arrived }
