@@ -93,7 +93,7 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	n := &node{ctx: ctx, stopSearch: func() {}, shared: shared{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(len(cfg.Nodes)),
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), clock: newClock(),
 		events: make(chan func() error, 256), keys: newValidatorKeys(cfg.ValidatorKeys),
 	}}
 	n.seating.shared = &n.shared
@@ -192,6 +192,7 @@ func (n *node) openHost() (err error) {
 		Blocks:  n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
 		Metrics:    cfg.Metrics,
 		Validators: n.heldValidators,
+		Retire:     cfg.Retire,
 		Cuts:       n.plan.slots,
 		CutsAtOnce: n.plan.cutsAtOnce,
 		Reads:      reads,

@@ -29,10 +29,13 @@ type planFlags struct {
 	plan     netfile.Plan
 	ledger   netfile.LedgerPlan
 	services []string
+	// given reports whether the operator has set a flag.
+	given func(flag string) bool
 }
 
 func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags := cmd.Flags()
+	f.given = flags.Changed
 	flags.StringVar(&f.plan.Name, "name", "local", "the network's name, which every seal and transaction is bound to")
 	flags.IntVar(&f.plan.Relays, "relays", relays, "how many relays")
 	flags.StringSliceVar(&f.plan.Hosts, "hosts", nil, "the `hosts` to spread processes over (default loopback)")
@@ -48,7 +51,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.StringVar(&f.ledger.Archive, "archive", "",
 		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored")
 	flags.BoolVar(&f.ledger.OffSite, "off-site", false,
-		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies comet")
+		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies "+
+			"comet (default true for comet with --archive; decline with --off-site=false)")
 	flags.StringArrayVar(&f.services, "service", nil,
 		"add the service `[LEDGER/]NAME=CONTRACT`, on every ledger if none is named; may be repeated")
 }
@@ -71,6 +75,9 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	for _, name := range ledgers {
 		ledger := f.ledger
 		ledger.Name, ledger.Engine = name, cmp.Or(ledger.Engine, usualEngine)
+		if !f.given("off-site") {
+			ledger.OffSite = ledger.Archive != "" && ledger.Engine == netfile.Comet
+		}
 		ledger.Services = []netfile.Service{{Name: "echo", Contract: broker.Echo, Callers: []string{"*"}}}
 		plan.Ledgers = append(plan.Ledgers, ledger)
 	}
@@ -94,7 +101,14 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 		}
 	}
 	for i := range plan.Ledgers {
-		a.startAtNewest(&plan.Ledgers[i].Ledger)
+		ledger := &plan.Ledgers[i]
+		a.startAtNewest(&ledger.Ledger)
+		// On real hosts, a token that was handed to the first app must not cover services that come later.
+		if len(plan.Hosts) > 0 {
+			for _, service := range ledger.Services {
+				ledger.AppServices = append(ledger.AppServices, service.Name)
+			}
+		}
 	}
 	adapter.Plan(&plan, a.Engines)
 	return plan, nil
@@ -134,7 +148,11 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 			if err != nil {
 				return err
 			}
-			plan, err := a.buildPlan(&flags, ledgers, []string{"*"})
+			var callers []string
+			if len(flags.plan.Hosts) == 0 {
+				callers = []string{"*"} // A network on loopback is a trial, and every ledger in it is the user's own.
+			}
+			plan, err := a.buildPlan(&flags, ledgers, callers)
 			if err != nil {
 				return err
 			}
@@ -153,6 +171,10 @@ Whoever runs this holds every secret. Members that do not trust each other use "
 						a.pathFlags())
 				} else {
 					fmt.Fprintf(w, "Start it:\tferry up%s\n", a.pathFlags())
+				}
+				if callers == nil && len(flags.services) > 0 {
+					fmt.Fprintf(w, "Allow your services' callers:\tferry admin caller add%s LEDGER/SERVICE CALLER\n",
+						a.pathFlags())
 				}
 				if len(ledgers) > 1 {
 					fmt.Fprintf(w, "Then call:\tferry call%s %s/echo %s/echo hello\n", a.pathFlags(),
