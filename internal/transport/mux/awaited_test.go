@@ -20,7 +20,7 @@ func TestAServerIsNotSilentWhileItsAnswerCrossesASlowLink(t *testing.T) {
 	inBubble(t, func(t *testing.T, l *link) {
 		key := identity.NewKey()
 		client, errClient := identity.ClientTLS(identity.NewKey(), identity.Public(key))
-		server, errServer := identity.ServerTLS(key)
+		server, errServer := identity.ServerTLS(key, "localhost", false)
 		l.must(errors.Join(errClient, errServer))
 		server.SessionTicketsDisabled = true
 		judging := config
