@@ -10,3 +10,5 @@
 is left up to a second later.
 
 **Test.** `TestAServerIsNotSilentWhileItsAnswerCrossesASlowLink`.
+
+**Still open.** With this change the call took 102 s, and the relay still moved three times. The cause of those moves is not known.

@@ -28,8 +28,6 @@ type Transport struct {
 
 	mu     sync.Mutex
 	latest *attempt
-
-	unreachable atomic.Bool
 }
 
 // An attempt is one dial, which outlives any caller that gives up on it.
@@ -58,9 +56,6 @@ func NewTransport(dial func(context.Context) (net.Conn, error), config Config) *
 	return t
 }
 
-// Unreachable reports whether the last dial that ended has failed.
-func (t *Transport) Unreachable() bool { return t.unreachable.Load() }
-
 // Close fails the calls in progress and all later ones.
 func (t *Transport) Close() {
 	t.mu.Lock()
@@ -81,8 +76,7 @@ func (t *Transport) attempt() (*attempt, error) {
 		t.running.Go(func() {
 			defer t.awaited.Heard() // The next connection is judged afresh.
 			var socket net.Conn
-			socket, a.err = t.dial(t.life)
-			if t.unreachable.Store(a.err != nil); a.err != nil {
+			if socket, a.err = t.dial(t.life); a.err != nil {
 				close(a.done)
 				return
 			}
