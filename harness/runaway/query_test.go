@@ -32,7 +32,11 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {
 		for range 3 {
-			o.Expect("query customs/desk hang", 1, "the Query handler of desk has not returned")
+			if why := "the Query handler of desk has not returned"; len(nodes(o)) == 1 {
+				o.Expect("query customs/desk hang", 1, why)
+			} else {
+				o.RunsOut("query customs/desk hang --wait 3s", why) // One node's refusal is not final.
+			}
 		}
 		o.Expect("query customs/desk behave", 0, "answered")
 		for _, node := range nodes(o) {
@@ -108,4 +112,12 @@ func TestEndlessQueriesLeaveTheirServiceItsOthers(t *testing.T) {
 		}
 	}
 	openbug.Shows(t, "Two endless queries stop their service's others", wrong)
+}
+
+func TestOneQueryDoesNotHaltALedger(t *testing.T) {
+	o := running(t, "comet")
+	o.Expect("query customs/desk behave", 0, "answered")
+	o.RunsOut("query customs/desk overflow-late --wait 3s", "this input may end node")
+	o.Expect("query customs/desk behave", 0, "answered")
+	o.Expect("call port/echo customs/desk behave", 0, "executed")
 }

@@ -1,6 +1,7 @@
 package hindsight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // cast reads witnesses such as "bank++- archive!". Each sign is a source, which denies a later block, is silent, or
@@ -17,9 +19,7 @@ func cast(witnesses string) (sources []Source) {
 	for word := range strings.FieldsSeq(witnesses) {
 		name := strings.TrimRight(word, "+-!")
 		of := Witness{Role: Member, Name: name, Quorum: (len(word)-len(name))*2/3 + 1}
-		if role, special := map[string]Role{"archive": Archive, "operator": Operator}[name]; special {
-			of.Role = role
-		}
+		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator, "guest": Newcomer}[name], Member)
 		for i, sign := range word[len(name):] {
 			source := showing(fmt.Sprint(name, i), map[rune]time.Duration{'-': never}[sign])
 			if source.Of = of; sign == '!' {
@@ -110,5 +110,28 @@ func TestAnArchiveThatHasObjectedIsNotPassedOverOnceItFails(t *testing.T) {
 		if found, took := n.start(sources...); found.Awaited == "" {
 			n.t.Errorf("it went on after %v", took)
 		}
+	})
+}
+
+// P5: a member that only a peer has approved cannot halt the ledger by being down.
+func TestANewcomerIsHeardButNotWaitedFor(t *testing.T) {
+	for witnesses, waits := range map[string]bool{"bank+ guest-": false, "bank+ guest!": true, "guest+": true} {
+		onNode(t, func(n *node) {
+			if found, took := n.start(cast(witnesses)...); (found.Awaited != "") != waits || took <= patience {
+				n.t.Errorf("%s: after %v: %q", witnesses, took, found.Awaited)
+			}
+		})
+	}
+}
+
+func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		paused := of("customs", 1, showing("customs", 8*time.Second, n.block(9, ago(0))))
+		var wrong error
+		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
+			wrong = fmt.Errorf("it went on after %v", took)
+		}
+		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness", wrong)
 	})
 }

@@ -325,7 +325,9 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		})
 	}
 	err := requests.Wait()
-	r.noteStuck(answers)
+	if client := in.admins[r.Name]; client != nil {
+		r.noteStuck(answers, client.KnownSeats(ctx, stuckNodes(answers)...), r.routes.GetHeight())
+	}
 	r.noteOverdue(answers)
 	r.noteRecent(answers)
 	r.noteOldGateways(answers)
