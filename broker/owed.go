@@ -27,7 +27,8 @@ func (v *View) Owed(peer string) Owed {
 		return Owed{}
 	}
 	owed := Owed{
-		Calls: r.unanswered(), Receipts: r.settled + r.outbound.outcomes, Ack: r.acked != r.head, Acked: r.acked.Segment,
+		Calls: r.unanswered(), Receipts: r.settled + r.outbound.outcomes,
+		Ack: r.acked != r.head, Acked: r.acked.Segment,
 	}
 	// Its caller cannot know that an ending is on its way, so only this ledger can tell that one is overdue.
 	endedIn := v.longTally(r.id).endedIn

@@ -37,7 +37,7 @@ func (s *seeds) check(t *testing.T) {
 	used := map[any]bool{route.Seed{}: true}
 	for height, seed := range s.byHeight.Range {
 		if used[seed] {
-			t.Fatalf("block %d has no seed of its own: give each block a new secret in broker.Env.Proposal.Seed", height)
+			t.Fatalf("block %d has no seed of its own: give each a new secret in broker.Env.Proposal.Seed", height)
 		}
 		used[seed] = true
 	}

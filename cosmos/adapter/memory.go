@@ -92,8 +92,8 @@ func (m memory) trust(root attestation.Root) error {
 		return err
 	}
 	former, err := attestation.DecodeRoot(kept)
-	if err == nil && former.ChainID == root.ChainID && checkExpiry(former) != nil {
-		return nil
+	if err != nil || former.ChainID == root.ChainID && checkExpiry(former) != nil {
+		return err
 	}
 	return os.RemoveAll(filepath.Join(m.dir, headFile))
 }

@@ -15,7 +15,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// With three validators, every block needs all of them. So one app hash that differs between the builds halts the chain.
+// With three validators, every block needs all of them. So one app hash that differs between builds halts the chain.
 func TestAChainOfTheLastReleaseUpgradesOneProcessAtATime(t *testing.T) {
 	released := testnet.BuildLastRelease(t, "cosmos/cmd/ferry-cosmos")
 	plan := netfile.Plan{Name: "upgrade", Relays: 1, Ledgers: []netfile.LedgerPlan{

@@ -28,8 +28,8 @@ type slowness struct {
 	backlog bool
 	// level says that the cursor was at the head when the route last looked.
 	level bool
-	// gap is how many segments the cursor was behind at gapAt. losing says that it had grown, and that the relay has not
-	// been overtaken since.
+	// gap is how many segments the cursor was behind at gapAt. losing says that it had grown, and that the relay has
+	// not been overtaken since.
 	gap    uint64
 	gapAt  time.Duration
 	losing bool
