@@ -217,8 +217,8 @@ func (d *debt) queuedAt(relays int) time.Time {
 	return d.servedAt
 }
 
-// stands reports that what was awaited at the last look has not come. While a segment is unacked, that is its ack, since
-// receipts for earlier calls say nothing of it.
+// stands reports that what was awaited at the last look has not come. While a segment is unacked, that is its ack,
+// since receipts for earlier calls say nothing of it.
 func (d *debt) stands(owed broker.Owed) bool {
 	if (owed.Calls > 0) != (d.owed.Calls > 0) || (owed.Pressing > 0) != (d.owed.Pressing > 0) {
 		return false
