@@ -80,6 +80,7 @@ func (t *Transport) attempt() (*attempt, error) {
 				close(a.done)
 				return
 			}
+			t.awaited.hearUnderTLS(socket)
 			a.conn = newConn(t.life, socket, t.config)
 			a.conn.moved, a.conn.awaited = &t.moved, t.awaited
 			t.open.Store(a.conn)
