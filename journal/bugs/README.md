@@ -10,6 +10,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [absent-validator-costs-many-turns-on-slow-disks](absent-validator-costs-many-turns-on-slow-disks.md): On slow disks, one absent validator cost seven rounds.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
+- [adapters-follow-a-chain-that-went-back](adapters-follow-a-chain-that-went-back.md): Adapters followed a Cosmos chain that had gone back under the same ID.
+- [added-adapter-cannot-be-given-a-root](added-adapter-cannot-be-given-a-root.md): `ferry cosmos trust` did not run on an added adapter's machine.
 - [added-validator-fails-every-rotation](added-validator-fails-every-rotation.md): After a validator was added, every rotation failed half way.
 - [admin-change-on-a-full-disk](admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
 - [admin-command-under-sudo](admin-command-under-sudo.md): A command run as root left keys that the nodes could not read.
@@ -63,6 +65,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
@@ -94,6 +97,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [damaged-salt-erases-the-log](damaged-salt-erases-the-log.md): One wrong bit in the salt made a refused start erase the log.
 - [damaged-secret-is-deleted](damaged-secret-is-deleted.md): One bad bit deleted a decryption secret.
 - [dead-copies-lock-out-shared-workers](dead-copies-lock-out-shared-workers.md): Dead copies filled a crew, and no worker could join it again.
+- [dead-ledger-takes-all-summonses](dead-ledger-takes-all-summonses.md): One dead peer took every summons.
 - [dead-peer-blocks-every-pair-of-a-token](dead-peer-blocks-every-pair-of-a-token.md): Calls that waited for one dead peer stopped every request of their token.
 - [deal-commits-after-its-deadline](deal-commits-after-its-deadline.md): A deal committed with a leg that was prepared after the deadline.
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
@@ -139,6 +143,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [false-node-keeps-three-from-starting](false-node-keeps-three-from-starting.md): One node with a false history kept three sound validators from starting.
 - [false-node-stays-ready](false-node-stays-ready.md): A node that ran on with a false history stayed ready, and answered.
 - [false-precommits-halt-the-true-history](false-precommits-halt-the-true-history.md): A node that returned with a false history's precommits halted the true one.
+- [false-proof-crashes-the-adapters](false-proof-crashes-the-adapters.md): One false answer from a full node ended every adapter beside it.
 - [faltering-ledger-is-refused-as-overload](faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [far-votes-halt-the-ledger](far-votes-halt-the-ledger.md): A flood of one validator's votes halted or stalled its ledger.
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
@@ -154,6 +159,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
+- [full-node-forges-state-after-an-export](full-node-forges-state-after-an-export.md): A full node could forge a Cosmos ledger's state after an export.
+- [full-node-spends-its-adapters-coins](full-node-spends-its-adapters-coins.md): An adapter took the price of a byte on its full node's word, and only once.
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
@@ -161,6 +168,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
 - [handlers-calls-become-strays](handlers-calls-become-strays.md): Handlers' calls became strays.
+- [handlers-deals-never-fit-an-empty-route](handlers-deals-never-fit-an-empty-route.md): A handler's deals never fitted an empty route.
 - [handlers-overfill-a-block](handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [handlers-that-send-one-call-deadlock](handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
@@ -173,6 +181,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
 - [hung-copy-shuts-out-its-standby](hung-copy-shuts-out-its-standby.md): A hung copy's heartbeats kept its standby from every call.
+- [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
@@ -272,6 +281,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
+- [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
@@ -390,6 +400,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-is-swamped-by-its-streams](restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
+- [restarted-relay-loses-a-ledger-with-new-nodes](restarted-relay-loses-a-ledger-with-new-nodes.md): A restarted relay lost a ledger whose nodes had been replaced.
 - [restarts-keep-checkpoints-from-ever-running](restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
@@ -470,10 +481,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-finality-never-answers](slow-finality-never-answers.md): With finality over 30 s, no unary write was ever answered.
 - [slow-finality-stalls-every-workers-call](slow-finality-stalls-every-workers-call.md): A finality over the stall limit stalled every worker's call.
 - [slow-full-node-makes-query-blame-the-contract](slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
+- [slow-link-makes-a-relay-hop-between-nodes](slow-link-makes-a-relay-hop-between-nodes.md): A slow link made a relay abandon a moving transfer again and again.
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
+- [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
 - [slow-send-flood-starves-a-quiet-service](slow-send-flood-starves-a-quiet-service.md): A flood through one slow Send handler starved another's.
 - [slow-trial-is-never-judged](slow-trial-is-never-judged.md): A block with slow handlers was sometimes never judged.
+- [slow-uplink-takes-out-every-shared-copy](slow-uplink-takes-out-every-shared-copy.md): A slow uplink took out every shared copy.
 - [slow-worker-gets-healthy-pair-refused](slow-worker-gets-healthy-pair-refused.md): One slow worker had its caller's calls to a sound service refused.
 - [sound-copy-hides-another-copys-trouble](sound-copy-hides-another-copys-trouble.md): A sound copy hid another copy's trouble.
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
@@ -481,6 +495,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
+- [stale-index-hides-calls-after-a-rewind](stale-index-hides-calls-after-a-rewind.md): An adapter's index hid new calls after its chain went back.
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
 - [standby-never-takes-over-from-expiring-calls](standby-never-takes-over-from-expiring-calls.md): A standby never took over while calls kept expiring.
 - [standing-queue-is-never-limited](standing-queue-is-never-limited.md): An overloaded ledger whose queue could not grow was never limited.
@@ -509,6 +524,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
+- [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
@@ -537,6 +553,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [void-votes-starve-sound-pairs](void-votes-starve-sound-pairs.md): Void votes starved a worker's sound pairs.
 - [voided-signature-counts-again](voided-signature-counts-again.md): A void signature counted again.
 - [vote-loses-its-result](vote-loses-its-result.md): A webhook's vote lost its result.
 - [vouch-fails-on-a-ledger-that-is-ahead](vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
