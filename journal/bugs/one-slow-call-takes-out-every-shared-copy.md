@@ -4,7 +4,7 @@ An independent tester, a model, gave eight shared copies one call of 20 s among 
 
 An inherited call was excused, but the runs that waited behind it were not. So each heir was taken out as hung a second later.
 
-A copy is now judged by its oldest run alone. In one run of the tester's case, two copies began the call, and it was executed after 22.8 s. The cost is that an heir which hangs on the inherited call keeps its pairs until that call ends.
+A copy is now judged only by the runs in its hands. In one run of the tester's case, two copies began the call, and it was executed after 22.8 s. The cost is that an heir which hangs on the inherited call keeps its pairs until that call ends.
 
 Part of the bug is open. Nine of the 64 lanes were the heir's, and waited for the call. [The design](../dead-copies.md) says why no gateway can mend that.
 
