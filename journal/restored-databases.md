@@ -37,6 +37,11 @@ A vote that the old primary gave can still be on its way when the new one begins
 A default key from the event and a count makes code that runs again repeat its calls under the same keys. Skipping keys that already have a row was rejected: an operator who had entered the stray by hand would then pay twice.
 The insert fails instead, and the pair shows a problem.
 
+A row that is deleted and entered again has the same event twice, so the event includes a count of its earlier runs, which the database keeps. The row's time would not do, since a row that is made again after a restore has another.
+
+A trigger that waits for several pairs still gets another key if another outcome comes last. Replaying in the ledger's order would not mend that, because the first run did not follow that order either.
+Only applying all events one at a time, always, would, and then one failing pair would hold up every other.
+
 ## Cost
 
 Each step of the app's code now ends by resetting the session, each event is fenced, and the inbox has more indexes. The parts were not measured apart.

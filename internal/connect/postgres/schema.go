@@ -43,6 +43,10 @@ DO $$ BEGIN
   END IF;
 END $$`
 
+// What an upgrade makes must belong to the owner of the rest, whoever runs it.
+const actAsOwner = `SELECT set_config('role', pg_get_userbyid(relowner), true)
+FROM pg_class WHERE oid = 'ferry.version'::regclass`
+
 // Install makes or upgrades the schema, and does nothing else.
 func Install(ctx context.Context, database string) error {
 	return visit(ctx, database, func(conn *pgx.Conn) error { return install(ctx, conn, steps) })
@@ -121,6 +125,9 @@ func install(ctx context.Context, conn *pgx.Conn, steps fs.FS) error {
 		files, last, err := due(steps, had)
 		if len(files) == 0 {
 			return err
+		}
+		if _, err := tx.Exec(ctx, actAsOwner); err != nil {
+			return fmt.Errorf("only the owner of the schema ferry can upgrade it: %w", err)
 		}
 		for _, name := range files {
 			step, err := fs.ReadFile(steps, name)

@@ -17,7 +17,7 @@ import (
 // releasedSteps is the digest of the six steps that 3cac4e4d ran.
 const releasedSteps = "50d1295bcb61152996c1dc1e62bc7300ca44fb05f9a2526b31f5a5cca41c28c1"
 
-func (b *bank) installReleasedSchema() {
+func (b *bank) installReleasedSchema(database string) {
 	names, err := filepath.Glob("schema/0[1-6]*.sql")
 	b.Must(err)
 	released, digest := fstest.MapFS{}, sha256.New()
@@ -28,7 +28,7 @@ func (b *bank) installReleasedSchema() {
 	if fmt.Sprintf("%x", digest.Sum(nil)) != releasedSteps {
 		b.Fatal("a step that was released has changed")
 	}
-	conn, err := pgx.Connect(b.Ctx, b.server.Database())
+	conn, err := pgx.Connect(b.Ctx, database)
 	b.Must(err)
 	defer conn.Close(b.Ctx)
 	b.Must(postgres.InstallSteps(b.Ctx, conn, released))
@@ -38,7 +38,7 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 	t.Parallel()
 	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
 	b.use(pgtest.New(t, "wal_level=logical"))
-	b.installReleasedSchema()
+	b.installReleasedSchema(b.server.Database())
 	b.exec(readFile(t, "../../../examples/postgres/bank.sql"))
 	b.exec(`INSERT INTO bank.accounts VALUES ('ann', 1000, 0), ('bob', 1000, 7);
 		INSERT INTO bank.peers VALUES ('north/echo');
@@ -69,4 +69,19 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 	b.becomes("SELECT kind, left(message, 11), length(message) <= 1000 FROM ferry.problems ORDER BY 1",
 		"invalid call 99999999999 true, invalid row call loaded true")
 	b.becomes("SELECT count(*) FROM ferry.outbox", "0")
+}
+
+func TestAnUpgradeByTheSuperuserLeavesTheSchemaToItsOwner(t *testing.T) {
+	t.Parallel()
+	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
+	b.use(pgtest.New(t))
+	b.exec("CREATE ROLE books LOGIN; GRANT CREATE ON DATABASE postgres TO books")
+	asOwner := b.server.Database() + " user=books"
+	b.installReleasedSchema(asOwner)
+	b.restored()
+	b.is(`SELECT relowner::regrole::text FROM pg_class WHERE relnamespace = 'ferry'::regnamespace
+		UNION SELECT proowner::regrole::text FROM pg_proc WHERE pronamespace = 'ferry'::regnamespace`, "books")
+	b.connect("--database", asOwner, "--serve", "")
+	b.exec(insert("a"))
+	b.becomes(order, "a")
 }

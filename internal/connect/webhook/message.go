@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 	"unicode/utf8"
 
@@ -111,13 +112,25 @@ func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 	case said.Result != "" && len(said.ResultBase64) > 0:
 		err = errors.New(`it has both a "result" and a "result_base64"`)
 	case len(result) == 0:
-		// Any other field may be meant for the result.
-		strict := json.NewDecoder(bytes.NewReader(answer))
-		strict.DisallowUnknownFields()
-		err = strict.Decode(&said)
+		err = checkSpelling(answer)
 	}
 	if err != nil {
 		return client.Vote{}, fmt.Errorf("the answer to an offer is no vote: %w", err)
 	}
 	return connect.VoteOn(offer, said.Vote, result), nil
+}
+
+// resultName matches the names of a result's fields in any style, such as resultBase64.
+var resultName = regexp.MustCompile(`(?i)^result[-_. ]?(b(ase)?[-_. ]?64)?$`)
+
+// checkSpelling fails if a vote that seems to have no result has one under such a name. Other fields are the service's.
+func checkSpelling(answer []byte) error {
+	var fields map[string]json.RawMessage
+	err := json.Unmarshal(answer, &fields)
+	for name, value := range fields {
+		if resultName.MatchString(name) && string(value) != "null" && string(value) != `""` {
+			return fmt.Errorf(`its %q must be spelt "result" or "result_base64"`, name)
+		}
+	}
+	return err
 }

@@ -17,7 +17,10 @@ func TestAVoteHasTheResultThatWasMeantOrIsNoVote(t *testing.T) {
 		`{"vote": "accept", "result": "ok", "result_base64": null}`: "ok",
 		`{"vote": "refuse", "result": "no", "trace": 7}`:            "no",
 		"\uFEFF" + `{"vote": "accept", "result": "prüf"}`:           "prüf",
-		`{"vote": "defer"}`: "",
+		`{"vote": "defer"}`:                                            "",
+		`{"vote": "defer", "ticket": 1}`:                               "",
+		`{"vote": "accept", "result": "", "request_id": "r1"}`:         "",
+		`{"vote": "accept", "resultBase64": null, "result_code": "7"}`: "",
 	} {
 		if vote, err := parseVote(new(ferryv1.Offer), []byte(answer)); err != nil || string(vote.Result) != want {
 			t.Errorf("%s gave %q and %v", answer, vote.Result, err)

@@ -1,13 +1,20 @@
+-- A row may be deleted and entered again under its key, and so have the same event twice. This counts the runs of such
+-- an event that drew default keys. It outlives the row, and goes back with the books in a restore.
+CREATE TABLE ferry.runs (event text COLLATE "C" PRIMARY KEY, times bigint NOT NULL);
+
 -- This is the only place from which the connector runs the app's code: one of its functions for an incoming call, or
 -- its triggers for a write to one of its own calls. Afterwards the session is as the connector set it up, whatever role
--- or settings that code took. Its deferred triggers therefore run here too.
+-- or settings that code took. Its deferred triggers therefore run here too, and nothing is deferred afterwards, so
+-- each run needs a transaction of its own.
 CREATE FUNCTION ferry.run_app(step text, c ferry.incoming, own ferry.calls) RETURNS ferry.vote LANGUAGE plpgsql AS $$
 DECLARE
   settings text := current_setting('ferry.settings');
   serves text := current_setting('ferry.serves');
+  occasion text := step || ' ' || coalesce(c.id, own.source || ' ' || own.key);
+  drew boolean;
   v ferry.vote;
 BEGIN
-  PERFORM set_config('ferry.event', step || ' ' || coalesce(c.id, own.source || ' ' || own.key), true),
+  PERFORM set_config('ferry.event', concat((SELECT times FROM ferry.runs WHERE event = occasion), occasion), true),
     set_config('ferry.keys', '0', true), set_config('ferry.permit', CASE WHEN c.id IS NULL THEN 'on' ELSE '' END, true);
   CASE step
     WHEN 'reserve' THEN
@@ -30,12 +37,16 @@ BEGIN
     RAISE EXCEPTION 'a trigger or a policy keeps the connector from writing to call %', own.key;
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
+  drew := current_setting('ferry.keys') <> '0';
   IF session_user <> settings::jsonb ->> 'ferry.login' THEN
     RESET SESSION AUTHORIZATION;
   END IF;
   RESET ROLE;
   RESET ALL;
   PERFORM set_config(key, value, false) FROM jsonb_each_text(set_config('ferry.settings', settings, false)::jsonb);
+  IF drew AND c.id IS NULL THEN
+    INSERT INTO ferry.runs AS r VALUES (occasion, 1) ON CONFLICT (event) DO UPDATE SET times = r.times + 1;
+  END IF;
   RETURN v;
 END $$;
 

@@ -46,6 +46,27 @@ BEGIN
   RETURN NOT e.lost AND (ferry.is_failing(due.pair) OR ferry.is_failing(e.pair));
 END $$;
 
+-- These calls were executed with one result, which their callers were told, while the database had booked another.
+CREATE TABLE ferry.mismatches (
+  pair text COLLATE "C",
+  index bigint,
+  bytes bytea,
+  told bytea,
+  booked bytea,
+  PRIMARY KEY (pair, index)
+);
+
+-- A result may differ harmlessly, as by a time in it. Only the app can tell, so a mismatch holds nothing up.
+CREATE FUNCTION ferry.compare_results(e ferry.inbox, c ferry.incoming) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF e.verdict = 'executed' AND (c.vote = 'accept' OR c.completion IS NOT NULL)
+    AND coalesce(c.result, '') <> coalesce(e.result, '') THEN
+    INSERT INTO ferry.mismatches VALUES (e.pair, e.index, c.bytes, e.result, c.result) ON CONFLICT DO NOTHING;
+    PERFORM ferry.report(e.pair, 'mismatch',
+      format('call %s was executed with another result than the database gave: see ferry.mismatches', e.index));
+  END IF;
+END $$;
+
 -- This makes a lost reservation again. It returns false if it cannot, and the call has since been rolled back.
 CREATE FUNCTION ferry.reserve_again(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -62,6 +83,7 @@ BEGIN
   FOREACH long IN ARRAY CASE WHEN e.verdict = 'pending' OR e.late THEN ARRAY[true] ELSE ARRAY[false, true] END LOOP
     c := ferry.new_incoming(e.pair, e.index, e.payload, long, NULL,
       CASE WHEN e.deal_id IS NOT NULL THEN jsonb_build_object('id', e.deal_id) END);
+    c.result := nullif(e.result, '');
     BEGIN
       v := ferry.run_app('reserve', c, NULL);
       IF coalesce(v.answer, '') NOT IN ('accept', 'defer') THEN

@@ -53,6 +53,7 @@ BEGIN
     INSERT INTO ferry.incoming SELECT c.*;
     PERFORM ferry.post_completion(c);
   ELSE
+    PERFORM ferry.compare_results(e, c);
     c.result := e.result;
     c.reason := e.reason;
     PERFORM ferry.run_app(CASE e.verdict WHEN 'executed' THEN 'commit' ELSE 'release' END, c, NULL);

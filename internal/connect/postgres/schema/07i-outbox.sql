@@ -48,18 +48,19 @@ BEGIN
 END $$;
 
 -- This takes rows out of the outbox with the ledger's answers. A verdict here is not_saved, or one that was looked up.
-CREATE OR REPLACE FUNCTION ferry.answer(
+-- Each row has a transaction of its own.
+DROP FUNCTION ferry.answer;
+CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
   results bytea[]
-) RETURNS void LANGUAGE plpgsql AS $$
+) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
   c ferry.calls;
-  ended ferry.inbox[];
 BEGIN
-  PERFORM ferry.fence(copy);
   c.source := split_part(line, ' ', 1);
   FOR i IN 1 .. cardinality(ordinals) LOOP
+    PERFORM ferry.fence(copy);
     DELETE FROM ferry.outbox WHERE pair = line AND ordinal = ordinals[i] RETURNING verb, key INTO answered;
     CONTINUE WHEN NOT FOUND OR answered.verb <> 'call';
     c.key := answered.key;
@@ -76,13 +77,11 @@ BEGIN
     c.reason := reasons[i];
     PERFORM ferry.run_app(CASE WHEN c.index > 0 THEN 'saved' ELSE 'not saved' END, NULL, c);
     IF verdicts[i] <> '' THEN
-      ended := ended || ROW(line, i, nullif(c.index, 0), c.key, verdicts[i], nullif(c.reason, ''),
-        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL)::ferry.inbox;
+      PERFORM ferry.enqueue(ARRAY[ROW(line, i, nullif(c.index, 0), c.key, verdicts[i], nullif(c.reason, ''),
+        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL)::ferry.inbox]);
     END IF;
+    COMMIT;
   END LOOP;
-  IF ended IS NOT NULL THEN
-    PERFORM ferry.enqueue(ended);
-  END IF;
   DELETE FROM ferry.problems WHERE pair = line AND kind = 'sending';
 END $$;
 

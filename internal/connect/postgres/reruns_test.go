@@ -1,0 +1,108 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
+)
+
+func TestARowThatIsEnteredAgainHasFollowUpCallsOfItsOwn(t *testing.T) {
+	b := south(t)
+	b.prefix("settle", "IF NEW.key = 'invoice' THEN PERFORM bank.pay('ann', 'north/echo', 'fee', 1); END IF;")
+	b.connect()
+	enter := func(purged string, fees uint64) {
+		b.exec("DELETE FROM ferry.calls WHERE " + purged + ";" + insert("invoice"))
+		b.Until("the calls end, or fail", func() bool { return b.show(unended) == "0" || b.show(problems) != "" })
+		b.is(accounts, fmt.Sprintf("ann %d 0, bob 1000 0", 1000-fees))
+		if paid := b.saved("north/echo") - 1; paid != fees {
+			t.Fatalf("the ledger has %d fees, and the books have %d", paid, fees)
+		}
+	}
+	enter("false", 1)
+	enter("key = 'invoice'", 2)
+	backup := b.server.Backup()
+	enter("true", 3)
+	b.fallBack(backup)
+	b.exec("DELETE FROM ferry.calls;" + insert("invoice"))
+	b.connect()
+	b.becomes(accounts, "ann 997 0, bob 1000 0")
+	if paid := b.saved("north/echo") - 1; paid != 3 {
+		t.Fatalf("the ledger has %d fees after the restore, and the books have 3", paid)
+	}
+}
+
+func TestATriggerOnTheIndexMayCountOnADeferredConstraint(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	// The sequence also counts the runs that fail.
+	b.exec(`CREATE TABLE heads (key text PRIMARY KEY, run serial);
+		CREATE TABLE lines (key text REFERENCES heads INITIALLY DEFERRED, run serial);
+		CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO lines VALUES (NEW.key); INSERT INTO heads VALUES (NEW.key); RETURN NULL;
+		END $$;
+		CREATE TRIGGER book AFTER UPDATE OF index ON ferry.calls FOR EACH ROW EXECUTE FUNCTION book();
+		SELECT bank.pay('ann', 'north/echo', '', 1) FROM generate_series(1, 20)`)
+	b.connect()
+	b.becomes(unended, "0")
+	b.is("SELECT count(*), max(run) FROM lines", "20 20")
+}
+
+func TestAReplayedReserveGetsTheLedgersResultAndAnyOtherIsAProblem(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE SEQUENCE berths")
+	b.prefix("reserve", `RETURN ferry.accept(coalesce(
+		CASE call.lane WHEN 1 THEN ferry.json(call.result) END, to_jsonb(nextval('berths'))));`)
+	b.connect()
+	backup := b.server.Backup()
+	b.exec("SELECT setval('berths', 10)")
+	b.send(payment(0, "bob", 1))("executed 11")
+	b.send(payment(0, "bob", 1))("executed 12")
+	b.send(payment(1, "bob", 1))("executed 13")
+	b.becomes(accounts, "ann 1000 0, bob 1003 0")
+	b.is(problems, "")
+
+	b.fallBack(backup)
+	b.connect()
+	b.becomes(accounts, "ann 1000 0, bob 1003 0")
+	b.is(problems, "south/bank from north/bank lane 0 mismatch")
+	b.is("SELECT index, ferry.json(told), ferry.json(booked) FROM ferry.mismatches ORDER BY 1", "1 11 1, 2 12 2")
+}
+
+func TestALegThatKeepsItsResultIsNoMismatch(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "RETURN ferry.accept('7');")
+	b.connect()
+	north := open(b.Net, "north")
+	north.connect()
+	north.exec(`INSERT INTO ferry.calls (legs) SELECT jsonb_agg(jsonb_build_object('destination', 'south/bank',
+		'lane', lane, 'payload', '{"account": "bob", "amount": 1}'::jsonb)) FROM generate_series(0, 1) lane`)
+	b.becomes(accounts, "ann 1000 0, bob 1002 0")
+	b.is(problems, "")
+}
+
+func TestATriggerThatWaitsForTwoPairsPaysOnceThroughARestore(t *testing.T) {
+	b := south(t)
+	// The pairs go side by side, so either outcome may be written last. The table decides which.
+	b.exec("CREATE TABLE slow AS SELECT 'a' AS key")
+	b.prefix("settle", `IF NEW.key IN ('a', 'b') THEN
+		IF NOT EXISTS (SELECT FROM ferry.calls WHERE outcome IS NULL) THEN
+			PERFORM bank.pay('ann', 'north/echo', '', 10);
+		ELSIF NEW.key = (TABLE slow) THEN RAISE 'not yet'; END IF;
+	END IF;`)
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/echo', 1), ('b', 'north/echo', 2)")
+	backup := b.server.Backup()
+	b.connect()
+	b.becomes(accounts, "ann 990 0, bob 1000 0")
+
+	b.fallBack(backup)
+	b.exec("UPDATE slow SET key = 'b'")
+	b.connect()
+	b.becomes(accounts, "ann 990 0, bob 1000 0")
+	var wrong error
+	if paid := b.show("SELECT index FROM ferry.calls WHERE lane = 0"); paid != "1" {
+		wrong = fmt.Errorf("the ledger has %s payments, and the books have 1", paid)
+	}
+	openbug.Shows(t, "A trigger that waits for several pairs can pay twice after a restore", wrong)
+}
