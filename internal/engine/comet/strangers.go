@@ -18,6 +18,7 @@ type introduction struct {
 	Reach      uint64                `json:"reach"`
 	Proofs     [][]byte              `json:"proofs"`
 	Order      *generation.Reseating `json:"order,omitempty"`
+	Last       lastBlock             `json:"last"`
 }
 
 // greetings is what the other nodes said when each last greeted this one.
@@ -52,7 +53,9 @@ func (n *node) introduce() []byte {
 	held := newValidatorKeys(n.cfg.ValidatorKeys)
 	_ = held.refresh() // The seating logs what cannot be read.
 	reach := max(n.disk.store.Signed(), n.disk.found.Marked)
-	said := introduction{n.cfg.generation, reach, held.prove(n.cfg.Key), n.cfg.keptOrder()}
+	said := introduction{
+		n.cfg.generation, reach, held.prove(n.cfg.Key), n.cfg.keptOrder(), n.proveLast(),
+	}
 	encoded, _ := json.Marshal(said) // every field marshals
 	return encoded
 }
@@ -70,6 +73,7 @@ func (n *node) greeted(peer int, settings hash, untrusted []byte) {
 	}
 	n.post(n.ctx, func() error {
 		if !other.gone {
+			s.Proved = n.provedBy(said)
 			n.noteStranger(s, isStranger)
 		}
 		return nil
@@ -144,7 +148,8 @@ func (n *node) heedStrangers() error {
 	}
 	height, overlooked := uint64(n.chain.height()), slices.IndexFunc(heard.strangers, own.Overlooks)
 	unseating := slices.IndexFunc(heard.strangers, func(s generation.Stranger) bool {
-		return generation.Compare(s.Generation, own) > 0 && n.isUnseatedBy(s.Order)
+		return generation.Compare(s.Generation, own) > 0 && n.isUnseatedBy(s.Order) &&
+			s.Order.IsCarriedOut(s.Generation, heard.strangers)
 	})
 	if next := heard.successor; !next.IsZero() && !n.core.IsLevel() {
 		mark := n.disk.watermark.Mark()
@@ -168,7 +173,7 @@ func (n *node) heedStrangers() error {
 	} else if overlooked >= 0 {
 		s := heard.strangers[overlooked]
 		heard.held = fmt.Sprintf("it was recovered to block %d, but node %s, of generation %s, has a later block: "+
-			"restore from its data, or if that block is lost or that node is faulty, stop it and restart this one",
+			"restore from its data, or if that block is lost, stop it and restart this one",
 			own.Height, s.Name, s.Generation)
 	} else if heard.outvoted {
 		heard.held = fmt.Sprintf("its recovery has not reached the other validators: if their history is true, "+
