@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestARowThatIsEnteredAgainHasFollowUpCallsOfItsOwn(t *testing.T) {
@@ -69,16 +70,22 @@ func TestAReplayedReserveGetsTheLedgersResultAndAnyOtherIsAProblem(t *testing.T)
 	b.is("SELECT index, ferry.json(told), ferry.json(booked) FROM ferry.mismatches ORDER BY 1", "1 11 1, 2 12 2")
 }
 
-func TestALegThatKeepsItsResultIsNoMismatch(t *testing.T) {
-	b := south(t)
-	b.prefix("reserve", "RETURN ferry.accept('7');")
-	b.connect()
-	north := open(b.Net, "north")
-	north.connect()
-	north.exec(`INSERT INTO ferry.calls (legs) SELECT jsonb_agg(jsonb_build_object('destination', 'south/bank',
-		'lane', lane, 'payload', '{"account": "bob", "amount": 1}'::jsonb)) FROM generate_series(0, 1) lane`)
-	b.becomes(accounts, "ann 1000 0, bob 1002 0")
-	b.is(problems, "")
+func TestTheResultThatADealDropsIsNoMismatch(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, ledger("north"), ledger("south"), ledger("east"))
+	north, south, east := open(n, "north"), open(n, "south"), open(n, "east")
+	south.prefix("reserve", "RETURN ferry.accept('7');")
+	east.prefix("reserve", "RETURN ferry.defer();")
+	for _, b := range []*bank{north, south, east} {
+		b.exec("INSERT INTO bank.accounts VALUES ('bob', 1, 1), ('eve', 0, 0)")
+		b.connect()
+	}
+	north.exec(deal("a", "eve", 1))
+	east.becomes("SELECT ferry.complete(id, ferry.accept('8')) FROM ferry.incoming", "true")
+	south.becomes(accounts, "bob 0 0, eve 0 0")
+	east.becomes(accounts, "bob 1 1, eve 1 0")
+	south.is(problems, "")
+	east.is(problems, "")
 }
 
 func TestATriggerThatWaitsForTwoPairsPaysOnceThroughARestore(t *testing.T) {

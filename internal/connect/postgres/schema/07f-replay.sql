@@ -57,9 +57,10 @@ CREATE TABLE ferry.mismatches (
 );
 
 -- A result may differ harmlessly, as by a time in it. Only the app can tell, so a mismatch holds nothing up.
+-- Nobody is told the result of a deal's leg.
 CREATE FUNCTION ferry.compare_results(e ferry.inbox, c ferry.incoming) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  IF e.verdict = 'executed' AND (c.vote = 'accept' OR c.completion IS NOT NULL)
+  IF e.verdict = 'executed' AND e.deal_id IS NULL AND (c.vote = 'accept' OR c.completion IS NOT NULL)
     AND coalesce(c.result, '') <> coalesce(e.result, '') THEN
     INSERT INTO ferry.mismatches VALUES (e.pair, e.index, c.bytes, e.result, c.result) ON CONFLICT DO NOTHING;
     PERFORM ferry.report(e.pair, 'mismatch',
