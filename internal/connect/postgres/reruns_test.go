@@ -67,7 +67,7 @@ func TestAReplayedReserveGetsTheLedgersResultAndAnyOtherIsAProblem(t *testing.T)
 	b.connect()
 	b.becomes(accounts, "ann 1000 0, bob 1003 0")
 	b.is(problems, "south/bank from north/bank lane 0 mismatch")
-	b.is("SELECT index, ferry.json(told), ferry.json(booked) FROM ferry.mismatches ORDER BY 1", "1 11 1, 2 12 2")
+	b.is("SELECT index, ferry.json(told), ferry.json(booked) FROM ferry.misbookings ORDER BY 1", "1 11 1, 2 12 2")
 }
 
 func TestTheResultThatADealDropsIsNoMismatch(t *testing.T) {

@@ -1,6 +1,6 @@
 -- A row may be deleted and entered again under its key, and so have the same event twice. This counts the runs of such
 -- an event that drew default keys. It outlives the row, and goes back with the books in a restore.
-CREATE TABLE ferry.runs (event text COLLATE "C" PRIMARY KEY, times bigint NOT NULL);
+CREATE TABLE ferry.key_draws (event text COLLATE "C" PRIMARY KEY, times bigint NOT NULL);
 
 -- This is the only place from which the connector runs the app's code: one of its functions for an incoming call, or
 -- its triggers for a write to one of its own calls. Afterwards the session is as the connector set it up, whatever role
@@ -14,7 +14,7 @@ DECLARE
   drew boolean;
   v ferry.vote;
 BEGIN
-  PERFORM set_config('ferry.event', concat((SELECT times FROM ferry.runs WHERE event = occasion), occasion), true),
+  PERFORM set_config('ferry.event', concat((SELECT times FROM ferry.key_draws WHERE event = occasion), occasion), true),
     set_config('ferry.keys', '0', true), set_config('ferry.permit', CASE WHEN c.id IS NULL THEN 'on' ELSE '' END, true);
   CASE step
     WHEN 'reserve' THEN
@@ -45,7 +45,7 @@ BEGIN
   RESET ALL;
   PERFORM set_config(key, value, false) FROM jsonb_each_text(set_config('ferry.settings', settings, false)::jsonb);
   IF drew AND c.id IS NULL THEN
-    INSERT INTO ferry.runs AS r VALUES (occasion, 1) ON CONFLICT (event) DO UPDATE SET times = r.times + 1;
+    INSERT INTO ferry.key_draws AS r VALUES (occasion, 1) ON CONFLICT (event) DO UPDATE SET times = r.times + 1;
   END IF;
   RETURN v;
 END $$;

@@ -47,7 +47,7 @@ BEGIN
 END $$;
 
 -- These calls were executed with one result, which their callers were told, while the database had booked another.
-CREATE TABLE ferry.mismatches (
+CREATE TABLE ferry.misbookings (
   pair text COLLATE "C",
   index bigint,
   bytes bytea,
@@ -62,9 +62,9 @@ CREATE FUNCTION ferry.compare_results(e ferry.inbox, c ferry.incoming) RETURNS v
 BEGIN
   IF e.verdict = 'executed' AND e.deal_id IS NULL AND (c.vote = 'accept' OR c.completion IS NOT NULL)
     AND coalesce(c.result, '') <> coalesce(e.result, '') THEN
-    INSERT INTO ferry.mismatches VALUES (e.pair, e.index, c.bytes, e.result, c.result) ON CONFLICT DO NOTHING;
+    INSERT INTO ferry.misbookings VALUES (e.pair, e.index, c.bytes, e.result, c.result) ON CONFLICT DO NOTHING;
     PERFORM ferry.report(e.pair, 'mismatch',
-      format('call %s was executed with another result than the database gave: see ferry.mismatches', e.index));
+      format('call %s was executed with another result than the database gave: see ferry.misbookings', e.index));
   END IF;
 END $$;
 
