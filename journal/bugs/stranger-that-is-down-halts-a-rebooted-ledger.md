@@ -7,3 +7,5 @@ Old data cannot tell whether it approved that member later, so a cold start wait
 Such a member is now asked until its first request ends. In exchange, `member approve` first has an older member take a fresh block, which takes up to 2 s, and refuses without one unless `--without` names them all.
 
 `TestAStrangerThatIsDownHaltsNoColdStart`, `TestANewcomerIsHeardButNotWaitedFor` and `TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup` show it.
+
+This fix [lost calls](put-back-ledger-forgets-a-member-added-by-file.md), and is undone. The bug is open.

@@ -19,9 +19,6 @@ type Role int
 const (
 	// Member is another ledger.
 	Member Role = iota + 1
-	// Newcomer is one that only a member names. It is waited for until its first request ends. If the ledger has
-	// approved it, an older member holds a block from just before then.
-	Newcomer
 	// Archive is the ledger's own. It calls data old only on the signatures of the ledger's validators.
 	Archive
 	// Sibling is one of the ledger's nodes, as a command sees it. A node that starts hears its siblings otherwise.
@@ -81,7 +78,6 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 		case source.Of == Witness{} || source.Of.Role == Member && t.Heads[source.Of.Name] == goneHead:
 		case next.Why == nil || source.Of.Role == Operator:
 			answers[source.Of]++
-		case source.Of.Role == Newcomer && !next.Objects() && !errors.Is(next.Why, ErrNotYet):
 		case !has || next.Objects() && !first.Objects():
 			failed[source.Of] = next
 		}

@@ -19,7 +19,7 @@ func cast(witnesses string) (sources []Source) {
 	for word := range strings.FieldsSeq(witnesses) {
 		name := strings.TrimRight(word, "+-!")
 		of := Witness{Role: Member, Name: name, Quorum: (len(word)-len(name))*2/3 + 1}
-		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator, "guest": Newcomer}[name], Member)
+		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator}[name], Member)
 		for i, sign := range word[len(name):] {
 			source := showing(fmt.Sprint(name, i), map[rune]time.Duration{'-': never}[sign])
 			if source.Of = of; sign == '!' {
@@ -111,17 +111,6 @@ func TestAnArchiveThatHasObjectedIsNotPassedOverOnceItFails(t *testing.T) {
 			n.t.Errorf("it went on after %v", took)
 		}
 	})
-}
-
-// P5: a member that only a peer has approved cannot halt the ledger by being down.
-func TestANewcomerIsHeardButNotWaitedFor(t *testing.T) {
-	for witnesses, waits := range map[string]bool{"bank+ guest-": false, "bank+ guest!": true, "guest+": true} {
-		onNode(t, func(n *node) {
-			if found, took := n.start(cast(witnesses)...); (found.Awaited != "") != waits || took <= patience {
-				n.t.Errorf("%s: after %v: %q", witnesses, took, found.Awaited)
-			}
-		})
-	}
 }
 
 func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -150,7 +152,7 @@ func TestARestoredLedgerStartsCold(t *testing.T) {
 }
 
 // Promise 1: the backup has never heard of the only witness.
-func TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
+func TestAColdStartWaitsForAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
 	port, bank := twoMembers(t)
 	defer port.LogOnFailure()
 	port.Eventually("call port/echo bank/echo first --key first", "executed")
@@ -170,13 +172,17 @@ func TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
 	port.Expect(approve+" --without bank", 0)
 	port.Eventually("call port/echo customs/echo pay --key pay --wait 5s", "executed")
 	port.Stop(own...)
+	customs.Stop("customs.node0")
 
 	copyDir(port, backup, port.Layout.Dir)
 	reboot(port, "port")
-	// bank waits for port too, so it answers from its disk.
+	// bank waits for customs too, so it answers from its disk.
 	reboot(bank, "bank")
 	bank.Start()
-	port.Expect("ledger port", 1, "is old", "node customs.node0 of record", "holds an attestation of block")
+	port.Start("port.node0")
+	port.Eventually("doctor", awaitsPeer, "no answer from customs (node customs.node0 of record")
+	customs.Start()
+	waitForLog(port, []string{"port.node0"}, "is old", "holds an attestation of block")
 }
 
 // P5: port has never approved customs.
@@ -191,7 +197,12 @@ func TestAStrangerThatIsDownHaltsNoColdStart(t *testing.T) {
 	port.Stop("port.node0")
 	reboot(port, "port")
 	port.Start()
-	port.Eventually("call port/echo bank/echo first --key first --wait 5s", "executed")
+	var wrong error
+	if _, stderr, code := port.Try("call", "port/echo", "bank/echo", "first", "--wait", "5s"); code != 0 {
+		port.Eventually("doctor", awaitsPeer, "no answer from customs")
+		wrong = errors.New(stderr)
+	}
+	openbug.Shows(t, "A member that only a peer has approved holds up a cold start", wrong)
 }
 
 func TestANewcomerStartsColdBesideAMemberThatHasNotApprovedIt(t *testing.T) {

@@ -105,7 +105,7 @@ func (w witnesses) nodesOf(
 		if id != "" {
 			source.Name += " of record " + id
 			if of.Name != "" {
-				source.Of.Role, source.Of.ID = hindsight.Newcomer, id
+				source.Of.ID = id
 			}
 		}
 		sources = append(sources, source)
