@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -58,7 +59,15 @@ func TestAChainOfTheLastReleaseUpgradesOneProcessAtATime(t *testing.T) {
 	}
 	for _, ledger := range []string{"bank", "shop"} {
 		settleMore()
-		t.Log(n.ferry("admin", "upgrade", ledger))
+		// Calls settle before every restarted adapter answers again, and until then the command sends nothing.
+		var said string
+		n.await("every adapter of "+ledger, func() bool {
+			said = n.complaint("admin", "upgrade", ledger)
+			return !strings.Contains(said, "nothing was sent") || !strings.Contains(said, "does not answer")
+		})
+		if said != "" {
+			t.Fatalf("the upgrade of %s: %s", ledger, said)
+		}
 	}
 	settleMore()
 	stop()
