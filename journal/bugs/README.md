@@ -103,6 +103,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deal-within-256-kib-is-refused](deal-within-256-kib-is-refused.md): A deal whose payloads had 256 KiB together was refused.
 - [deals-flood-their-second-leg](deals-flood-their-second-leg.md): Deals got no backpressure from their later legs.
 - [default-archive-cannot-bring-back-a-lost-site](default-archive-cannot-bring-back-a-lost-site.md): An archive with the default settings could not bring back a lost site.
+- [deferred-constraint-fails-in-index-trigger](deferred-constraint-fails-in-index-trigger.md): A deferred constraint was checked at once in a trigger on the index.
 - [deleted-index-forgets-archive](deleted-index-forgets-archive.md): Deleting the index made a node forget where its archive was.
 - [deleted-indexes-believe-earlier-ledger](deleted-indexes-believe-earlier-ledger.md): Nodes with no index served another ledger's history.
 - [deleted-indexes-stall-calls](deleted-indexes-stall-calls.md): Three nodes with no index waited for the dead fourth.
@@ -341,6 +342,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
 - [put-back-ledger-denies-what-its-gateway-confirmed](put-back-ledger-denies-what-its-gateway-confirmed.md): A gateway denied calls that it had confirmed.
 - [put-back-ledger-does-not-ask-a-retired-peer](put-back-ledger-does-not-ask-a-retired-peer.md): A ledger that was put back did not ask a peer that had retired.
+- [put-back-ledger-forgets-a-member-added-by-file](put-back-ledger-forgets-a-member-added-by-file.md): A ledger that was put back passed over a member that it had added since.
 - [put-back-ledger-ignores-archive](put-back-ledger-ignores-archive.md): A ledger that was put back went on although its archive had later blocks.
 - [put-back-ledger-ignores-its-own-trace](put-back-ledger-ignores-its-own-trace.md): A ledger that was put back went on, though its machines remembered later blocks.
 - [put-back-ledger-outruns-paused-peer](put-back-ledger-outruns-paused-peer.md): A ledger that was put back did not wait for a slow witness.
@@ -362,6 +364,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
+- [reentered-key-jams-its-pair](reentered-key-jams-its-pair.md): A row that was entered again jammed its pair, or lost its follow-up payment.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
@@ -387,6 +390,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replay-forgets-that-a-call-was-long](replay-forgets-that-a-call-was-long.md): A replay forgot that a call was long.
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
+- [replayed-reserve-gives-another-result](replayed-reserve-gives-another-result.md): A replayed reservation booked another result than its caller was told.
 - [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
@@ -418,6 +422,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restore-spreads-a-damaged-block](restore-spreads-a-damaged-block.md): `restore` gave one node's damage to all.
 - [restore-takes-data-without-its-history](restore-takes-data-without-its-history.md): `restore` took data that lacked old blocks.
 - [restore-takes-data-without-its-votes](restore-takes-data-without-its-votes.md): `restore` took data that could make no block.
+- [restored-by-the-dba-locks-the-connector-out](restored-by-the-dba-locks-the-connector-out.md): An upgrade by the superuser locked the connector out.
 - [restored-callers-call-is-never-offered](restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
 - [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
@@ -566,6 +571,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
 - [webhook-trouble-outlasts-its-call](webhook-trouble-outlasts-its-call.md): An offer's trouble outlasted its call.
+- [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.
 - [webhook-without-its-file-misses-a-rollback](webhook-without-its-file-misses-a-rollback.md): A webhook connector without its file missed a rollback.
 - [webhooks-keep-using-a-dead-connection](webhooks-keep-using-a-dead-connection.md): Webhooks kept using a dead connection.
 - [withdrawn-endorsement-admits-a-newcomer](withdrawn-endorsement-admits-a-newcomer.md): A withdrawn endorsement admitted a newcomer.
