@@ -11,17 +11,24 @@ groups:
           summary: "{{ $labels.process }} does not answer. Its log ends with the reason."
 
       # Each node counts all of its ledger's calls. A series begins with its first call, and again when its node
-      # restarts, so one that is new or has fallen counts whole.
+      # restarts. So one counts whole if it has fallen, or if a scrape that succeeded lacked it. `increase` would miss
+      # the first calls, and count some that were never made.
       - record: ledger:peer_calls:5m
         expr: >-
           max by (ledger, peer, direction, verdict, reason) (
-          ferry_peer_calls_total - ferry_peer_calls_total offset 5m >= 0 or ferry_peer_calls_total)
+          ferry_peer_calls_total and (
+            resets(ferry_peer_calls_total[5m]) > 0
+            or count_over_time(ferry_peer_calls_total[5m]) < on (job, instance) group_left sum_over_time(up[5m]))
+          or ferry_peer_calls_total - min_over_time(ferry_peer_calls_total[5m]))
 
+      # A restart that shows in one bucket holds for all.
       - record: ledger:peer_call_seconds_bucket:5m
         expr: >-
           max by (ledger, peer, le) (
-          ferry_peer_call_seconds_bucket - ferry_peer_call_seconds_bucket offset 5m >= 0
-          or ferry_peer_call_seconds_bucket)
+          ferry_peer_call_seconds_bucket and ignoring (le) (
+            resets(ferry_peer_call_seconds_bucket[5m]) > 0
+            or count_over_time(ferry_peer_call_seconds_bucket[5m]) < on (job, instance) group_left sum_over_time(up[5m]))
+          or ferry_peer_call_seconds_bucket - min_over_time(ferry_peer_call_seconds_bucket[5m]))
 
       # For a target of 10 s, put 10 in the place of the 5 in le.
       - alert: FerryCallsLate
@@ -40,17 +47,23 @@ groups:
         annotations:
           summary: "Most calls of {{ $labels.ledger }} with {{ $labels.peer }} ({{ $labels.direction }}) are rolled back."
 
-      # An idle CometBFT ledger rests for ten minutes. A simulated one with empty_blocks = false rests for ever, so
-      # drop the last line of the expression for that.
+      # An idle CometBFT ledger rests for ten minutes, and a simulated one with empty_blocks = false for ever.
       - alert: FerryLedgerHalted
         expr: >-
           changes(ferry_ledger_height[1m]) == 0 and
-          (ferry_ledger_mempool_transactions > 0 or ferry_ledger_tolerated_failures < 0)
-          or changes(ferry_ledger_height[12m]) == 0 and ferry_ledger_height offset 12m
+          (ferry_ledger_mempool_transactions > 0 or ferry_ledger_block_overdue == 1 or ferry_ledger_tolerated_failures < 0)
+          or changes(ferry_ledger_height[12m]) == 0 and ferry_ledger_height offset 12m unless ferry_sim_rests == 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.process }} has finalized no block for two minutes or more, though one is due."
+
+      - alert: FerryHandlerStuck
+        expr: ferry_ledger_stuck_handler == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A handler has not returned on {{ $labels.process }}, and holds up its service or its ledger."
 
       - alert: FerryNodeNotServing
         expr: ferry_ledger_serving == 0
@@ -128,9 +141,11 @@ groups:
         annotations:
           summary: "{{ $labels.process }} has suspended {{ $labels.peer }}, and refuses every call to and from it."
 
-      # Segments also stay unacked on a quiet route, so the age counts only while calls are open.
+      # Segments also stay unacked on a quiet route, so the age counts only while an answer is due.
       - alert: FerryRouteUnanswered
-        expr: ferry_ledger_oldest_unacked_seconds > 60 and ferry_ledger_unsettled_calls > 0
+        expr: >-
+          ferry_ledger_oldest_unacked_seconds > 60 and (ferry_ledger_unsettled_calls > 0 or ferry_ledger_unacked_ending == 1)
+          or ferry_ledger_past_deadline_seconds > 60
         for: 1m
         labels: { severity: page }
         annotations:
@@ -151,9 +166,23 @@ groups:
         annotations:
           summary: "A callback or rollback handler on {{ $labels.process }} keeps failing, and will not time out."
 
+      - alert: FerryCallsOverdue
+        expr: ferry_ledger_overdue_calls > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Calls from {{ $labels.peer }} stay pending on {{ $labels.process }}, since Abandon, Commit or Abort fails."
+
+      - alert: FerryDealsInDoubt
+        expr: ferry_ledger_legs_in_doubt > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Deals between {{ $labels.process }} and {{ $labels.peer }} are open past their deadlines."
+
       # A service is refused at 524,288 calls under the default terms.
       - alert: FerryRouteFilling
-        expr: ferry_ledger_unsettled_calls > 250000
+        expr: ferry_ledger_window_calls > 250000
         for: 1m
         labels: { severity: page }
         annotations:

@@ -6,6 +6,7 @@ tests:
   - name: a burst of rollbacks pages once for a ledger, though its series begins with it, and then clears
     interval: 1m
     input_series:
+      - { series: up, values: 1x20 }
       - series: 'ferry_peer_calls_total{process="port.node0",ledger="port",peer="bank",direction="out",verdict="rolled_back",reason="refused"}'
         values: _x9 300x10
       - series: 'ferry_peer_calls_total{process="port.node1",ledger="port",peer="bank",direction="out",verdict="rolled_back",reason="refused"}'

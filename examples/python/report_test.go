@@ -3,12 +3,9 @@
 package python_test
 
 import (
-	"errors"
 	"os/exec"
 	"strings"
 	"testing"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // restart runs the worker's tasks on a stored cursor and no new verdict, until they would wait.
@@ -20,8 +17,9 @@ import worker
 gateway, db = MagicMock(), MagicMock()
 gateway.follow.return_value = [{"cursor": {"height": "7"}}]
 db.execute.return_value = [({"height": "7"},)]
-worker.entered.wait = worker.entered.is_set
+worker.entered.wait, worker.time.sleep = worker.entered.is_set, MagicMock()
 worker.commit(gateway, db)
+db.execute.side_effect = [[({"height": "7", "position": 1},)], [({"height": "8"},)]]
 worker.report(gateway, db)
 print(gateway.ask.call_args_list)
 `
@@ -34,9 +32,9 @@ func TestARestartedWorkerReportsWhatItHasApplied(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, asked)
 	}
-	var wrong error
-	if !strings.Contains(string(asked), "Applied") {
-		wrong = errors.New("it reports nothing until its next verdict")
+	if !strings.Contains(string(asked), "'height': '7'") {
+		t.Error("it reports nothing until its next verdict")
+	} else if !strings.Contains(string(asked), "'height': '8'") {
+		t.Error("its last report is from inside a block, and so covers none of that block's verdicts")
 	}
-	openbug.Shows(t, "The Python example's worker can be called stuck after a restart", wrong)
 }

@@ -52,10 +52,13 @@ def commit(gateway: Gateway, db: Database) -> None:
 
 def report(gateway: Gateway, db: Database) -> None:
     """Says how far the verdicts are applied, so that `ferry doctor` notices if that stops."""
+    entered.set()  # The last run may have ended between a verdict and its report.
     while entered.wait():
         entered.clear()
-        [(cursor,)] = db.execute("SELECT cursor FROM cursors WHERE stream ^@ 'Verdicts' FOR UPDATE")
-        gateway.ask("Applied", {"service": REQUEST["service"], "cursor": cursor})
+        for (cursor,) in db.execute("SELECT cursor FROM cursors WHERE stream ^@ 'Verdicts' FOR UPDATE"):
+            gateway.ask("Applied", {"service": REQUEST["service"], "cursor": cursor})
+            if cursor.get("position"):  # The ledger counts whole blocks, so the rest of this one is still to report.
+                entered.set()
         time.sleep(5)
 
 

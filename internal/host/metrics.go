@@ -100,13 +100,18 @@ func (c collector) collectState(p reading, emit emitter) {
 	collectHeld(p, emit)
 	routes := p.Routes()
 	collectTroubles(c.troubles(p, routes), emit)
+	c.collectProgress(emit)
+	c.collectLong(p, routes, emit)
+	nowMs := p.block.GetTimeUnixMs() + p.ageMs()
 	for _, status := range routes {
 		peer := prometheus.Labels{"peer": status.GetPeer()}
 		oldest := 0.0
 		if cut := status.GetOldestUnackedUnixMs(); cut != 0 {
-			oldest = float64(p.block.GetTimeUnixMs()-cut) / 1e3
+			oldest = float64(nowMs-cut) / 1e3
 		}
 		emit("unsettled_calls", "Calls to the peer that await their receipt.",
+			float64(status.GetSaved()-status.GetSettled()-status.GetAnswered()), peer)
+		emit("window_calls", "Calls to the peer that take room in its window, as they do until their handlers succeed.",
 			float64(status.GetOutbound().GetCalls()), peer)
 		emit("unsealed_messages", "Messages to the peer that wait to be cut into a segment.",
 			float64(status.GetUnsealed()), peer)
@@ -122,6 +127,34 @@ func (c collector) collectState(p reading, emit emitter) {
 		emit("peer_frozen", "1 while the peer is frozen.", oneIf(status.GetFrozen() != ""), peer)
 		emit("peer_suspended", "1 while this ledger's admin has the peer suspended.",
 			oneIf(p.roles.registry.Suspended(status.GetPeer())), peer)
+	}
+}
+
+func (c collector) collectProgress(emit emitter) {
+	run, _ := c.stuckRun()
+	emit("stuck_handler", "1 while a handler has not returned, or its service rests.", oneIf(run != ""), nil)
+	emit("block_overdue", "1 while work has waited for a block for several intervals.",
+		oneIf(c.blockOverdue.Load()), nil)
+}
+
+// collectLong is for long calls and deals, which can wait for a peer while no receipt is due.
+func (c collector) collectLong(p reading, routes []*ferryv1.RouteStatus, emit emitter) {
+	overdueMs := map[string]int64{}
+	for _, long := range c.longRoutes(p) {
+		for _, call := range long.GetOverdue() {
+			overdueMs[call.Peer] = max(overdueMs[call.Peer], call.WaitedMs)
+		}
+	}
+	for _, status := range routes {
+		peer := prometheus.Labels{"peer": status.GetPeer()}
+		emit("unacked_ending", "1 while the peer has yet to ack the end of a long call, or a word about a deal.",
+			oneIf(status.GetOwesEnding() && status.GetFrozen() == "" && !status.GetGone()), peer)
+		emit("past_deadline_seconds", "How long a long call to the peer has been pending since its deadline.",
+			float64(overdueMs[status.GetPeer()])/1e3, peer)
+		emit("overdue_calls", "Calls from the peer that are pending because Abandon, Commit or Abort fails.",
+			float64(status.GetOverdue()), peer)
+		emit("legs_in_doubt", "Legs to or from the peer whose deals are open past their deadlines.",
+			float64(status.GetInDoubt()), peer)
 	}
 }
 

@@ -68,7 +68,7 @@ func newChain(config Config) *chain {
 		broker: broker.New(broker.Config{
 			Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers,
 		}),
-		metrics: newMetrics(config.Metrics),
+		metrics: newMetrics(config.Metrics, config.EmptyBlocks),
 		waiting: newQueue(int(config.Finality/config.Schedule.Interval) + spareUnfinalizedBlocks),
 	}
 }

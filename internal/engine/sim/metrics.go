@@ -11,8 +11,14 @@ type metrics struct {
 	missedSlots, discarded        prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) metrics {
+func newMetrics(registerer prometheus.Registerer, emptyBlocks bool) metrics {
 	factory := promauto.With(registerer)
+	rests := factory.NewGauge(prometheus.GaugeOpts{
+		Name: "ferry_sim_rests", Help: "1 if the ledger makes no block at all while it has no work.",
+	})
+	if !emptyBlocks {
+		rests.Set(1)
+	}
 	seconds := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{
 			Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),

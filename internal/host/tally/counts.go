@@ -24,6 +24,8 @@ type call struct {
 	timed, split bool
 	bucket       int
 	ms, backMs   int64
+	// unvoted says that it waited for a worker until it was rolled back for that.
+	unvoted bool
 }
 
 func (c *call) took(ms int64) {

@@ -21,9 +21,13 @@ func (t *Tally) Recent(now time.Time) *tallyv1.RecentResponse {
 				recent.Routes = append(recent.Routes, r.message(peer, incoming, nowMs))
 			}
 			for callee, f := range r.flows {
+				if len(f.minute) == 0 && f.streak == 0 {
+					continue
+				}
 				shown := &tallyv1.Flow{
 					Peer: peer, Incoming: incoming, Callee: callee, Minute: f.minute.sum().message(),
 					Streak: f.streak, Reason: uint32(f.reason), Text: bytes.Clone(f.text), AgoMs: nowMs - f.lastMs,
+					Unvoted: f.unvoted,
 				}
 				for i := range f.minute {
 					shown.LongestMs = append(shown.LongestMs, f.minute[i].longestMs)

@@ -5,10 +5,12 @@
 package tally
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
@@ -16,10 +18,14 @@ import (
 )
 
 const (
-	// mostFlows bounds the services that are told apart, since callers can make names up.
-	mostFlows = 16384
-	// streakLife is how long a run of rollbacks is remembered after its last call.
-	streakLife = 10 * time.Minute
+	// Callers can make names up, so each route has only ownFlows callees told apart for certain. Services that exist
+	// can also draw on sharedFlows, of which one route may have a quarter. The rest of a route's calls are one flow.
+	ownFlows, sharedFlows, otherCallees = 16, 16384, "*"
+	// streakLife is how long a run of rollbacks is remembered after its last call, and silenceLife a run that a worker
+	// has not voted on.
+	streakLife, silenceLife = 10 * time.Minute, 24 * time.Hour
+	// oldAfter is the age at which a block's calls are no news. The shipped alerts look back so far.
+	oldAfter = 5 * time.Minute
 	// textBytes is as much as is kept of a rollback's text.
 	textBytes = 200
 )
@@ -54,6 +60,8 @@ type flow struct {
 	streak uint64
 	reason contract.Reason
 	text   []byte
+	// unvoted counts the calls that have waited for a worker in vain since it last voted.
+	unvoted uint64
 }
 
 // New returns a tally that counts from now.
@@ -84,7 +92,12 @@ func (t *Tally) Add(block *ledgerv1.Block, now time.Time, registered map[string]
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	// A node that catches up publishes old blocks, and a ledger's time may be ahead.
+	// A node that catches up publishes old blocks, whose calls would seem to have just ended.
+	if newMs := now.Add(-oldAfter).UnixMilli(); max(block.GetTimeUnixMs(), block.GetCutUnixUs()/1000) < newMs {
+		t.sinceMs = max(t.sinceMs, newMs)
+		return
+	}
+	// A ledger's time may be ahead.
 	timeMs := min(block.GetTimeUnixMs(), now.UnixMilli())
 	(&pass{tally: t, direction: &t.out, timeMs: timeMs, registered: registered}).outcomes(block)
 	(&pass{tally: t, direction: &t.in, timeMs: timeMs, registered: registered}).verdicts(block)
@@ -95,7 +108,7 @@ func (t *Tally) Add(block *ledgerv1.Block, now time.Time, registered map[string]
 }
 
 func (p *pass) outcomes(block *ledgerv1.Block) {
-	long, position, decidedMs := block.GetTiming().GetLongOutcomes(), uint64(0), int64(0)
+	long, position, decider, decidedMs := block.GetTiming().GetLongOutcomes(), uint64(0), "", int64(0)
 	for outcome, err := range event.Outcomes(block.GetOutcomes()) {
 		if err != nil {
 			return
@@ -109,10 +122,11 @@ func (p *pass) outcomes(block *ledgerv1.Block) {
 		position++
 		p.countOwn(outcome.Pair.From, &c)
 		if outcome.Deal != nil {
-			continue // Its place is its first leg's, and any leg's peer may have been slow or have refused.
+			p.countLegs(&outcome)
+			continue
 		}
-		if outcome.Peer != p.peer {
-			decidedMs = block.GetTiming().GetAnsweredUnixMs()[outcome.Peer]
+		if outcome.Peer != decider {
+			decider, decidedMs = outcome.Peer, block.GetTiming().GetAnsweredUnixMs()[outcome.Peer]
 		}
 		if c.timed && decidedMs != 0 {
 			// The two ledgers' clocks may differ.
@@ -122,18 +136,33 @@ func (p *pass) outcomes(block *ledgerv1.Block) {
 	}
 }
 
+// countLegs counts a deal on the route of each leg. The reason of a rollback is that of the legs which gave it, or else
+// of those which had not voted. For the others, the deal was called off.
+func (p *pass) countLegs(outcome *event.Outcome) {
+	deal := outcome.Deal
+	blamed := cmp.Or(deal.RolledBack, deal.All()&^deal.Prepared)
+	for i := range deal.Legs {
+		c := call{reason: outcome.Reason}
+		if c.reason != contract.Executed && !blamed.Has(i) {
+			c.reason = contract.Cancelled
+		}
+		p.countRoute(new(deal.Place(i)), &c, outcome.Result)
+	}
+}
+
 func (p *pass) verdicts(block *ledgerv1.Block) {
 	for verdict, err := range event.Verdicts(block.GetVerdicts()) {
 		if err != nil {
 			return
 		}
 		c := call{reason: verdict.Reason}
-		if verdict.Deal != nil && verdict.WasPending && c.reason != contract.Executed {
-			c.reason = contract.Cancelled // The leg was ready, and its deal was aborted.
+		if verdict.Deal != nil && verdict.WasPending && c.reason == contract.Failed {
+			c.reason = contract.Cancelled // The leg was ready, and the legs gave the deal up together.
 		}
 		if len(p.tally.arrivals) > 0 && !verdict.WasPending {
 			if arrivedMs, known := p.tally.arrivals.take(&verdict.Place); known {
 				c.took(block.GetTimeUnixMs() - arrivedMs)
+				c.unvoted = c.reason == contract.Expired || c.reason == contract.Stalled
 			}
 		}
 		p.countOwn(verdict.Pair.To, &c)
@@ -160,32 +189,56 @@ func (p *pass) countRoute(place *event.Place, c *call, text []byte) {
 	}
 	p.ofRoute.count(c)
 	if place.Pair.To != p.callee {
-		p.enterFlow(place.Pair.To)
+		p.enterFlow(place.Pair.To, c)
 	}
-	if p.flow == nil {
-		return
-	}
-	switch p.ofFlow.count(c); c.reason {
+	p.ofFlow.count(c)
+	p.flow.follow(c, text)
+}
+
+// follow continues the flow's runs of rollbacks, or ends them.
+func (f *flow) follow(c *call, text []byte) {
+	switch c.reason {
 	case contract.Executed:
-		p.flow.streak = 0
-	case contract.Cancelled, contract.Pending:
+		f.streak, f.unvoted = 0, 0
+	case contract.Cancelled:
+	case contract.Pending:
+		f.unvoted = 0
 	default:
-		f := p.flow
-		f.streak, f.reason, f.text = f.streak+1, c.reason, append(f.text[:0], text[:min(len(text), textBytes)]...)
+		f.streak, f.reason, f.text = f.streak+1, c.reason, append(f.text[:0], shortened(text)...)
+		if c.unvoted {
+			f.unvoted++
+		} else if c.reason == contract.Refused {
+			f.unvoted = 0
+		}
 	}
 }
 
-func (p *pass) enterFlow(callee string) {
-	p.callee, p.flow = callee, p.route.flows[callee]
-	if p.flow == nil && p.tally.flows < mostFlows {
-		if p.tally.flows++; p.route.flows == nil {
+// shortened never cuts inside a character.
+func shortened(text []byte) []byte {
+	if len(text) <= textBytes {
+		return text
+	}
+	end := textBytes
+	for end > textBytes-utf8.UTFMax && !utf8.RuneStart(text[end]) {
+		end--
+	}
+	return text[:end]
+}
+
+func (p *pass) enterFlow(callee string, c *call) {
+	if p.callee, p.flow = callee, p.route.flows[callee]; p.flow == nil {
+		madeUp := c.reason == contract.UnknownService || p.direction == &p.tally.in && !p.registered[callee]
+		held := len(p.route.flows)
+		if held >= ownFlows && (madeUp || held >= sharedFlows/4 || p.tally.flows >= sharedFlows) {
+			callee = otherCallees
+		}
+		if p.route.flows == nil {
 			p.route.flows = map[string]*flow{}
 		}
 		p.flow = entry(p.route.flows, callee)
+		p.tally.flows += len(p.route.flows) - held
 	}
-	if p.flow != nil {
-		p.flow.lastMs, p.ofFlow = p.timeMs, p.flow.minute.at(minute, p.timeMs, nil)
-	}
+	p.flow.lastMs, p.ofFlow = p.timeMs, p.flow.minute.at(minute, p.timeMs, nil)
 }
 
 // entry adds a name that is new, without keeping the block that it came from.
@@ -207,7 +260,11 @@ func (t *Tally) sweep(nowMs int64) {
 			r.hour.trim(hour, nowMs, &r.past)
 			maps.DeleteFunc(r.flows, func(_ string, f *flow) bool {
 				f.minute.trim(minute, nowMs, nil)
-				return len(f.minute) == 0 && (f.streak == 0 || nowMs-f.lastMs > streakLife.Milliseconds())
+				if nowMs-f.lastMs > streakLife.Milliseconds() {
+					f.streak = 0
+				}
+				silent := f.unvoted > 0 && nowMs-f.lastMs <= silenceLife.Milliseconds()
+				return len(f.minute) == 0 && f.streak == 0 && !silent
 			})
 			t.flows += len(r.flows)
 		}

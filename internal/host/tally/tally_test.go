@@ -66,17 +66,6 @@ func TestAStreakEndsWithAnExecutedCallOrInTime(t *testing.T) {
 	equal(t, len(counted.Recent(start.Add(17*time.Minute)).Flows), 0)
 }
 
-func TestADealCountsForItsServiceAndBlamesNoPeer(t *testing.T) {
-	counted := tally.New(start)
-	legs := route.Manifest{Source: contract.Address{Ledger: "port", Service: "pay"}}
-	for _, peer := range []string{"bank", "customs"} {
-		legs.Legs = append(legs.Legs, route.LegEntry{To: contract.Address{Ledger: peer, Service: "vault"}, Index: 1})
-	}
-	deal := event.Outcome{Place: place("bank", "vault", 1), Reason: contract.Refused, Deal: &event.Deal{Manifest: legs}}
-	add(counted, 0, &ledgerv1.Block{Outcomes: deal.AppendTo(nil)})
-	equal(t, []int{len(counted.Recent(start).Routes), len(counted.Metrics("port"))}, []int{0, 2})
-}
-
 func TestAWorkersWaitRunsFromEachCallsOwnArrival(t *testing.T) {
 	counted := tally.New(start)
 	for i := range uint64(3) {
@@ -100,7 +89,7 @@ func TestNamesThatCallersMakeUpAddNoSeries(t *testing.T) {
 	}
 	add(counted, 0, block)
 	equal(t, len(counted.Metrics("hub")), 3*peers+4)
-	equal(t, len(counted.Recent(start).Flows), 16384)
+	equal(t, len(counted.Recent(start).Flows), 2*17*peers)
 }
 
 func BenchmarkACall(b *testing.B) {

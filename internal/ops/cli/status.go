@@ -84,6 +84,9 @@ func ledgerState(l *inspect.Ledger) string {
 		return fmt.Sprintf("stuck in a handler: %q", l.StuckHandler)
 	}
 	state := "up"
+	if l.BlockOverdue {
+		state = "answers, and a block is overdue"
+	}
 	var down []string
 	for _, process := range l.Down {
 		down = append(down, process.Name)
@@ -115,10 +118,10 @@ func writeNetwork(w io.Writer, s *inspect.Snapshot) {
 	// The routes that most need a look come first: frozen or suspended, then by open calls, then by all calls.
 	weight := func(r inspect.Route) (weight [3]uint64) {
 		if d := r.Destination; d != nil {
-			weight = [3]uint64{uint64(min(1, len(d.Frozen))), d.Undecided, d.Decided}
+			weight = [3]uint64{uint64(min(1, len(d.Frozen))), d.Undecided + d.Deferred, d.Decided}
 		}
 		if r.Source != nil {
-			weight[1], weight[2] = r.Source.Saved-r.Source.Settled+r.Lag(), r.Source.Saved
+			weight[1], weight[2] = r.Source.Unsettled()+r.Lag(), r.Source.Saved
 			if r.Source.Suspended {
 				weight[0] = 1
 			}

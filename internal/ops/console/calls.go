@@ -18,14 +18,36 @@ type calls struct {
 	AtSource bool          `json:"at_source"`
 	TargetMS int64         `json:"target_ms"`
 	Hour     inspect.Ended `json:"hour"`
-	// Worker is the wait for workers, if both ends were read.
-	Worker *inspect.Ended `json:"worker,omitempty"`
+	delay
 	// Minutes has a letter for each minute: "." for no calls, "o" for all well, "l" for late and "r" for rollbacks.
 	Minutes string `json:"minutes"`
 	// Callees are the worst of the last minute, and MoreCallees counts the rest.
-	Callees     []inspect.Flow `json:"callees"`
-	MoreCallees int            `json:"more_callees,omitempty"`
-	Problem     inspect.Kind   `json:"problem,omitempty"`
+	Callees     []callee     `json:"callees"`
+	MoreCallees int          `json:"more_callees,omitempty"`
+	Problem     inspect.Kind `json:"problem,omitempty"`
+}
+
+type callee struct {
+	inspect.Flow
+	delay
+}
+
+// delay says whether late calls were late for their workers. It is empty unless some were, and both ends were read.
+type delay struct {
+	// WorkerMS is the longest wait for a worker, if they were.
+	WorkerMS  int64 `json:"worker_ms,omitempty"`
+	NotWorker bool  `json:"not_worker,omitempty"`
+}
+
+func delayOf(ended, decided *inspect.Ended) delay {
+	switch {
+	case ended.Late == 0 || decided == nil:
+		return delay{}
+	case ended.DelayedBy(decided):
+		return delay{WorkerMS: decided.LongestMS}
+	}
+	// A destination that has restarted may have missed the waits.
+	return delay{NotWorker: decided.Calls+ended.Late/2 >= ended.Calls}
 }
 
 // callsOf lists the routes that have had calls, the worst first.
@@ -43,10 +65,18 @@ func callsOf(now *inspect.Snapshot, cells []cell) []calls {
 		row := calls{
 			From: c.From, To: c.To, AtSource: route.Source != nil && route.Source.Recent == recent,
 			TargetMS: recent.TargetMS, Hour: recent.Hour, Minutes: minutesOf(recent), Problem: c.Problem,
-			Callees: callees[:min(len(callees), mostCallees)], MoreCallees: max(0, len(callees)-mostCallees),
+			Callees: []callee{}, MoreCallees: max(0, len(callees)-mostCallees),
 		}
-		if at := route.Destination; row.AtSource && at != nil && at.Recent != nil && at.Recent.Hour.Timed > 0 {
-			row.Worker = &at.Recent.Hour
+		var decided []inspect.Flow
+		if at := route.Destination; row.AtSource && at != nil && at.Recent != nil {
+			row.delay, decided = delayOf(&recent.Hour, &at.Recent.Hour), at.Recent.Flows
+		}
+		for _, flow := range callees[:min(len(callees), mostCallees)] {
+			shown := callee{Flow: flow}
+			if i := slices.IndexFunc(decided, func(f inspect.Flow) bool { return f.Callee == flow.Callee }); i >= 0 {
+				shown.delay = delayOf(&flow.Minute, &decided[i].Minute)
+			}
+			row.Callees = append(row.Callees, shown)
 		}
 		all = append(all, row)
 	}

@@ -10,7 +10,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
+func TestMain(m *testing.M) { testnet.Main(m, contracts()) }
 
 func TestItNamesAStallAPartitionAndAFrozenRoute(t *testing.T) {
 	o := testnet.Running(t)

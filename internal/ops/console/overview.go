@@ -105,13 +105,13 @@ func cellOf(route inspect.Route, before, now *inspect.Snapshot) cell {
 	if end := route.Destination; end != nil {
 		c.Open = new(end.Undecided + end.Deferred)
 		if old.Destination != nil {
-			c.Rate = new(rate(old.Destination.Decided, end.Decided, before.Ledger(route.To), now.Ledger(route.To)))
+			c.Rate = new(rate(old.Destination.Decided, end.Decided, route.To, before, now))
 		}
 	}
 	if end := route.Source; end != nil {
-		c.Open = new(end.Saved - end.Settled + end.Deferred)
+		c.Open = new(end.Unsettled())
 		if old.Source != nil {
-			c.Rate = new(rate(old.Source.Saved, end.Saved, before.Ledger(route.From), now.Ledger(route.From)))
+			c.Rate = new(rate(old.Source.Saved, end.Saved, route.From, before, now))
 		}
 	}
 	if route.Source != nil && route.Destination != nil {
@@ -121,8 +121,11 @@ func cellOf(route inspect.Route, before, now *inspect.Snapshot) cell {
 }
 
 // rate divides by the ledger's own block time, so that it does not jump with the phase of a reading.
-func rate(from, to uint64, before, now *inspect.Ledger) float32 {
-	elapsed := now.Time.Sub(before.Time).Seconds()
+func rate(from, to uint64, ledger string, before, now *inspect.Snapshot) float32 {
+	elapsed := now.Ledger(ledger).Time.Sub(before.Ledger(ledger).Time).Seconds()
+	if between := now.Taken.Sub(before.Taken).Seconds(); between > 0 && elapsed > 2*between {
+		elapsed = between // The ledger had rested, so its last block was old.
+	}
 	if elapsed <= 0 || to < from {
 		return 0
 	}

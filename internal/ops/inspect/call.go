@@ -60,11 +60,29 @@ func (d Data) MarshalJSON() ([]byte, error) {
 
 // Printable returns the data as it is, or quoted if it holds anything that a terminal might act on.
 func (d Data) Printable() string {
-	if text := string(d); utf8.Valid(d) &&
-		!strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+	if text := string(d); utf8.Valid(d) && !strings.ContainsFunc(text, func(r rune) bool { return !isShown(r) }) {
 		return text
 	}
-	return strconv.Quote(string(d))
+	return quote(string(d))
+}
+
+// isShown holds for every script's spaces and joiners too, and for no control or mark of direction.
+func isShown(r rune) bool { return unicode.IsGraphic(r) || unicode.Is(unicode.Join_Control, r) }
+
+// quote is strconv.Quote, but leaves what is shown as it is.
+func quote(text string) string {
+	quoted := []byte{'"'}
+	for len(text) > 0 {
+		r, size := utf8.DecodeRuneInString(text)
+		if r > unicode.MaxASCII && r != utf8.RuneError && isShown(r) {
+			quoted = append(quoted, text[:size]...)
+		} else {
+			one := strconv.Quote(text[:size])
+			quoted = append(quoted, one[1:len(one)-1]...)
+		}
+		text = text[size:]
+	}
+	return string(append(quoted, '"'))
 }
 
 // Call is the source's record of a call.

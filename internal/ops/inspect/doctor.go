@@ -152,7 +152,7 @@ func (v *visit) ledger(l *Ledger, incoming []*Route) {
 	blockDue := listed.MakesEmptyBlocks() || l.BlockOverdue
 	for _, r := range incoming {
 		if r.Source != nil {
-			open += r.Source.Unanswered()
+			open += r.Source.Open()
 		}
 		if r.Destination != nil && r.Destination.Pending > r.Destination.Cursor {
 			blockDue = true
@@ -161,14 +161,7 @@ func (v *visit) ledger(l *Ledger, incoming []*Route) {
 	if l.Unreachable != "" {
 		v.stop(unreachable(l, open))
 	}
-	if l.StuckHandler != "" {
-		v.stop(stuck(l, len(listed.Nodes)))
-	} else if l.Read() && blockDue {
-		w := v.watch(waitKey{HaltedLedger, l.Name}, l.Height, v.leg(l.Name)+slack)
-		if w.late {
-			v.stop(halted(l, w.waited))
-		}
-	}
+	v.blocks(l, blockDue)
 	for _, down := range l.Down {
 		// An unreachable ledger's finding says all there is to say of its only node, and of its gateways.
 		oneOfMany := down.Role == netfile.RoleLedger && !listed.Traits().Simulated
@@ -182,6 +175,30 @@ func (v *visit) ledger(l *Ledger, incoming []*Route) {
 	v.ahead(l)
 	v.validators(l)
 	v.Findings = append(v.Findings, l.Troubles...)
+}
+
+// blocks finds a ledger that has work and makes no block. It counts as stopped only if a block is surely due: a handler
+// whose service rests stops no ledger, and one node's word must not hide what is wrong with the routes.
+func (v *visit) blocks(l *Ledger, surelyDue bool) {
+	if l.StuckHandler != "" {
+		v.add(stuck(l, len(v.network.Ledger(l.Name).Nodes)))
+	}
+	if l.surelyStuck && (l.BlockOverdue || !l.Read()) {
+		v.Stopped[l.Name] = StuckHandler
+		return
+	}
+	if !l.Read() || !surelyDue && len(l.OverdueNodes) == 0 {
+		return
+	}
+	switch w := v.watch(waitKey{HaltedLedger, l.Name}, l.Height, v.leg(l.Name)+slack); {
+	case !w.late:
+	case !surelyDue:
+		v.add(halted(l, w.waited))
+	case l.surelyStuck:
+		v.Stopped[l.Name] = StuckHandler
+	default:
+		v.stop(halted(l, w.waited))
+	}
 }
 
 func processDown(l *Ledger, down Down) Finding {
@@ -235,7 +252,7 @@ func (v *visit) route(r *Route) {
 				fmt.Sprintf("%s has sealed segment %d, but %s has stayed at %d for %v", r.From, r.Source.Head, r.To,
 					r.Destination.Pending, w.waited), relayAdvice(r)+v.trustAdvice(r.From, r.To)))
 		}
-	case r.Destination == nil && r.Source.Unanswered() > 0 && !v.takesNothing(r.From, r.To):
+	case r.Destination == nil && r.Source.awaitsAnswer() && !v.takesNothing(r.From, r.To):
 		v.unanswered(r)
 	}
 }
@@ -244,7 +261,7 @@ func (v *visit) route(r *Route) {
 func (v *visit) takesNothing(ledger, peer string) bool {
 	end := v.snapshot.Route(peer, ledger).Destination
 	return end != nil && end.Frozen != "" || slices.ContainsFunc(v.snapshot.Ledger(ledger).Troubles,
-		func(f Finding) bool { return f.Kind == ExpiredRoot && f.From == peer })
+		func(f Finding) bool { return f.Kind == ExpiredRoot && f.From == peer && !f.hearsay })
 }
 
 // roundTrip is the longest that a call waits for its receipt in health.
@@ -254,7 +271,11 @@ func (v *visit) roundTrip(r *Route) time.Duration { return 2*v.leg(r.From) + v.l
 func (v *visit) unanswered(r *Route) {
 	patience := v.roundTrip(r)
 	key := waitKey{UnansweredRoute, r.String()}
-	before, w := v.waits[key], v.watch(key, r.Source.Saved-r.Source.Unanswered(), patience)
+	progress := r.Source.Saved - r.Source.Unanswered()
+	if back := v.snapshot.Route(r.To, r.From).Destination; r.Source.Unanswered() == 0 && back != nil {
+		progress = back.Cursor
+	}
+	before, w := v.waits[key], v.watch(key, progress, patience)
 	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
 	if before != nil && before != w && v.snapshot.Taken.Sub(before.since) >= patience {
 		w.reported = true
@@ -263,8 +284,11 @@ func (v *visit) unanswered(r *Route) {
 		return
 	}
 	problem := fmt.Sprintf("no receipt has come for %v; calls that wait for one: %d", w.waited, r.Source.Unanswered())
+	if r.Source.Unanswered() == 0 {
+		problem = fmt.Sprintf("nothing has come for %v, though %s", w.waited, r.Source.otherDebt())
+	}
 	if !w.late {
-		problem = "the last receipt was late, and " + problem
+		problem = "the last answer was late, and " + problem
 	}
 	next := fmt.Sprintf("ask the admin of %s to run `ferry doctor`, which shows a stall or a freeze at that end", r.To)
 	if r.Source.Acked < r.Source.Head {
@@ -272,6 +296,18 @@ func (v *visit) unanswered(r *Route) {
 	}
 	next += v.trustAdvice(r.From, r.To) + v.trustAdvice(r.To, r.From)
 	v.add(routeFinding(UnansweredRoute, r, problem, next))
+}
+
+// otherDebt says what the destination owes though every call has its receipt.
+func (s *RouteSource) otherDebt() string {
+	switch {
+	case len(s.PastDeadline) > 0:
+		call := s.PastDeadline[0]
+		return fmt.Sprintf("index %d of %s is pending %v after its deadline", call.Index, call.Pair, seconds(call.WaitedMS))
+	case s.UnackedEnding:
+		return "the end of a long call, or a word about a deal, waits for its ack"
+	}
+	return "a pending call has been cancelled; if its service has refused that, the call waits for its deadline"
 }
 
 func (v *visit) pair(e *PairEnd) {
@@ -297,6 +333,10 @@ func (v *visit) pair(e *PairEnd) {
 		f := hold(e)
 		if e.Head() > w.progress {
 			f.waitedMS = 0
+			// The head has only just become that, however long it has waited behind the others.
+			if e.Hold == HoldWorker {
+				f.Problem = fmt.Sprintf("index %d waits for a worker's vote", e.Head())
+			}
 			f.Problem += fmt.Sprintf("; for %v, one call after another has waited and been rolled back", w.waited)
 		}
 		v.add(f)

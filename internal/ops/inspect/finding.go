@@ -84,6 +84,8 @@ type Finding struct {
 	Next    string `json:"next"`
 	// waitedMS is set if it is only that a pair has waited so long for its service.
 	waitedMS int64
+	// hearsay says that too few nodes report it for it to explain anything else.
+	hearsay bool
 }
 
 func routeFinding(kind Kind, r *Route, problem, next string) Finding {
@@ -139,6 +141,9 @@ func halted(l *Ledger, waited time.Duration) Finding {
 	f := ledgerFinding(HaltedLedger, l, fmt.Sprintf("it answers, but has stayed at height %d for %v", l.Height, waited),
 		"read its log and check its disk; on CometBFT, more than two thirds of the validators must run and reach "+
 			"each other")
+	if len(l.OverdueNodes) > 0 && !l.BlockOverdue {
+		f.Problem += fmt.Sprintf("; work waits for a block, by the word of %s alone", hint.Some(l.OverdueNodes))
+	}
 	if silent := l.silentNodes(); len(silent) > 0 {
 		f.Next = startAdvice(silent)
 	}
@@ -210,8 +215,8 @@ func hold(e *PairEnd) Finding {
 	switch e.Hold {
 	case HoldHandler:
 		f.Kind = FailingHandler
-		f.Problem = fmt.Sprintf("the handler of %s for index %d has failed for %v: %q", e.Pair.From, e.Head(), held,
-			e.HoldDetail)
+		f.Problem = fmt.Sprintf("the handler of %s for index %d has failed for %v: %s", e.Pair.From, e.Head(), held,
+			quote(e.HoldDetail))
 		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry "+
 			"admin waive %s %d`", e.Pair.arguments(), e.Head())
 	case HoldWorker:
@@ -225,7 +230,7 @@ func hold(e *PairEnd) Finding {
 	default:
 		f.Problem = fmt.Sprintf("%s has answered \"not ready\" to index %d for %v", e.Pair.To, e.Head(), held)
 		if e.HoldDetail != "" {
-			f.Problem += fmt.Sprintf(": %q", e.HoldDetail)
+			f.Problem += ": " + quote(e.HoldDetail)
 		}
 		f.Next = "give the contract what it waits for, or have the caller cancel the call; otherwise it is rolled " +
 			"back at its deadline or the stall limit"

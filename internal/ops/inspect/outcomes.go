@@ -9,6 +9,8 @@ import (
 const (
 	// leastStreak rollbacks in a row are rare even for a service that refuses a third of its calls.
 	leastStreak = 10
+	// leastUnvoted calls in a row that wait for a worker in vain take fewer, since one at work answers every call.
+	leastUnvoted = 3
 	// A flow is slow if late calls have ended in so many sixths of the last minute, which one outage does not cause,
 	// and were at least one in lateShare.
 	leastLateSlots, lateShare = 3, 20
@@ -19,9 +21,10 @@ var rollbackAdvice = map[string]string{
 	"refused":         "read the text, which is the word of CALLEE itself, and ask whoever runs that",
 	"not allowed":     "have its admin run `ferry admin caller add CALLEE PEER/SERVICE`, or resume the peer",
 	"unknown service": "correct the name, or have its admin run `ferry admin service add`",
-	"expired":         "give the calls a longer timeout, or find out why they wait; and compare the ledgers' clocks",
-	"stalled":         "have whoever runs CALLEE start its worker, or give its contract what it waits for",
-	"failed":          "have whoever runs CALLEE correct its contract",
+	"expired": "have whoever runs CALLEE see that it answers; or give the calls a longer timeout, and compare " +
+		"the ledgers' clocks",
+	"stalled": "have whoever runs CALLEE start its worker, or give its contract what it waits for",
+	"failed":  "have whoever runs CALLEE correct its contract",
 }
 
 func seconds(ms int64) time.Duration {
@@ -35,7 +38,7 @@ func (v *visit) outcomes() {
 	for _, f := range v.Findings {
 		if f.Pair != (Pair{}) {
 			callees[[2]string{f.From, f.Pair.To}] = true
-		} else if f.To != "" {
+		} else if f.To != "" && !f.hearsay && f.Kind != OverdueCalls && f.Kind != ExpiringRoot {
 			explained[[2]string{f.From, f.To}], explained[[2]string{f.To, f.From}] = true, true
 		}
 	}
@@ -46,17 +49,23 @@ func (v *visit) outcomes() {
 		if explained[[2]string{r.From, r.To}] || v.Stopped[r.From] != "" || v.Stopped[r.To] != "" {
 			continue
 		}
+		named := map[string]bool{}
+		for _, flow := range r.bothEndsFlows() {
+			callee := r.To + "/" + flow.Callee
+			if flow.isFailing() && !callees[[2]string{r.From, callee}] && !named[callee] {
+				named[callee] = true
+				v.add(rolledBack(r, callee, flow))
+			}
+		}
 		for _, flow := range r.Recent().Flows {
 			callee := r.To + "/" + flow.Callee
-			switch held := callees[[2]string{r.From, callee}]; {
-			case flow.Streak >= leastStreak && !held:
-				v.add(rolledBack(r, callee, flow))
-			case flow.isSlow() && (!held || 2*flow.Minute.RolledBack < flow.Minute.Calls):
+			held := callees[[2]string{r.From, callee}]
+			if !named[callee] && flow.isSlow() && (!held || 2*flow.Minute.RolledBack < flow.Minute.Calls) {
 				v.add(slow(r, callee, flow))
 				usual[[2]string{r.From, callee}] = 2 * flow.Minute.LongestMS
 			}
 		}
-		if r.Destination == nil {
+		if r.Destination == nil && r.Source != nil {
 			v.unansweredPairs(r)
 		}
 	}
@@ -76,6 +85,19 @@ func (r *Route) Recent() *Recent {
 	return new(Recent)
 }
 
+// bothEndsFlows begins with those that a worker has not voted on, which only the destination knows. Only the source
+// knows a contract's text.
+func (r *Route) bothEndsFlows() []Flow {
+	var decided []Flow
+	if r.Destination != nil && r.Destination.Recent != nil {
+		decided = r.Destination.Recent.Flows
+	}
+	unvoted := slices.DeleteFunc(slices.Clone(decided), func(f Flow) bool { return f.Unvoted < leastUnvoted })
+	return slices.Concat(unvoted, r.Recent().Flows, decided)
+}
+
+func (f *Flow) isFailing() bool { return f.Streak >= leastStreak || f.Unvoted >= leastUnvoted }
+
 func (f *Flow) isSlow() bool {
 	return f.lateSlots >= leastLateSlots && lateShare*f.Minute.Late >= f.Minute.Timed
 }
@@ -87,14 +109,20 @@ func flowFinding(kind Kind, r *Route, callee, problem, next string) Finding {
 }
 
 func rolledBack(r *Route, callee string, flow Flow) Finding {
+	const clears = "; this clears with the next call that executes, or after ten minutes with none"
+	if flow.Unvoted >= leastUnvoted {
+		return flowFinding(RolledBackCalls, r, callee,
+			fmt.Sprintf("its last %d calls waited for a worker's vote until they were rolled back, the latest %v ago as %s",
+				flow.Unvoted, seconds(flow.AgoMS).Round(time.Second), flow.Reason),
+			fmt.Sprintf("start the worker of %s, or read its log", callee)+clears)
+	}
 	problem := fmt.Sprintf("its last %d calls were all rolled back, the latest %v ago as %s", flow.Streak,
 		seconds(flow.AgoMS).Round(time.Second), flow.Reason)
 	if len(flow.Text) > 0 {
-		problem += fmt.Sprintf(": %q", flow.Text)
+		problem += ": " + quote(string(flow.Text))
 	}
 	next := fill(rollbackAdvice[flow.Reason], "CALLEE", callee, "PEER", r.From)
-	return flowFinding(RolledBackCalls, r, callee, problem,
-		next+"; this clears with the next call that executes, or after ten minutes with none")
+	return flowFinding(RolledBackCalls, r, callee, problem, next+clears)
 }
 
 // slow names the step that takes the time, as far as the ends that were read can tell.
@@ -104,7 +132,7 @@ func slow(r *Route, callee string, flow Flow) Finding {
 		target, seconds(m.LongestMS))
 	if at := r.Destination; at != nil && at.Recent != nil {
 		if i := slices.IndexFunc(at.Recent.Flows, func(f Flow) bool { return f.Callee == flow.Callee }); i >= 0 {
-			if wait := at.Recent.Flows[i].Minute; 2*wait.LongestMS > m.LongestMS {
+			if wait := at.Recent.Flows[i].Minute; m.DelayedBy(&wait) {
 				return flowFinding(SlowWorker, r, callee,
 					fmt.Sprintf("%s; they waited up to %v for its worker's verdict", problem, seconds(wait.LongestMS)),
 					fmt.Sprintf("find out what the worker of %s waits for, or run more copies of it", callee))
@@ -128,6 +156,16 @@ func (v *visit) unansweredPairs(r *Route) {
 	// The route's own finding has its time first.
 	if w := v.waiting[waitKey{UnansweredRoute, r.String()}]; w != nil && w.since.Equal(v.first) {
 		return
+	}
+	for _, call := range r.Source.PastDeadline {
+		if waited := seconds(call.WaitedMS); waited >= v.roundTrip(r) {
+			v.add(Finding{
+				Kind: UnansweredPair, Subject: call.Pair.String(), From: r.From, To: r.To, Pair: call.Pair,
+				Problem: fmt.Sprintf("index %d is still pending %v after its deadline", call.Index, waited),
+				Next: fmt.Sprintf("the Abandon handler of %s is likely to fail, or its ledger's clock to be behind: "+
+					"ask the admin of %s to run `ferry doctor`", call.Pair.To, r.To),
+			})
+		}
 	}
 	for _, open := range r.Recent().Unanswered {
 		if waited := seconds(open.WaitedMS); waited >= v.roundTrip(r) {

@@ -29,6 +29,7 @@ type probed struct {
 	Down
 	// said is nil unless it is a node of an own ledger.
 	said    *ledgerv1.RoutesResponse
+	survey  *ledgerv1.SurveyResponse
 	recent  *tallyv1.RecentResponse
 	gateway admin.GatewayHealth
 }
@@ -48,14 +49,16 @@ func (in *Inspector) dial(p netfile.Process) (*rpc.Client, error) {
 func (p probe) ask(ctx context.Context) probed {
 	answer := probed{Down: Down{Name: p.Name, Role: p.Role, Address: p.Address}}
 	var err error
+	node := ledgerv1connect.NewLedgerServiceClient(p.link.Client)
 	if p.Role == netfile.RoleGateway {
 		if answer.gateway, err = admin.AskGateway(ctx, p.link.Client); err == nil && !answer.gateway.Serving {
 			err = errors.New("it runs, but cannot reach its ledger or is refused by it")
 		}
 	} else {
-		answer.said, err = ledgerv1connect.NewLedgerServiceClient(p.link.Client).Routes(ctx, &ledgerv1.RoutesRequest{})
+		answer.said, err = node.Routes(ctx, &ledgerv1.RoutesRequest{})
 	}
 	if answer.said != nil {
+		answer.survey, _ = node.Survey(ctx, &ledgerv1.SurveyRequest{}) // A node that fails now is no witness.
 		answer.recent = p.askRecent(ctx)
 	}
 	if err != nil && !refused(err) {

@@ -23,8 +23,32 @@ type Ended struct {
 	MedianMS  int64  `json:"median_ms"`
 	P99MS     int64  `json:"p99_ms"`
 	LongestMS int64  `json:"longest_ms"`
-	// Split is nil unless the source knows when some were decided.
+	// Split is nil unless the source knows when some were decided, and those were not much quicker than the rest.
 	Split *Split `json:"split,omitempty"`
+	// spans counts the times by their upper bounds, shortest first.
+	spans []span
+}
+
+type span struct {
+	upToMS int64
+	calls  uint64
+}
+
+// DelayedBy reports whether waits for a worker took at least half of the time of most of the calls that were late.
+func (e *Ended) DelayedBy(waits *Ended) bool {
+	var typicalMS int64
+	var slowest, long uint64
+	for _, s := range slices.Backward(e.spans) {
+		if 2*slowest < e.Late {
+			typicalMS, slowest = s.upToMS, slowest+s.calls
+		}
+	}
+	for _, s := range waits.spans {
+		if 2*s.upToMS > typicalMS {
+			long += s.calls
+		}
+	}
+	return e.Late > 0 && 2*long > e.Late
 }
 
 // Split is the mean time from saved to decided, and from then to settled.
@@ -57,11 +81,13 @@ type Flow struct {
 	Reason string `json:"reason,omitempty"`
 	Text   Data   `json:"text,omitempty"`
 	AgoMS  int64  `json:"ago_ms"`
+	// Unvoted counts the last calls if each waited for a worker until it was rolled back. Only a destination knows.
+	Unvoted uint64 `json:"unvoted,omitempty"`
 	// lateSlots counts the sixths of the minute in which a late call ended.
 	lateSlots int
 }
 
-// Unanswered is the first of a pair's calls that have no receipt.
+// Unanswered is the first of a pair's calls that have no receipt, or a long call that is pending past its deadline.
 type Unanswered struct {
 	Pair     Pair   `json:"pair"`
 	Index    uint64 `json:"index"`
@@ -76,16 +102,6 @@ const usualTargetMS = 5000
 func (p probe) askRecent(ctx context.Context) *tallyv1.RecentResponse {
 	recent, _ := tallyv1connect.NewTallyServiceClient(p.link.Client).Recent(ctx, &tallyv1.RecentRequest{})
 	return recent
-}
-
-// noteRecent takes the word of the node that has counted for longest, among those that keep up.
-func (r *reading) noteRecent(answers []probed) {
-	for _, answer := range answers {
-		keepsUp := answer.said.GetTimeUnixMs() >= r.routes.GetTimeUnixMs()-usualTargetMS
-		if keepsUp && answer.recent.GetCoveredMs() > r.CoveredMS {
-			r.recent, r.CoveredMS = answer.recent, answer.recent.CoveredMs
-		}
-	}
 }
 
 // addRecent gives each end of a route what its ledger has counted.
@@ -119,9 +135,13 @@ func (in *Inspector) addRecent(s *Snapshot, r *reading) {
 	}
 	for _, open := range r.recent.GetUnanswered() {
 		recent := recentOf(open.Peer, false)
-		pair := Pair{r.Name + "/" + open.From, open.Peer + "/" + open.To, uint8(open.Lane)}
-		recent.Unanswered = append(recent.Unanswered, Unanswered{pair, open.Index, open.Calls, open.WaitedMs})
+		recent.Unanswered = append(recent.Unanswered, unansweredOf(r.Name, open))
 	}
+}
+
+func unansweredOf(source string, open *tallyv1.Unanswered) Unanswered {
+	pair := Pair{source + "/" + open.From, open.Peer + "/" + open.To, uint8(open.Lane)}
+	return Unanswered{pair, open.Index, open.Calls, open.WaitedMs}
 }
 
 // targetOf is the first bound that is no less than the usual target, nor than twice what the ledgers' blocks take.
@@ -142,6 +162,7 @@ func flowOf(flow *tallyv1.Flow, bounds []int64, targetMS int64) Flow {
 	f := Flow{Callee: Data(flow.Callee).Printable(), Minute: endedOf(flow.Minute, bounds, targetMS), AgoMS: flow.AgoMs}
 	if flow.Streak > 0 {
 		f.Streak, f.Reason, f.Text = flow.Streak, words(ferryv1.Reason(flow.Reason)), flow.Text
+		f.Unvoted = flow.Unvoted
 	}
 	for _, longest := range flow.LongestMs {
 		if longest > targetMS {
@@ -159,22 +180,31 @@ func endedOf(counts *tallyv1.Counts, bounds []int64, targetMS int64) Ended {
 			e.Reasons[words(ferryv1.Reason(reason))] = count
 		}
 	}
+	var overMS, leastTotalMS int64
 	for i, count := range counts.GetTimes() {
-		if e.Timed += count; i > 0 && i <= len(bounds) && bounds[i-1] >= targetMS {
+		upToMS := e.LongestMS
+		if i < len(bounds) {
+			upToMS = bounds[i]
+		}
+		if e.Timed += count; overMS >= targetMS {
 			e.Late += count
 		}
+		e.spans = append(e.spans, span{min(upToMS, e.LongestMS), count})
+		overMS, leastTotalMS = upToMS, leastTotalMS+overMS*int64(count)
 	}
 	within := func(percent uint64) int64 {
 		var sum uint64
-		for i, count := range counts.GetTimes() {
-			if sum += count; 100*sum >= percent*e.Timed && i < len(bounds) {
-				return min(bounds[i], e.LongestMS)
+		for _, s := range e.spans {
+			if sum += s.calls; 100*sum >= percent*e.Timed {
+				return s.upToMS
 			}
 		}
 		return e.LongestMS
 	}
 	e.MedianMS, e.P99MS = within(50), within(99)
-	if split := int64(counts.GetSplit()); split > 0 {
+	// The calls that an outage has held up are the ones whose decisions cannot be dated.
+	if split := int64(counts.GetSplit()); split > 0 &&
+		2*(counts.ThereMs+counts.BackMs)/split >= leastTotalMS/int64(max(1, e.Timed)) {
 		e.Split = &Split{counts.ThereMs / split, counts.BackMs / split}
 	}
 	return e

@@ -1,9 +1,6 @@
 package inspect
 
-import (
-	"fmt"
-	"strings"
-)
+import "strings"
 
 // noteReports makes a finding of each line that the program behind a service has reported.
 func (r *reading) noteReports() {
@@ -11,7 +8,7 @@ func (r *reading) noteReports() {
 		for line := range strings.Lines(report.Troubles) {
 			r.Troubles = append(r.Troubles, Finding{
 				Kind: TroubledService, Subject: r.Name + "/" + report.Service, From: r.Name,
-				Problem: fmt.Sprintf("it says: %q", strings.TrimSpace(line)),
+				Problem: "it says: " + quote(strings.TrimSpace(line)),
 				Next:    "remove the cause, and that program withdraws its report; its log may say more",
 			})
 		}

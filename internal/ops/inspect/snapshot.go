@@ -64,16 +64,19 @@ type Ledger struct {
 	StuckHandler string   `json:"stuck_handler,omitempty"`
 	StuckNodes   []string `json:"stuck_nodes,omitempty"`
 	Skip         string   `json:"skip,omitempty"`
-	// BlockOverdue says that work waits on its nodes, and has had no block for a while.
-	BlockOverdue bool `json:"block_overdue,omitempty"`
+	// OverdueNodes say that work has waited on them for a block for a while, and BlockOverdue that one must be sound.
+	OverdueNodes []string `json:"overdue_nodes,omitempty"`
+	BlockOverdue bool     `json:"block_overdue,omitempty"`
 	// Troubles are what its nodes and gateways say of themselves.
 	Troubles []Finding `json:"troubles,omitempty"`
 	// Validators is nil unless the ledger is replicated.
 	Validators *Validators `json:"validators,omitempty"`
-	// CoveredMS is for how long the node has counted whose word is in each Recent, up to an hour.
+	// CoveredMS is for how long enough of its nodes have counted what is in each Recent, up to an hour.
 	CoveredMS int64 `json:"covered_ms,omitempty"`
 	// pace is zero unless its admin has set one.
 	pace registry.Pace
+	// surelyStuck says that one of StuckNodes must be sound.
+	surelyStuck bool
 }
 
 // interval is the listed one, unless the ledger was read and has another.
@@ -120,6 +123,8 @@ type Route struct {
 	Destination *RouteDestination `json:"destination"`
 	// OtherRoot says that it stands still, and that its destination holds another trust root than its source uses.
 	OtherRoot bool `json:"other_root,omitempty"`
+	// otherChain says that those are of different chains.
+	otherChain bool
 }
 
 func (r *Route) String() string { return r.From + " -> " + r.To }
@@ -140,8 +145,43 @@ type RouteSource struct {
 	// Suspended says that the source's admin has stopped new calls both ways (R21).
 	Suspended bool `json:"suspended,omitempty"`
 	// Deferred counts the long calls that are pending.
-	Deferred uint64  `json:"deferred,omitempty"`
-	Recent   *Recent `json:"recent,omitempty"`
+	Deferred uint64 `json:"deferred,omitempty"`
+	// PassedOver counts the long calls and legs that have no outcome, though Settled includes them.
+	PassedOver uint64 `json:"passed_over,omitempty"`
+	// PastDeadline has a long call of each of a few pairs, and how long it has been pending since its deadline.
+	PastDeadline []Unanswered `json:"past_deadline,omitempty"`
+	// These say that the destination has yet to ack the cancel of a pending call, or an ending or a word about a deal.
+	UnackedCancel bool    `json:"unacked_cancel,omitempty"`
+	UnackedEnding bool    `json:"unacked_ending,omitempty"`
+	Recent        *Recent `json:"recent,omitempty"`
+}
+
+func sourceOf(ledger string, status *ferryv1.RouteStatus, long *tallyv1.LongRoute) *RouteSource {
+	s := &RouteSource{
+		Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
+		Unsealed: status.Unsealed, Answered: status.Answered, Suspended: status.Suspended,
+		Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
+		Deferred: status.Pending, PassedOver: status.Pending,
+		UnackedCancel: long.GetCancelling(), UnackedEnding: status.OwesEnding,
+	}
+	if long != nil { // A node of an earlier release does not say.
+		s.PassedOver = status.LongCalls - min(long.InOrder, status.LongCalls, status.Saved-status.Settled)
+	}
+	for _, call := range long.GetOverdue() {
+		s.PastDeadline = append(s.PastDeadline, unansweredOf(ledger, call))
+	}
+	return s
+}
+
+// Unsettled counts the calls and legs that have no outcome.
+func (s *RouteSource) Unsettled() uint64 { return s.Saved - s.Settled + s.PassedOver }
+
+// Open counts those that only the destination can end.
+func (s *RouteSource) Open() uint64 { return s.Unanswered() + min(s.Deferred, s.PassedOver) }
+
+// awaitsAnswer reports whether a sound destination would soon be heard from.
+func (s *RouteSource) awaitsAnswer() bool {
+	return s.Unanswered() > 0 || len(s.PastDeadline) > 0 || s.UnackedCancel || s.UnackedEnding
 }
 
 // Unanswered counts the calls that wait for the destination. The others wait for the source's own handlers.
@@ -203,10 +243,10 @@ func compareRoutes(a, b Route) int {
 // reading is one ledger's answers.
 type reading struct {
 	Ledger
-	routes *ledgerv1.RoutesResponse
-	survey *ledgerv1.SurveyResponse
-	held   *ledgerv1.HeldResponse
-	recent *tallyv1.RecentResponse
+	routes  *ledgerv1.RoutesResponse
+	cursors []*ledgerv1.Cursor
+	held    *ledgerv1.HeldResponse
+	recent  *tallyv1.RecentResponse
 	// relays are those connected to any of its nodes.
 	relays []string
 
@@ -280,7 +320,7 @@ func whyShut(status *ferryv1.RouteStatus) string {
 func (s *Snapshot) dropRetired() {
 	owed, closed := map[string]bool{}, map[string]bool{}
 	for _, r := range s.Routes {
-		owed[r.To] = owed[r.To] || r.Source != nil && r.Source.Unanswered() > 0
+		owed[r.To] = owed[r.To] || r.Source != nil && r.Source.Open() > 0
 		closed[r.From] = closed[r.From] || r.Destination != nil && r.Destination.Frozen == gone
 	}
 	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {
@@ -297,7 +337,13 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 	answers := make([]probed, len(in.probes[r.Name]))
 	var requests errgroup.Group
 	for i, p := range in.probes[r.Name] {
-		requests.Go(func() error { answers[i] = p.ask(ctx); return nil })
+		requests.Go(func() error {
+			// Its seat is proved at once, since a node that hangs leaves no time for that afterwards.
+			if answers[i] = p.ask(ctx); answers[i].said != nil && r.Own {
+				in.admins[r.Name].KnownSeats(ctx, p.Name)
+			}
+			return nil
+		})
 	}
 	if client := in.admins[r.Name]; client != nil {
 		requests.Go(func() (err error) {
@@ -309,7 +355,6 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 			}
 			return err
 		})
-		requests.Go(func() (err error) { r.survey, err = client.Survey(ctx, &ledgerv1.SurveyRequest{}); return err })
 		requests.Go(func() (err error) {
 			if r.registry == nil {
 				r.registry, err = client.Current(ctx)
@@ -325,11 +370,6 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		})
 	}
 	err := requests.Wait()
-	if client := in.admins[r.Name]; client != nil {
-		r.noteStuck(answers, client.KnownSeats(ctx, stuckNodes(answers)...), r.routes.GetHeight())
-	}
-	r.noteOverdue(answers)
-	r.noteRecent(answers)
 	r.noteOldGateways(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))
 	r.noteReports()
@@ -345,6 +385,9 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		}
 	}
 	r.Down = append(silent, refusing...)
+	if r.Own {
+		r.weigh(answers, in.admins[r.Name].KnownSeats(ctx))
+	}
 	if err != nil {
 		r.Unreachable, r.Refused = explain(err)+ownWords(answers), refused(err)
 	} else if !r.Own && len(r.Down) == len(answers) {
@@ -371,30 +414,27 @@ func (s *Snapshot) merge(readings []*reading) {
 	}
 	for _, r := range readings {
 		if !r.Read() {
+			r.Validators, r.CoveredMS, r.recent = nil, 0, nil
 			s.Ledgers = append(s.Ledgers, r.Ledger)
 			continue
 		}
 		r.Height, r.Time, r.HeldPairs = r.routes.Height, timeOf(r.routes.TimeUnixMs), r.held.Total
-		if seen := r.routes.Validators; seen != nil {
-			r.Validators = &Validators{seen.Total, seen.Signing, seen.IdleNodes, seen.DoubleSigners}
+		long := map[string]*tallyv1.LongRoute{}
+		for _, route := range r.recent.GetLongRoutes() {
+			long[route.Peer] = route
 		}
 		for _, status := range r.routes.Routes {
-			r.Saved += status.Saved
-			r.Unsettled += status.Saved - status.Settled + status.Pending
+			source := sourceOf(r.Name, status, long[status.Peer])
+			r.Saved, r.Unsettled = r.Saved+status.Saved, r.Unsettled+source.Unsettled()
 			r.Undecided += status.Undecided
-			route(r.Name, status.Peer).Source = &RouteSource{
-				Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
-				Unsealed: status.Unsealed, Answered: status.Answered, Suspended: status.Suspended,
-				Deferred: status.Pending,
-				Window:   windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
-			}
+			route(r.Name, status.Peer).Source = source
 			route(status.Peer, r.Name).Destination = &RouteDestination{
 				Cursor: status.Cursor, Pending: status.Cursor, Decided: status.Decided, Undecided: status.Undecided,
 				Window: windowOf(status.Inbound), Received: timeOf(status.ReceivedUnixMs), Frozen: whyShut(status),
 				Deferred: status.Deferred, Overdue: status.Overdue, InDoubt: status.InDoubt,
 			}
 		}
-		for _, cursor := range r.survey.Cursors {
+		for _, cursor := range r.cursors {
 			if end := route(cursor.Peer, r.Name).Destination; end != nil {
 				end.Pending, end.Carrier = max(end.Pending, cursor.Pending), cursor.Carrier
 			}

@@ -49,7 +49,7 @@ func (l *Ledger) noteStuck(answers []probed, seats light.Set, height uint64) {
 			most, best = named, c
 		}
 	}
-	l.StuckHandler, l.StuckNodes = most.sentence, best.nodes
+	l.StuckHandler, l.StuckNodes, l.surelyStuck = most.sentence, best.nodes, seats.Vouch(best.nodes...)
 	if most.call == (skip.Call{}) {
 		return
 	}
@@ -109,13 +109,4 @@ func stuck(l *Ledger, nodes int) Finding {
 			strings.Join(l.StuckNodes, ", "), f.Next)
 	}
 	return f
-}
-
-func stuckNodes(answers []probed) (names []string) {
-	for _, answer := range answers {
-		if answer.said.GetStuckHandler() != "" {
-			names = append(names, answer.Name)
-		}
-	}
-	return names
 }

@@ -29,8 +29,8 @@ const (
 
 // Step is one stretch of a call's path.
 type Step struct {
-	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared", "refused" and
-	// "committed" for its legs.
+	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared", "refused",
+	// "committed" and "aborted" for its legs.
 	Name   string `json:"name"`
 	Ledger string `json:"ledger"`
 	State  State  `json:"state"`
@@ -115,7 +115,7 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 // follow adds the steps of a call that was saved.
 func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 	if t.Call.Deal != nil {
-		t.explainDeal()
+		t.explainDeal(in.readLegs(ctx, &t.Call))
 	}
 	if t.Call.Index == 0 || t.Call.Deal != nil {
 		return nil
@@ -135,7 +135,13 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 		return fmt.Errorf("ledger %s stopped answering", source)
 	}
 	t.Steps = steps
-	t.explain(pair, s)
+	far := farUnknown
+	if at := s.Route(source, destination).Destination; at != nil && pair.Destination != nil {
+		if far = farEnded; t.Call.Pending || at.Deferred > 0 {
+			far = in.farStageOf(ctx, t.Call.Pair, t.Call.Index).stage
+		}
+	}
+	t.explain(pair, s, far)
 	return nil
 }
 
@@ -149,8 +155,8 @@ func stepsOf(pair Pair) []Step {
 	}
 }
 
-// explain places an open call by the counters of its pair.
-func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
+// explain places an open call by the counters of its pair. far counts only once the destination's has passed the call.
+func (t *Trace) explain(pair *PairStatus, s *Snapshot, far farStage) {
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
 	waitFrom := func(name string) {
 		for i := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Name == name }); i < len(t.Steps); i++ {
@@ -159,10 +165,17 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 	}
 	index, there := t.Call.Index, s.Route(source, destination)
 	switch {
-	case t.Call.Pending:
+	case t.Call.Pending && far == farEnded:
+		waitFrom("receipt")
+		t.waitOnRoute(s, destination, source, "its ending")
+	case far == farPending && t.Call.Verdict == "":
 		waitFrom("decided")
-		t.WaitsFor = fmt.Sprintf("word that %s has ended it, after deferring it", t.Call.Pair.To)
-		t.Next = "wait for that or the call's deadline, or ask for a rollback with `ferry cancel`"
+		t.waitForEnding()
+	case t.Call.Pending:
+		waitFrom("receipt")
+		t.Steps[3].State = Unknown
+		t.waitForEnding()
+		t.blameUnread(s)
 	case index <= pair.Source.Callback && t.Call.Stage == "decided":
 		waitFrom("settled")
 		t.WaitsFor, t.Next = "its handler", "if it does not move, run `ferry doctor`"
@@ -177,7 +190,9 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 		t.Steps[2].State, t.Steps[3].State = Unknown, Unknown
 		t.blame(frozen(&there))
 	case pair.Destination != nil && index <= pair.Destination.Inbound:
-		waitFrom("receipt")
+		if waitFrom("receipt"); far != farEnded {
+			t.Steps[3].State = Unknown
+		}
 		t.waitOnRoute(s, destination, source, "its receipt")
 	case pair.Destination != nil && index <= pair.Destination.Received:
 		waitFrom("decided")
@@ -194,15 +209,34 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot) {
 		t.Steps[2].State, t.Steps[3].State = Unknown, Unknown
 		t.WaitsFor = fmt.Sprintf("a receipt from %s, whose state cannot be read from here", destination)
 		t.Next = fmt.Sprintf("ask the admin of %s to run `ferry status %s`", destination, t.Call.Pair.arguments())
-		if l := s.Ledger(destination); l != nil && l.Unreachable != "" {
-			t.blame(unreachable(l, 0))
-		} else if back := s.Route(destination, source); back.Destination != nil && back.Destination.Frozen != "" {
-			t.blame(frozen(&back))
-		} else if there.OtherRoot {
-			t.blame(wrongRoot(&there))
-		} else if back.OtherRoot {
-			t.blame(wrongRoot(&back))
-		}
+		t.blameUnread(s)
+	}
+}
+
+func (t *Trace) waitForEnding() {
+	t.WaitsFor = fmt.Sprintf("word that %s has ended it, after deferring it", t.Call.Pair.To)
+	switch {
+	case time.Now().After(t.Call.Deadline):
+		t.Next = "its deadline has passed, so run `ferry doctor`"
+	case t.Call.CancelSent:
+		t.Next = "its service may refuse the cancel, so wait for that or the call's deadline, or run `ferry doctor`"
+	default:
+		t.Next = "wait for that or the call's deadline, or ask for a rollback with `ferry cancel`"
+	}
+}
+
+// blameUnread names what can be seen from the source to keep the destination from being heard, if anything can.
+func (t *Trace) blameUnread(s *Snapshot) {
+	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
+	switch l, there, back := s.Ledger(destination), s.Route(source, destination), s.Route(destination, source); {
+	case l != nil && l.Unreachable != "":
+		t.blame(unreachable(l, 0))
+	case back.Destination != nil && back.Destination.Frozen != "":
+		t.blame(frozen(&back))
+	case there.OtherRoot:
+		t.blame(wrongRoot(&there))
+	case back.OtherRoot:
+		t.blame(wrongRoot(&back))
 	}
 }
 

@@ -17,7 +17,7 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 	}
 	t := Trace{Service: service, Call: CallOf(found)}
 	if t.Call.Deal != nil {
-		t.explainDeal()
+		t.explainDeal(make([]farCall, len(t.Call.Deal.Legs)))
 	} else if t.Call.Index > 0 {
 		t.Steps = stepsOf(t.Call.Pair)
 	}
@@ -33,6 +33,6 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 	if len(ends) != 1 {
 		return nil, errors.New("the gateway gave no status of the pair")
 	}
-	t.explain(&PairStatus{Pair: t.Call.Pair, Source: pairEndOf(ends[0], time.Now())}, new(Snapshot))
+	t.explain(&PairStatus{Pair: t.Call.Pair, Source: pairEndOf(ends[0], time.Now())}, new(Snapshot), farUnknown)
 	return []Trace{t}, nil
 }

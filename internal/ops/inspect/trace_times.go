@@ -2,14 +2,11 @@ package inspect
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
@@ -18,8 +15,6 @@ const (
 	// clockSlack is how far behind the source's clock the destination's may be for its blocks to be found.
 	clockSlack = 2 * time.Second
 )
-
-var errSeen = errors.New("the search is over")
 
 // setTime gives a step that is done its time, unless that is not known.
 func (t *Trace) setTime(name string, at time.Time) {
@@ -78,39 +73,27 @@ func (in *Inspector) blocks(
 	return in.admins[ledger].Follow(ctx, request, func(r *ledgerv1.FollowResponse) error { return see(r.GetBlock()) })
 }
 
-// timeAtDestination finds the block with the call's verdict, and before that the first that offered it to a worker.
+// timeAtDestination finds the blocks with the call's verdicts, and before those the first that offered it to a worker.
 func (in *Inspector) timeAtDestination(ctx context.Context, t *Trace) {
-	source, caller, _ := strings.Cut(t.Call.Pair.From, "/")
-	destination, callee, _ := strings.Cut(t.Call.Pair.To, "/")
-	place := event.Place{
-		Peer: source, Pair: route.Pair{From: caller, To: callee, Lane: t.Call.Pair.Lane}, Index: t.Call.Index,
+	var far farCall
+	if t.Call.Pending && t.Steps[3].State != Done {
+		far.stage = farPending
 	}
-	since := t.Call.Saved.Add(-clockSlack).UnixMilli()
-	found, err := in.admins[destination].Find(ctx, &ledgerv1.FindRequest{
-		From: 1, To: 1 << 62, Incoming: true, Services: []string{callee}, Peer: source, SinceUnixMs: since,
-	})
-	if err != nil {
-		return
+	in.findVerdicts(ctx, &far, t.Call.Pair, t.Call.Index, t.Call.Saved, t.Call.Settled)
+	if far.last != nil {
+		t.setTime("decided", far.last.time)
 	}
-	last := found.Height
-	for _, height := range found.Heights {
-		if err := in.blocks(ctx, destination, height, height, func(block *ledgerv1.Block) error {
-			for verdict, err := range event.Verdicts(block.Verdicts) {
-				if err == nil && verdict.Place == place && !verdict.WasPending {
-					t.setTime("decided", timeOf(block.TimeUnixMs))
-					if slices.Contains(block.Timing.GetFresh(), source) {
-						t.setTime("delivered", timeOf(block.TimeUnixMs))
-					}
-					return errSeen
-				}
-			}
-			return nil
-		}); err != nil {
-			last = height
-			break
+	destination := t.Call.Pair.Destination()
+	var last uint64
+	if far.first != nil {
+		if last = far.first.height; far.first.fresh {
+			t.setTime("delivered", far.first.time)
 		}
+	} else if info, err := in.admins[destination].Info(ctx, &ledgerv1.InfoRequest{}); err == nil {
+		last = info.Height
 	}
-	t.setTime("delivered", in.firstOffer(ctx, destination, place, last, since))
+	t.setTime("delivered", in.firstOffer(ctx, destination, placeAtDestination(t.Call.Pair, t.Call.Index), last,
+		t.Call.Saved.Add(-clockSlack).UnixMilli()))
 }
 
 // firstOffer reads back from a block to the time of a call's saving. It returns zero unless it gets there.

@@ -2,12 +2,16 @@ package inspect
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/network/light"
+	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 )
 
-// Validators is how a replicated ledger's validators look from one of its nodes.
+// Validators is how a replicated ledger's validators look from its nodes.
 type Validators struct {
 	Total   uint64 `json:"total"`
 	Signing uint64 `json:"signing"`
@@ -15,6 +19,46 @@ type Validators struct {
 	Idle []string `json:"idle,omitempty"`
 	// DoubleSigners are the keys in the present set that have signed conflicting votes.
 	DoubleSigners []string `json:"double_signers,omitempty"`
+	// accusers has, for each of those that too few nodes name, the nodes that do.
+	accusers map[string][]string
+}
+
+// noteValidators counts as many signers as the middle seat sees, since a sound node that is cut off sees too few.
+func (l *Ledger) noteValidators(answers []probed, seats light.Set) {
+	type view = ledgerv1.Validators
+	w := witnessesOf(answers, seats, func(answer probed) *view { return answer.said.GetValidators() })
+	if len(w.answers) == 0 {
+		return
+	}
+	w.enough = len(w.answers)/2 + 1
+	seen := &Validators{Signing: reached(w, (*view).GetSigning), accusers: map[string][]string{}}
+	seen.Total, _ = commonest(w, (*view).GetTotal)
+	for _, answer := range answers {
+		_, idle := commonest(w, func(v *view) bool { return slices.Contains(v.IdleNodes, answer.Name) })
+		if 2*idle >= len(w.answers) {
+			seen.Idle = append(seen.Idle, answer.Name)
+		}
+		// Two conflicting votes may have reached only one node.
+		keys := answer.said.GetValidators().GetDoubleSigners()
+		for _, key := range keys[:min(uint64(len(keys)), seen.Total)] {
+			seen.accusers[key] = append(seen.accusers[key], answer.Name)
+		}
+	}
+	seen.DoubleSigners = slices.Sorted(maps.Keys(seen.accusers))
+	maps.DeleteFunc(seen.accusers, func(_ string, nodes []string) bool { return seats.Vouch(nodes...) })
+	l.Validators = seen
+}
+
+func doubleSigner(l *Ledger, key string) Finding {
+	if nodes := hint.Some(l.Validators.accusers[key]); nodes != "" {
+		return ledgerFinding(DoubleSigner, l,
+			fmt.Sprintf("validator %.100q has signed two conflicting votes, by the word of %s alone", key, nodes),
+			fmt.Sprintf("check the two votes in the log of %s, since a faulty node can accuse anyone; if they are "+
+				"true, replace the key with `ferry admin rotate %s`", nodes, l.Name))
+	}
+	return ledgerFinding(DoubleSigner, l,
+		fmt.Sprintf("validator %.100q has signed two conflicting votes, which the nodes' logs hold", key),
+		fmt.Sprintf("find the machines that have that key, and replace it with `ferry admin rotate %s`", l.Name))
 }
 
 // validators reports what a ledger can no longer survive, while it still makes blocks.
@@ -24,9 +68,7 @@ func (v *visit) validators(l *Ledger) {
 		return
 	}
 	for _, key := range seen.DoubleSigners {
-		v.add(ledgerFinding(DoubleSigner, l,
-			fmt.Sprintf("validator %.100q has signed two conflicting votes, which the nodes' logs hold", key),
-			fmt.Sprintf("find the machines that have that key, and replace it with `ferry admin rotate %s`", l.Name)))
+		v.add(doubleSigner(l, key))
 	}
 	if seen.Signing < seen.Total && v.watch(waitKey{LostRedundancy, l.Name}, 0, v.leg(l.Name)).late {
 		v.add(lostRedundancy(l))

@@ -70,7 +70,9 @@ type RecentResponse struct {
 	// The last minute of each service that has been called in it, or whose last calls were rolled back.
 	Flows []*Flow `protobuf:"bytes,4,rep,name=flows,proto3" json:"flows,omitempty"`
 	// For each peer, the pairs whose first call with no receipt is oldest.
-	Unanswered    []*Unanswered `protobuf:"bytes,5,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	Unanswered []*Unanswered `protobuf:"bytes,5,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
+	// Each route from this ledger that has long calls or legs with no outcome.
+	LongRoutes    []*LongRoute `protobuf:"bytes,6,rep,name=long_routes,json=longRoutes,proto3" json:"long_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +142,84 @@ func (x *RecentResponse) GetUnanswered() []*Unanswered {
 	return nil
 }
 
+func (x *RecentResponse) GetLongRoutes() []*LongRoute {
+	if x != nil {
+		return x.LongRoutes
+	}
+	return nil
+}
+
+type LongRoute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Those of them that their pairs have not passed over, and so count among the route's unsettled calls too.
+	InOrder uint64 `protobuf:"varint,2,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
+	// The peer has not acked the cancel of a pending call. If its service has refused that, no ack is owed.
+	Cancelling bool `protobuf:"varint,3,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	// For a few pairs, a call that is still pending, and how long ago its deadline was.
+	Overdue       []*Unanswered `protobuf:"bytes,4,rep,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongRoute) Reset() {
+	*x = LongRoute{}
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongRoute) ProtoMessage() {}
+
+func (x *LongRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongRoute.ProtoReflect.Descriptor instead.
+func (*LongRoute) Descriptor() ([]byte, []int) {
+	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LongRoute) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *LongRoute) GetInOrder() uint64 {
+	if x != nil {
+		return x.InOrder
+	}
+	return 0
+}
+
+func (x *LongRoute) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
+}
+
+func (x *LongRoute) GetOverdue() []*Unanswered {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
 // Counts is of calls that have ended.
 type Counts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -158,7 +238,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[2]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +250,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[2]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +263,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{2}
+	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Counts) GetReasons() []uint64 {
@@ -243,7 +323,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[3]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +335,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[3]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +348,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{3}
+	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetPeer() string {
@@ -318,22 +398,25 @@ type Flow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Peer     string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	Incoming bool                   `protobuf:"varint,2,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	Callee   string                 `protobuf:"bytes,3,opt,name=callee,proto3" json:"callee,omitempty"`
-	Minute   *Counts                `protobuf:"bytes,4,opt,name=minute,proto3" json:"minute,omitempty"`
+	// It is "*" for those of a route's callees that are too many to tell apart.
+	Callee string  `protobuf:"bytes,3,opt,name=callee,proto3" json:"callee,omitempty"`
+	Minute *Counts `protobuf:"bytes,4,opt,name=minute,proto3" json:"minute,omitempty"`
 	// The longest time of each ten seconds of that minute in which a call ended.
 	LongestMs []int64 `protobuf:"varint,5,rep,packed,name=longest_ms,json=longestMs,proto3" json:"longest_ms,omitempty"`
 	// How many calls in a row have been rolled back, the last one's reason and text, and how long ago that was.
-	Streak        uint64 `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`
-	Reason        uint32 `protobuf:"varint,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Text          []byte `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
-	AgoMs         int64  `protobuf:"varint,9,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`
+	Streak uint64 `protobuf:"varint,6,opt,name=streak,proto3" json:"streak,omitempty"`
+	Reason uint32 `protobuf:"varint,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Text   []byte `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	AgoMs  int64  `protobuf:"varint,9,opt,name=ago_ms,json=agoMs,proto3" json:"ago_ms,omitempty"`
+	// How many incoming calls in a row have waited for a worker's vote until they were rolled back for lack of one.
+	Unvoted       uint64 `protobuf:"varint,10,opt,name=unvoted,proto3" json:"unvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[4]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +428,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[4]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +441,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{4}
+	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Flow) GetPeer() string {
@@ -424,6 +507,13 @@ func (x *Flow) GetAgoMs() int64 {
 	return 0
 }
 
+func (x *Flow) GetUnvoted() uint64 {
+	if x != nil {
+		return x.Unvoted
+	}
+	return 0
+}
+
 type Unanswered struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -440,7 +530,7 @@ type Unanswered struct {
 
 func (x *Unanswered) Reset() {
 	*x = Unanswered{}
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[5]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +542,7 @@ func (x *Unanswered) String() string {
 func (*Unanswered) ProtoMessage() {}
 
 func (x *Unanswered) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_tally_v1_tally_proto_msgTypes[5]
+	mi := &file_ferry_tally_v1_tally_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +555,7 @@ func (x *Unanswered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unanswered.ProtoReflect.Descriptor instead.
 func (*Unanswered) Descriptor() ([]byte, []int) {
-	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{5}
+	return file_ferry_tally_v1_tally_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Unanswered) GetPeer() string {
@@ -522,7 +612,7 @@ var File_ferry_tally_v1_tally_proto protoreflect.FileDescriptor
 const file_ferry_tally_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x1aferry/tally/v1/tally.proto\x12\x0eferry.tally.v1\"\x0f\n" +
-	"\rRecentRequest\"\xe3\x01\n" +
+	"\rRecentRequest\"\x9f\x02\n" +
 	"\x0eRecentResponse\x12\x1d\n" +
 	"\n" +
 	"covered_ms\x18\x01 \x01(\x03R\tcoveredMs\x12\x1b\n" +
@@ -531,7 +621,16 @@ const file_ferry_tally_v1_tally_proto_rawDesc = "" +
 	"\x05flows\x18\x04 \x03(\v2\x14.ferry.tally.v1.FlowR\x05flows\x12:\n" +
 	"\n" +
 	"unanswered\x18\x05 \x03(\v2\x1a.ferry.tally.v1.UnansweredR\n" +
-	"unanswered\"\xa1\x01\n" +
+	"unanswered\x12:\n" +
+	"\vlong_routes\x18\x06 \x03(\v2\x19.ferry.tally.v1.LongRouteR\n" +
+	"longRoutes\"\x90\x01\n" +
+	"\tLongRoute\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
+	"\bin_order\x18\x02 \x01(\x04R\ainOrder\x12\x1e\n" +
+	"\n" +
+	"cancelling\x18\x03 \x01(\bR\n" +
+	"cancelling\x124\n" +
+	"\aoverdue\x18\x04 \x03(\v2\x1a.ferry.tally.v1.UnansweredR\aoverdue\"\xa1\x01\n" +
 	"\x06Counts\x12\x18\n" +
 	"\areasons\x18\x01 \x03(\x04R\areasons\x12\x14\n" +
 	"\x05times\x18\x02 \x03(\x04R\x05times\x12\x14\n" +
@@ -548,7 +647,7 @@ const file_ferry_tally_v1_tally_proto_rawDesc = "" +
 	"\vrolled_back\x18\x05 \x03(\x04R\n" +
 	"rolledBack\x12\x1d\n" +
 	"\n" +
-	"longest_ms\x18\x06 \x03(\x03R\tlongestMs\"\xf8\x01\n" +
+	"longest_ms\x18\x06 \x03(\x03R\tlongestMs\"\x92\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1a\n" +
 	"\bincoming\x18\x02 \x01(\bR\bincoming\x12\x16\n" +
@@ -559,7 +658,9 @@ const file_ferry_tally_v1_tally_proto_rawDesc = "" +
 	"\x06streak\x18\x06 \x01(\x04R\x06streak\x12\x16\n" +
 	"\x06reason\x18\a \x01(\rR\x06reason\x12\x12\n" +
 	"\x04text\x18\b \x01(\fR\x04text\x12\x15\n" +
-	"\x06ago_ms\x18\t \x01(\x03R\x05agoMs\"\xa1\x01\n" +
+	"\x06ago_ms\x18\t \x01(\x03R\x05agoMs\x12\x18\n" +
+	"\aunvoted\x18\n" +
+	" \x01(\x04R\aunvoted\"\xa1\x01\n" +
 	"\n" +
 	"Unanswered\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
@@ -584,28 +685,31 @@ func file_ferry_tally_v1_tally_proto_rawDescGZIP() []byte {
 	return file_ferry_tally_v1_tally_proto_rawDescData
 }
 
-var file_ferry_tally_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_ferry_tally_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ferry_tally_v1_tally_proto_goTypes = []any{
 	(*RecentRequest)(nil),  // 0: ferry.tally.v1.RecentRequest
 	(*RecentResponse)(nil), // 1: ferry.tally.v1.RecentResponse
-	(*Counts)(nil),         // 2: ferry.tally.v1.Counts
-	(*Route)(nil),          // 3: ferry.tally.v1.Route
-	(*Flow)(nil),           // 4: ferry.tally.v1.Flow
-	(*Unanswered)(nil),     // 5: ferry.tally.v1.Unanswered
+	(*LongRoute)(nil),      // 2: ferry.tally.v1.LongRoute
+	(*Counts)(nil),         // 3: ferry.tally.v1.Counts
+	(*Route)(nil),          // 4: ferry.tally.v1.Route
+	(*Flow)(nil),           // 5: ferry.tally.v1.Flow
+	(*Unanswered)(nil),     // 6: ferry.tally.v1.Unanswered
 }
 var file_ferry_tally_v1_tally_proto_depIdxs = []int32{
-	3, // 0: ferry.tally.v1.RecentResponse.routes:type_name -> ferry.tally.v1.Route
-	4, // 1: ferry.tally.v1.RecentResponse.flows:type_name -> ferry.tally.v1.Flow
-	5, // 2: ferry.tally.v1.RecentResponse.unanswered:type_name -> ferry.tally.v1.Unanswered
-	2, // 3: ferry.tally.v1.Route.hour:type_name -> ferry.tally.v1.Counts
-	2, // 4: ferry.tally.v1.Flow.minute:type_name -> ferry.tally.v1.Counts
-	0, // 5: ferry.tally.v1.TallyService.Recent:input_type -> ferry.tally.v1.RecentRequest
-	1, // 6: ferry.tally.v1.TallyService.Recent:output_type -> ferry.tally.v1.RecentResponse
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: ferry.tally.v1.RecentResponse.routes:type_name -> ferry.tally.v1.Route
+	5, // 1: ferry.tally.v1.RecentResponse.flows:type_name -> ferry.tally.v1.Flow
+	6, // 2: ferry.tally.v1.RecentResponse.unanswered:type_name -> ferry.tally.v1.Unanswered
+	2, // 3: ferry.tally.v1.RecentResponse.long_routes:type_name -> ferry.tally.v1.LongRoute
+	6, // 4: ferry.tally.v1.LongRoute.overdue:type_name -> ferry.tally.v1.Unanswered
+	3, // 5: ferry.tally.v1.Route.hour:type_name -> ferry.tally.v1.Counts
+	3, // 6: ferry.tally.v1.Flow.minute:type_name -> ferry.tally.v1.Counts
+	0, // 7: ferry.tally.v1.TallyService.Recent:input_type -> ferry.tally.v1.RecentRequest
+	1, // 8: ferry.tally.v1.TallyService.Recent:output_type -> ferry.tally.v1.RecentResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_ferry_tally_v1_tally_proto_init() }
@@ -619,7 +723,7 @@ func file_ferry_tally_v1_tally_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_tally_v1_tally_proto_rawDesc), len(file_ferry_tally_v1_tally_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

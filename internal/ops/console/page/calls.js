@@ -25,9 +25,12 @@ export function routeLink(from, to, text = `${from} → ${to}`) {
 /** @type {(count: number, of: number) => Node | string} */
 const share = (count, of) => (count === 0 ? "0" : element("span", "bad", `${number(count)} (${number((100 * count) / of)}%)`));
 
-/** @type {(ended: Ended) => (Node | string)[]} */
-function figures(ended) {
-  const times = ended.timed > 0 ? [share(ended.late, Math.max(ended.calls, ended.timed)), duration(ended.median_ms), duration(ended.p99_ms)] : ["", "", ""];
+/**
+ * A destination times only the waits for its workers, which are not the calls' times.
+ * @type {(route: Calls, ended: Ended) => (Node | string)[]}
+ */
+function figures(route, ended) {
+  const times = route.at_source && ended.timed > 0 ? [share(ended.late, Math.max(ended.calls, ended.timed)), duration(ended.median_ms), duration(ended.p99_ms)] : ["", "", ""];
   return [number(ended.calls), share(ended.rolled_back, ended.calls), ...times];
 }
 
@@ -42,11 +45,12 @@ const reasons = (ended) =>
 
 /**
  * Names the step that takes most of the time.
- * @type {(route: Calls, ended: Ended, worker?: Ended) => string}
+ * @type {(route: Calls, ended: Ended, delay: import("./words.js").Delay) => string}
  */
-function slowestStep(route, ended, worker) {
-  if (!route.at_source) return ended.timed > 0 ? "the worker (other steps are not seen)" : "";
-  if (worker && ended.late > 0 && 2 * worker.longest_ms > ended.longest_ms) return `the worker, up to ${duration(worker.longest_ms)}`;
+function slowestStep(route, ended, delay) {
+  if (!route.at_source) return ended.timed > 0 ? `the worker (other steps are not seen): ${number(ended.timed)} waited, up to ${duration(ended.longest_ms)}` : "";
+  if (delay.worker_ms) return `the worker, up to ${duration(delay.worker_ms)}`;
+  if (delay.not_worker) return "delivery, or a contract that is not ready";
   if (!ended.split) return "";
   return `${duration(ended.split.there_ms)} until decided, ${duration(ended.split.back_ms)} back`;
 }
@@ -65,7 +69,7 @@ function drawRoute(route) {
   const rows = route.callees.map((flow) => {
     const text = typeof flow.text === "object" ? `${flow.text.base64} (base64)` : flow.text;
     const last = flow.streak ? `${number(flow.streak)} in a row rolled back, the last as ${flow.reason}${text ? `: ${text}` : ""}` : reasons(flow.minute);
-    return row(flow.callee, `${route.to}/${flow.callee}`, ...figures(flow.minute), slowestStep(route, flow.minute), element("bdi", "", last));
+    return row(flow.callee, `${route.to}/${flow.callee}`, ...figures(route, flow.minute), slowestStep(route, flow.minute, flow), element("bdi", "", last));
   });
   const more = route.more_callees ? ` ${number(route.more_callees)} more services are no worse.` : "";
   const table = element("table", "");
@@ -73,7 +77,7 @@ function drawRoute(route) {
   const hour = [
     route.problem,
     route.hour.rolled_back > 0 && `rolled back in the hour: ${reasons(route.hour)}`,
-    route.hour.timed > 0 && `the slowest took ${duration(route.hour.longest_ms)}, and late is over ${duration(route.target_ms)}`,
+    route.at_source && route.hour.timed > 0 && `the slowest took ${duration(route.hour.longest_ms)}, and late is over ${duration(route.target_ms)}`,
   ];
   const title = element("p", "ticks", element("strong", "", `${route.from} → ${route.to}`), `: ${hour.filter(Boolean).join("; ")}`);
   show(byId("route"), title, element("div", "scroll", table));
@@ -82,17 +86,18 @@ function drawRoute(route) {
 /** @param {import("./words.js").Overview} now */
 export function drawCalls(now) {
   const rows = now.calls.slice(0, firstRows).map((route) => {
-    const step = slowestStep(route, route.hour, route.worker);
+    const step = slowestStep(route, route.hour, route);
     const problem = element("span", "bad", route.problem ?? "");
-    return row(`${route.from} ${route.to}`, routeLink(route.from, route.to), strip(route), ...figures(route.hour), step, problem);
+    return row(`${route.from} ${route.to}`, routeLink(route.from, route.to), ...figures(route, route.hour), strip(route), step, problem);
   });
   const read = now.ledgers.filter((ledger) => ledger.own);
   const covered = Math.min(...read.map((ledger) => ledger.covered_ms ?? 0));
   const notes = [
     rows.length === 0 && covered > 0 && "No call has ended.",
+    rows.length > 0 && "Times run from a call's saving, and leave out any wait before that, long calls and deals.",
     now.calls.length > firstRows && `These are the worst of ${number(now.calls.length)} routes.`,
     covered === 0 ? "Some ledger of yours cannot be read, or its nodes are of an earlier release." : covered < 3_600_000 && `Counting began ${duration(covered)} ago, when a node started.`,
   ];
-  fillTable(byId("calls"), ["Route", "Each minute", ...headings, "Time goes to", ""], rows, notes.filter(Boolean).join(" "));
+  fillTable(byId("calls"), ["Route", ...headings, "Each minute", "Time goes to", ""], rows, notes.filter(Boolean).join(" "));
   drawRoute(now.calls.find((route) => route.from === chosen("from") && route.to === chosen("to")));
 }

@@ -57,9 +57,9 @@ function drawFindings(now) {
 /** @param {Overview} now */
 function drawHeld(now) {
   const rows = now.held.map((end) => {
-    const head = (end.at_source ? end.callback : end.inbound) + 1;
+    const head = end.held_index ?? (end.at_source ? end.callback : end.inbound) + 1;
     const held = element("span", "ticks", `${number((end.held_ms ?? 0) / 1000)} s`);
-    return row(`${pairName(end.pair)} ${end.at_source}`, pairName(end.pair), number(head), end.hold, held, number(end.received - head));
+    return row(`${pairName(end.pair)} ${end.at_source}`, pairName(end.pair), number(head), end.hold, held, end.held_index ? "" : number(end.received - head));
   });
   let note = rows.length > 0 ? "" : "No pair is held.";
   if (unread(now).length > 0) note = `Not known for ${some(unread(now))}, which cannot be read.`;
@@ -83,7 +83,17 @@ function drawRelays(now) {
   fillTable(byId("relays"), ["Relay", "State", "Routes", "Calls/s", "From"], rows, rows.length > 0 ? "" : "The network file lists no relay.");
 }
 
+/** A panel that cannot be drawn must neither end the readings nor pass for a live one. */
 function draw() {
+  try {
+    drawAll();
+  } catch (error) {
+    document.body.classList.add("stale");
+    show(byId("notice"), new Text(`Not live. This reading cannot be drawn: ${messageOf(error)}`));
+  }
+}
+
+function drawAll() {
   /** @type {HTMLInputElement} */ (document.querySelector(`#measure [value=${chosenMeasure()}]`)).checked = true;
   document.body.classList.toggle("stale", failure !== "");
   const unfollowed = overview?.unfollowed ? `Going on with the former network file and keys: ${overview.unfollowed}` : "";

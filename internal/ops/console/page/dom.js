@@ -32,6 +32,10 @@ export function show(parent, ...wanted) {
   const names = new Set(wanted.map(nameOf));
   for (const old of [...parent.childNodes]) if (!names.has(nameOf(old))) old.remove();
   wanted.forEach((node, at) => {
+    // Moving an element would take its focus, so those before it make way.
+    const kept = nameOf(node) === undefined ? undefined : [...parent.childNodes].slice(at).find((child) => nameOf(child) === nameOf(node));
+    while (kept?.contains(document.activeElement) && parent.childNodes[at] !== kept) parent.childNodes[at]?.remove();
+    if (kept && parent.childNodes[at] !== kept) parent.insertBefore(kept, parent.childNodes[at] ?? null);
     const old = parent.childNodes[at];
     if (old?.nodeName !== node.nodeName || nameOf(old) !== nameOf(node)) {
       parent.insertBefore(node, old ?? null);

@@ -23,7 +23,8 @@ export async function get(path) {
       if (!response.ok) throw new Error(await response.text());
       if (response.status !== 204) return await response.json();
     } catch (error) {
-      throw signal.aborted ? new Error(`The console's server has not answered for ${patienceMs / 1000} s.`) : error;
+      if (signal.aborted) throw new Error(`The console's server has not answered for ${patienceMs / 1000} s.`);
+      throw error instanceof TypeError ? new Error("The console's server cannot be reached. See whether it still runs.") : error;
     }
   }
 }

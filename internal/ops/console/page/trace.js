@@ -31,11 +31,12 @@ function timeline({ service, call, steps = [], waits_for, next }) {
   const rows = facts.flatMap(([name, value]) => (value ? [named(name, element("div", "", element("dt", "quiet", name), element("dd", "", value)))] : []));
   const undoneFrom = call.verdict === "rolled back" ? steps.findIndex((step) => step.name === "decided") : steps.length;
   const marks = steps.map(({ name, ledger, state, time }, at) => {
-    const undone = state === "done" && at >= undoneFrom;
+    const undone = state === "done" && (at >= undoneFrom || name === "refused");
     const after = time && call.saved ? [element("p", "", `at ${duration(Date.parse(time) - Date.parse(call.saved))}`)] : [];
     return element("li", undone ? "done undone" : state, name, element("p", "quiet", ledger), element("p", "quiet", undone ? "rolled back" : state), ...after);
   });
   const made = named(`${service} ${call.key}`, element("div", "", element("dl", "facts", ...rows), element("ol", "steps", ...marks)));
+  if (steps.length > 0) made.append(element("p", "quiet", "Times run from the call's saving. Any wait before that is left out."));
   if (waits_for) made.append(element("p", "ticks", `Waits for ${waits_for}`), element("p", "quiet", `Next: ${next}`));
   return made;
 }

@@ -6,12 +6,14 @@
  * @typedef {{from: string, to: string, rate?: number, lag?: number, open?: number, carrier?: string, problem?: string}} Route
  * @typedef {{name: string, reaches?: string[], misses?: string[]}} Relay
  * @typedef {{kind: string, subject: string, from: string, to?: string, problem: string, next: string}} Finding
- * @typedef {{pair: Pair, at_source: boolean, callback: number, inbound: number, received: number, hold: string, held_ms?: number}} Held
+ * @typedef {{pair: Pair, at_source: boolean, callback: number, inbound: number, received: number, hold: string, held_ms?: number,
+ *   held_index?: number}} Held
  * @typedef {{calls: number, rolled_back: number, reasons?: Record<string, number>, timed: number, late: number, median_ms: number, p99_ms: number,
  *   longest_ms: number, split?: {there_ms: number, back_ms: number}}} Ended
- * @typedef {{callee: string, minute: Ended, streak?: number, reason?: string, text?: string | {base64: string}}} Flow
- * @typedef {{from: string, to: string, at_source: boolean, target_ms: number, hour: Ended, worker?: Ended, minutes: string, callees: Flow[],
- *   more_callees?: number, problem?: string}} Calls
+ * @typedef {{worker_ms?: number, not_worker?: boolean}} Delay
+ * @typedef {{callee: string, minute: Ended, streak?: number, reason?: string, text?: string | {base64: string}} & Delay} Flow
+ * @typedef {{from: string, to: string, at_source: boolean, target_ms: number, hour: Ended, minutes: string, callees: Flow[],
+ *   more_callees?: number, problem?: string} & Delay} Calls
  * @typedef {{network: string, taken: string, ledgers: Ledger[], stopped: Record<string, string>, routes: Route[], relays: Relay[],
  *   calls: Calls[], findings: Finding[], more: Record<string, number>, problems: number, conclusive: boolean, held: Held[], unfollowed?: string}} Overview
  * @typedef {{key: string, pair?: Pair, index?: number, stage: string, verdict?: string, reason?: string, result?: string | {base64: string},
@@ -25,8 +27,13 @@ export const units = { rate: "calls a second", lag: "segments not delivered", op
 
 /** @param {number} value */
 export const number = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
-/** @param {number} ms */
-export const duration = (ms) => (Math.abs(ms) < 1000 ? `${ms} ms` : Math.abs(ms) < 120_000 ? `${number(ms / 1000)} s` : `${number(ms / 60_000)} min`);
+/** @type {(ms: number, unitMs: number) => string} */
+const tenths = (ms, unitMs) => (Math.ceil((10 * ms) / unitMs) / 10).toLocaleString("en");
+/**
+ * Rounds up, so that a time is never shown as within a bound that it has passed.
+ * @param {number} ms
+ */
+export const duration = (ms) => (Math.abs(ms) < 1000 ? `${ms} ms` : Math.abs(ms) < 120_000 ? `${tenths(ms, 1000)} s` : `${tenths(ms, 60_000)} min`);
 /** @param {Pair} pair */
 export const pairName = (pair) => `${pair.from} → ${pair.to}${pair.lane ? `, lane ${pair.lane}` : ""}`;
 /** @param {string} time */

@@ -1,0 +1,40 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+)
+
+func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(2)...)
+	f.roundTrip()
+	for range 400 {
+		f.a.Do(f.calls(0, many("x", 100)...)...)
+		f.roundTrip()
+	}
+	f.a.Do(f.long(1)...)
+	var watch broker.LongWatch
+	look := func(after time.Duration) (overdue []uint64, inOrder uint64) {
+		route := watch.Look(f.a.View(), f.a.Env.Time.Add(after).UnixMilli())[0]
+		for _, call := range route.Overdue {
+			overdue = append(overdue, call.Index)
+		}
+		return overdue, route.InOrder
+	}
+	for _, c := range []struct {
+		after time.Duration
+		want  []uint64
+	}{{0, nil}, {0, nil}, {2 * time.Hour, nil}, {2 * time.Hour, []uint64{1}}, {2 * time.Hour, []uint64{1}}} {
+		overdue, inOrder := look(c.after)
+		f.equal([]any{overdue, inOrder}, []any{c.want, uint64(1)})
+	}
+	f.b.Do(f.invocation("end 1"))
+	f.roundTrip()
+	if overdue, _ := look(2 * time.Hour); len(overdue) > 0 && overdue[0] == 1 {
+		t.Error("a call that has ended is still listed")
+	}
+}
