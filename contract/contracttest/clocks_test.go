@@ -1,13 +1,11 @@
 package contracttest_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/contract/contracttest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestOneLedgersCallsDoNotExpireAnothers(t *testing.T) {
@@ -18,14 +16,17 @@ func TestOneLedgersCallsDoNotExpireAnothers(t *testing.T) {
 		t.Fatalf("the first call is %v", reason)
 	}
 	for range 100 {
-		if _, err := n.Send(contracttest.Call{From: gate, To: "customs/echo"}); err != nil {
+		if _, err := n.Send(contracttest.Call{From: gate, To: "customs/echo", Timeout: time.Minute}); err != nil {
 			t.Fatal(err)
 		}
 	}
 	n.Settle()
-	var wrong error
-	if reason := n.Call(back).Reason; reason != contract.Executed {
-		wrong = fmt.Errorf("the call is %v, though the test never waited", reason)
+	for _, outcome := range n.Outcomes(gate) {
+		if outcome.Reason != contract.Executed {
+			t.Fatalf("call %d is %v, though the test never waited", outcome.Index, outcome.Reason)
+		}
 	}
-	openbug.Shows(t, "The ledgers' clocks drift apart in contracttest", wrong)
+	if reason := n.Call(back).Reason; reason != contract.Executed {
+		t.Errorf("the call is %v, though the test never waited", reason)
+	}
 }

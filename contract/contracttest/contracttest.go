@@ -24,7 +24,7 @@ import (
 // maxSettleBlocks outlasts the default timeout, at one block a second.
 const maxSettleBlocks = 1000
 
-// Network is two or more ledgers that make a block each second of their own clocks.
+// Network is two or more ledgers on one clock. Run moves it on by a second, and an app's request by a millisecond.
 type Network struct {
 	t       testing.TB
 	ledgers []*brokertest.Ledger
@@ -112,16 +112,24 @@ func (n *Network) do(from string, op txn.Op) error {
 	if err := op.Validate(); err != nil {
 		return err
 	}
-	result := ledger.Do(op)[0]
+	result := n.apply(ledger, op)
 	if result.Code == event.Unsupported { // A first long call has its peer greeted, and an app would then try again.
 		n.Run()
 		n.Run()
-		result = ledger.Do(op)[0]
+		result = n.apply(ledger, op)
 	}
 	if result.Code.Refusal() {
 		return errors.New(result.Detail)
 	}
 	return nil
+}
+
+// apply gives a request a block of its own, so soon after the last that a test's many requests let no call expire.
+func (n *Network) apply(ledger *brokertest.Ledger, op txn.Op) event.Result {
+	n.t.Helper()
+	n.Wait(time.Millisecond)
+	ledger.Env.Time = ledger.Env.Time.Add(-ledger.Env.Interval) // Making the block adds it again.
+	return ledger.Do(op)[0]
 }
 
 // Wait moves every ledger's clock on, with nothing delivered meanwhile.

@@ -27,8 +27,9 @@ func Customs(remindAfter time.Duration) contract.Contract {
 			return nil
 		},
 		Timer: func(ctx contract.Context, timer contract.Timer) error {
-			if container := string(timer.Payload); ctx.Get(container) != nil {
-				ctx.Log([]byte("overdue " + container))
+			// The timer names its call, since the same container may be in a later inspection by now.
+			if container := ctx.Get(string(timer.Payload)); container != nil {
+				ctx.Log([]byte("overdue " + string(container)))
 			}
 			return nil
 		},
@@ -49,7 +50,7 @@ func open(ctx contract.Context, call contract.Call, remindAfter time.Duration) e
 	ctx.Set(container, []byte(name))
 	ctx.Set(name, call.Payload)
 	ctx.Log([]byte("inspect " + container))
-	return errors.Join(ctx.Defer(), ctx.After(remindAfter, call.Payload))
+	return errors.Join(ctx.Defer(), ctx.After(remindAfter, []byte(name)))
 }
 
 func decide(ctx contract.Context, request contract.Invocation) error {

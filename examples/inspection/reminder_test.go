@@ -9,7 +9,6 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/contract/contracttest"
 	"tidewater.example/ferry/examples/inspection"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestASecondInspectionIsNotOverdueByTheFirstOnesTimer(t *testing.T) {
@@ -27,9 +26,7 @@ func TestASecondInspectionIsNotOverdueByTheFirstOnesTimer(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var wrong error
 	if logs := fmt.Sprintf("%s", n.Logs(customs)); strings.Contains(logs, "overdue") {
-		wrong = fmt.Errorf("neither was open for an hour, but customs logged %s", logs)
+		t.Errorf("neither was open for an hour, but customs logged %s", logs)
 	}
-	openbug.Shows(t, "The inspection example can remind too early", wrong)
 }

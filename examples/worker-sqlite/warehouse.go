@@ -4,10 +4,13 @@ import (
 	"context"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
+	"time"
 
-	_ "modernc.org/sqlite"
+	"modernc.org/sqlite"
+	sqlite3 "modernc.org/sqlite/lib"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
@@ -42,13 +45,25 @@ func openDatabase(path string) (*sql.DB, error) {
 		"file:"+url.PathEscape(path)+"?_pragma=busy_timeout(10000)&_pragma=journal_mode(wal)&_txlock=immediate")
 }
 
+// create makes the tables. SQLite does not wait for a lock while it switches a new database to write-ahead logging, so
+// a copy that starts beside another has to try again.
+func create(ctx context.Context, db *sql.DB) error {
+	for {
+		_, err := db.ExecContext(ctx, schema)
+		if failure, ok := errors.AsType[*sqlite.Error](err); !ok || failure.Code()&0xff != sqlite3.SQLITE_BUSY {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
 func openWarehouse(ctx context.Context, path string, stock int64) (*warehouse, *ferryv1.Cursor, error) {
 	db, err := openDatabase(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	w, cursor := &warehouse{db: db}, &ferryv1.Cursor{}
-	if _, err = db.ExecContext(ctx, schema); err == nil {
+	if err = create(ctx, db); err == nil {
 		_, err = db.ExecContext(ctx, `INSERT OR IGNORE INTO state VALUES (1, ?, 0, 0)`, stock)
 	}
 	if err == nil {

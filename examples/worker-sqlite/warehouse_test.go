@@ -4,11 +4,8 @@ import (
 	"context"
 	"database/sql"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestACopyWaitsForAnotherThatIsCreatingTheDatabase(t *testing.T) {
@@ -22,14 +19,17 @@ func TestACopyWaitsForAnotherThatIsCreatingTheDatabase(t *testing.T) {
 	if _, err := other.ExecContext(t.Context(), "BEGIN IMMEDIATE"); err != nil {
 		t.Fatal(err)
 	}
-	const busyTimeout = 10 * time.Second
-	ctx, cancel := context.WithTimeout(t.Context(), busyTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, _, wrong := openWarehouse(ctx, path, 1)
-	if ctx.Err() != nil {
-		wrong = nil
-	} else if wrong == nil || !strings.Contains(wrong.Error(), "database is locked") {
-		t.Fatalf("the copy did not meet the lock: %v", wrong)
+	if _, _, err := openWarehouse(ctx, path, 1); ctx.Err() == nil {
+		t.Fatalf("the copy did not wait: %v", err)
 	}
-	openbug.Shows(t, "Two copies of the SQLite example may not start together", wrong)
+	if _, err := other.ExecContext(t.Context(), "COMMIT"); err != nil {
+		t.Fatal(err)
+	}
+	w, _, err := openWarehouse(t.Context(), path, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.db.Close()
 }

@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -32,9 +33,24 @@ type usageError struct{ error }
 func Arguments(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) < least || len(args) > most {
-			return usageError{fmt.Errorf("usage: %s", cmd.UseLine())}
+			return fmt.Errorf("usage: %s", cmd.UseLine())
 		}
 		return nil
+	}
+}
+
+// markMistakes has wrong arguments exit as mistakes in the command line, whichever check a command has for them.
+func markMistakes(cmd *cobra.Command) {
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if err := check(cmd, args); err != nil {
+				return usageError{err}
+			}
+			return nil
+		}
+	}
+	for _, child := range cmd.Commands() {
+		markMistakes(child)
 	}
 }
 
@@ -77,6 +93,7 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 	// The root runs nothing itself, so its errors are unknown commands.
 	if errors.As(err, new(usageError)) || !cmd.HasParent() {
 		failure.Next, code = fmt.Sprintf("see `%s --help`", cmd.CommandPath()), exitUsage
+		a.json = a.json || asksForJSON(os.Args[1:])
 	}
 	var stderr io.Writer = os.Stderr
 	if a.log != nil {
@@ -92,6 +109,16 @@ func (a *app) exit(cmd *cobra.Command, err error) int {
 		fmt.Fprintln(stderr, "next:", failure.Next)
 	}
 	return code
+}
+
+// asksForJSON finds --json in a command line whose parsing may have stopped at a mistake before it.
+func asksForJSON(args []string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	flags.SetOutput(io.Discard)
+	asked := flags.Bool("json", false, "")
+	_ = flags.Parse(args) // The first mistake is the one that is reported.
+	return *asked
 }
 
 // count writes a number with its noun.

@@ -2,21 +2,20 @@ package cli_test
 
 import (
 	"encoding/json"
-	"fmt"
+	"strings"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestAMistakeBeforeTheJSONFlagIsReportedInJSON(t *testing.T) {
 	o := testnet.New(t)
-	if _, stderr, _ := o.Try("call", "--json", "--lane", "300"); !json.Valid([]byte(stderr)) {
-		t.Fatalf("a mistake after the flag gives %q", stderr)
+	for line, inJSON := range map[string]bool{
+		"call --json --lane 300": true, "call --lane 300 --json": true, "call --nonsense x --json": true,
+		"nonsense --json": true, "call --lane 300": false, "call --lane 300 -- --json": false,
+	} {
+		if _, stderr, code := o.Try(strings.Fields(line)...); json.Valid([]byte(stderr)) != inJSON || code != 2 {
+			t.Errorf("`ferry %s` exits %d with %q", line, code, stderr)
+		}
 	}
-	var wrong error
-	if _, stderr, _ := o.Try("call", "--lane", "300", "--json"); !json.Valid([]byte(stderr)) {
-		wrong = fmt.Errorf("it prints %q", stderr)
-	}
-	openbug.Shows(t, "Some mistakes on the command line break the rules for scripts", wrong)
 }

@@ -131,6 +131,7 @@ func (a *app) root() *cobra.Command {
 		a.versionCommand(),
 	)
 	root.AddCommand(a.Commands...)
+	markMistakes(root)
 	return root
 }
 
