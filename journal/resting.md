@@ -13,7 +13,7 @@ A model that reviewed the bugs proposed this. When a run in an undecided block h
 The call is then a **suspect**. The node proposes no run of its kind of work, and votes against a block that reaches it. A block that a quorum backs still runs. An app's calls cannot wait, so a rested `Send` or `Invoke` refuses them as backpressure.
 
 A suspect is forgotten when an order to skip it is in force, when a decided block has skipped or run it, or when its `Execute` or `Prepare` can no longer run. The last covers its deadline, a cancel and a caller that is removed.
-The operator's restart, or another program, releases all suspects. A handler that needs 12 s could then still never end, so a released call gets two minutes, once.
+The operator's orderly restart, or another program, releases all suspects. A handler that needs 12 s could then still never end, so a released call gets two minutes, once.
 
 An order used to be refused if its block was signed, but a resting ledger signs on. So a node takes such an order for its own suspect. The height that it names moves in strides of 1,024 blocks, which keeps the order in reach and the nodes in agreement.
 

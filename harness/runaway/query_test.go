@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -18,6 +19,9 @@ func query(state contract.Reader, input []byte) ([]byte, error) {
 	case strings.HasPrefix(order, "hang"):
 		fmt.Fprintln(os.Stderr, "began to", order)
 		time.Sleep(time.Hour)
+	case order == "linger":
+		fmt.Fprintln(os.Stderr, "began to linger")
+		time.Sleep(600 * time.Millisecond)
 	case order == "scan":
 		defer fmt.Fprintln(os.Stderr, "the scan has ended")
 		for state.Get("last") == nil {
@@ -120,4 +124,26 @@ func TestOneQueryDoesNotHaltALedger(t *testing.T) {
 	o.RunsOut("query customs/desk overflow-late --wait 3s", "this input may end node")
 	o.Expect("query customs/desk behave", 0, "answered")
 	o.Expect("call port/echo customs/desk behave", 0, "executed")
+}
+
+func TestAValidatorThatStopsTakesNoQueryWithIt(t *testing.T) {
+	o := running(t, "comet")
+	o.Expect("query customs/desk behave", 0, "answered")
+	var output strings.Builder
+	query := o.Command(o.Context(), strings.Fields("query customs/desk linger --wait 30s")...)
+	query.Stdout, query.Stderr = &output, &output
+	o.Must(query.Start())
+	var taster *launch.Process
+	until(o, "a node's log", func() (log string) {
+		for _, taster = range nodes(o) {
+			if log = logOf(o, taster); strings.Contains(log, "began to linger") {
+				break
+			}
+		}
+		return log
+	}, "began to linger")
+	o.Stop(taster.Name)
+	if err := query.Wait(); err != nil || !strings.Contains(output.String(), "answered") {
+		t.Fatalf("the query ended with %v: %s", err, &output)
+	}
 }

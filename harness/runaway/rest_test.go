@@ -14,7 +14,7 @@ const rests = "the node rests its service"
 func holdStill(o *testnet.Operator) {
 	node := nodes(o)[0]
 	until(o, "its log", func() string { return logOf(o, node) }, rests)
-	node.Kill()
+	o.Stop(node.Name)
 	o.Start(node.Name)
 }
 
@@ -39,6 +39,34 @@ func TestARestEndsAtItsCallsDeadline(t *testing.T) {
 	o.Expect("call port/echo customs/desk behave --wait 80s --timeout 10m", 0, "executed", "index 3")
 	o.Expect("trace culprit", 0, "expired")
 	until(o, "its log", func() string { return logOf(o, nodes(o)[0]) }, rests)
+}
+
+// R23
+func TestARestOutlastsAKill(t *testing.T) {
+	o := running(t, "sim")
+	send(o, "hang")
+	node := nodes(o)[0]
+	until(o, "its log", func() string { return logOf(o, node) }, rests)
+	node.Kill()
+	o.Start(node.Name)
+	o.Expect("call port/echo customs/echo x --wait 60s --timeout 10m", 0, "executed")
+	o.Eventually("doctor", "stuck handler: customs", culprit)
+}
+
+// R23. The app has given up, so no block ever meets its call again.
+func TestTheAdminEndsTheRestOfASendThatNobodyRepeats(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator) {
+		o.RunsOut("call customs/desk port/echo hang-first --key k --wait 2s")
+		o.Expect("call customs/echo port/echo x --wait 80s --timeout 10m", 0, "executed")
+		report := awaitStuck(o, "Send customs/desk port/echo k`")
+		command := printedOrder.FindStringSubmatch(report)[1]
+		for range 2 {
+			o.Expect(command, 0, "recorded by")
+		}
+		o.Expect("call customs/desk port/echo behave", 0, "executed", "index 1")
+		o.Expect("call customs/desk port/echo hang-first --key k", 1, "skipped")
+		o.Expect(command, 0, "skipped", "in block")
+	})
 }
 
 func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {

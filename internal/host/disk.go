@@ -1,15 +1,19 @@
 package host
 
-import "tidewater.example/ferry/internal/wire/txn"
+import (
+	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/wire/txn"
+)
 
 const (
 	// Peers' calls may use the reserve but for one part in so many, which is left to end the calls that are here.
 	lastReserveParts = 4
+	// A peer that owes receipts may use all but one part in so many, since those come behind its calls.
+	debtorsReserveParts = 16
 	// storedCopies is how often a call's bytes may be on the disk at once: in a log, an inbox, a contract's state and a
 	// compaction.
 	storedCopies = 4
-	// A block may always take trickleBytes. That is about what its own record needs, and a delivery that waited would
-	// have a block made in every interval.
+	// A block may always take trickleBytes, which is about what its own record needs.
 	trickleBytes = 2 << 10
 )
 
@@ -36,24 +40,46 @@ func (h *Host) diskLow() bool {
 	return low
 }
 
-// withinDisk wraps the argument of one Fill, so that calls which the disk cannot hold wait at their source. The
-// receipts behind them wait too, so this comes long after diskLow.
+// withinDisk wraps the argument of one Fill, so that calls which the disk cannot hold wait at their source.
 func (h *Host) withinDisk(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 	if h.config.Disk == nil {
 		return take
 	}
 	free, reserve := h.config.Disk.Space()
-	room := max(trickleBytes, (free-reserve/lastReserveParts)/storedCopies)
+	var taken int64
+	fits := func(tx *txn.Tx, leftParts int64) bool {
+		return taken+int64(len(tx.Raw)) <= max(trickleBytes, (free-reserve/leftParts)/storedCopies)
+	}
 	return func(tx *txn.Tx) Fate {
-		if int64(len(tx.Raw)) > room && tx.Delivery != nil && tx.Delivery.HasCalls() {
+		if d := tx.Delivery; d != nil && !fits(tx, lastReserveParts) && d.HasCalls() &&
+			(!fits(tx, debtorsReserveParts) || !h.owesReceipts(d.Seal.Source)) {
 			return NoRoom
 		}
 		fate := take(tx)
 		if fate == Taken {
-			room -= int64(len(tx.Raw))
+			taken += int64(len(tx.Raw))
 		}
 		return fate
 	}
+}
+
+func (h *Host) owesReceipts(peer string) (owes bool) {
+	h.intake.with(func(*mempool.Pool) { owes = h.config.Broker.View(h.intake.tip).Owed(peer).Calls > 0 })
+	return owes
+}
+
+// waitsForDisk reports whether the disk can hold nothing of what is in the mempool. Blocks would then only fill it.
+func (h *Host) waitsForDisk() bool {
+	var plan *mempool.Plan
+	if !h.diskLow() || !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
+		return false
+	}
+	waits := true
+	plan.Fill(h.withinDisk(func(*txn.Tx) Fate {
+		waits = false
+		return NoRoom
+	}))
+	return waits
 }
 
 func (c collector) collectDisk(emit emitter) {

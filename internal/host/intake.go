@@ -153,7 +153,7 @@ func (h *Host) PassedOver() (peers []string) {
 func (h *Host) Backlogged() bool {
 	waiting := 0
 	h.intake.with(func(pool *mempool.Pool) { waiting, _ = pool.Size() })
-	return waiting > 0 || h.ring.Wanted() || h.intake.alarm.ringing()
+	return waiting > 0 && !h.waitsForDisk() || h.ring.Wanted() || h.intake.alarm.ringing()
 }
 
 // Arrived has a value after a transaction is accepted. It is for one receiver, which then asks Backlogged.

@@ -46,7 +46,7 @@ func (s memberService) Skip(ctx context.Context, request *memberv1.SkipRequest) 
 	if err := s.handlers.AddOrder(given[0], signer, signed); err != nil {
 		return nil, err
 	}
-	return &memberv1.SkipResponse{}, nil
+	return &memberv1.SkipResponse{Released: s.handlers.Released(given[0].Call)}, nil
 }
 
 // stuckRun names a run that has not returned or whose service rests, and the order that would skip it, if any would.

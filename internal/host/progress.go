@@ -19,6 +19,9 @@ func (h *Host) watchProgress(ctx context.Context) {
 		if beats++; awaited == 0 || awaited != last {
 			last, beats = awaited, 0
 		}
+		if awaited != 0 {
+			wake.Raise(h.intake.arrived) // Nothing else tells the engine that a disk has room again.
+		}
 		late := max(0, time.Duration(beats)*wake.Beat-usualIntervals*h.interval())
 		h.blockOverdue.Store(late > 0)
 		if tell := h.config.Stuck.Overdue; tell != nil {

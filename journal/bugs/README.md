@@ -200,6 +200,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
+- [kill-ends-a-rest-and-halts-the-ledger](kill-ends-a-rest-and-halts-the-ledger.md): Killing a node ended a rest, and halted its ledger for two minutes.
 - [killed-peer-forgets-later-blocks](killed-peer-forgets-later-blocks.md): A peer that had been killed said that it had seen no later block.
 - [lagging-gateway-keeps-its-streams](lagging-gateway-keeps-its-streams.md): A gateway that could not keep up held on to its workers and readers.
 - [lagging-gateway-obeys-a-revoked-token](lagging-gateway-obeys-a-revoked-token.md): A gateway that lagged steadily obeyed a revoked token.
@@ -290,6 +291,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
+- [one-call-strands-receipts-on-a-nearly-full-disk](one-call-strands-receipts-on-a-nearly-full-disk.md): One call held up the receipts behind it on a nearly full disk.
 - [one-dead-connection-stops-a-copys-pairs](one-dead-connection-stops-a-copys-pairs.md): One dead connection stopped a copy's pairs.
 - [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
@@ -474,6 +476,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
+- [skip-of-a-rested-send-never-ends](skip-of-a-rested-send-never-ends.md): A skip of a rested Send said "not skipped yet" for ever.
 - [skip-reports-another-handler](skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.
 - [skip-with-a-high-height-is-denied](skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-archive-fails-every-look-up](slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
@@ -507,6 +510,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [starved-machine-misjudges-handlers](starved-machine-misjudges-handlers.md): A busy machine made quick handlers slow, and let slow ones through.
 - [starved-network-does-not-catch-up](starved-network-does-not-catch-up.md): A starved network was thought not to catch up.
 - [state-copy-starts-over](state-copy-starts-over.md): A copy of the state began again whenever its node restarted.
+- [stopped-validator-takes-a-query-with-it](stopped-validator-takes-a-query-with-it.md): Stopping a validator had a harmless query refused for a minute.
 - [stranger-keeps-member-fetch-out](stranger-keeps-member-fetch-out.md): A greedy stranger made `member fetch` fail now and then.
 - [stranger-that-is-down-halts-a-rebooted-ledger](stranger-that-is-down-halts-a-rebooted-ledger.md): A stranger that was down halted a ledger that had booted.
 - [stream-with-a-new-token-is-cut](stream-with-a-new-token-is-cut.md): A stream with a valid token was cut as a stranger's.

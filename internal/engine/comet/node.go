@@ -21,7 +21,6 @@ import (
 	"tidewater.example/ferry/internal/engine/fault"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/transport/live"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -235,8 +234,7 @@ func (n *node) serveClients() error {
 			Host: n.host, Logger: n.cfg.Logger, Set: n.injector.Set, Skew: n.clock.setSkew,
 		})
 	}
-	return rpcserver.Serve(n.ctx, n.cfg.Listener, services,
-		rpcserver.ServerConfig{Key: n.cfg.Key, Claim: n.host.Claim, Logger: n.cfg.Logger})
+	return n.host.Serve(n.ctx, n.cfg.Listener, services, n.cfg.Key)
 }
 
 func (n *node) servePeers() error {

@@ -1,27 +1,31 @@
 package sim
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// meteredDisk says that it has so much room.
+// meteredDisk says that it has so much room. With none, it cannot tell.
 type meteredDisk struct {
 	vfs.FS
 	free uint64
 }
 
 func (d *meteredDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.free == 0 {
+		return vfs.DiskUsage{}, syscall.EIO
+	}
 	return vfs.DiskUsage{AvailBytes: d.free}, nil
 }
 
 func TestNewCallsAreRefusedWhileTheDiskIsLow(t *testing.T) {
-	f, disk := newFixture(t), &meteredDisk{FS: vfs.NewMem()}
+	f, disk := newFixture(t), &meteredDisk{FS: vfs.NewMem(), free: 1 << 30}
 	f.inMemory(disk)
 	c := f.mustOpen()
 	defer c.close()
-	for _, disk.free = range []uint64{100 << 20, 1 << 30} {
+	for _, disk.free = range []uint64{100 << 20, 0, 1 << 30} {
 		f.offer(c, f.gateway, send("key"))
 		advance(t, c)
 		if saved := savedAt(c, "key") > 0; saved != (disk.free == 1<<30) {

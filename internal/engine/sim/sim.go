@@ -30,7 +30,6 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -140,10 +139,7 @@ func (c *chain) run(ctx context.Context) error {
 
 	// It serves from the first, since a peer that starts at the same time asks it what it has seen.
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return rpcserver.Serve(ctx, c.Listener, services,
-			rpcserver.ServerConfig{Key: c.Key, Claim: c.host.Claim, Logger: c.Logger})
-	})
+	group.Go(func() error { return c.host.Serve(ctx, c.Listener, services, c.Key) })
 	cleared := make(chan struct{})
 	group.Go(func() error { return c.lookBack(ctx, cleared) })
 	group.Go(func() error {

@@ -23,7 +23,8 @@ type Stuck struct {
 	Restart func(run string)
 	// Dir keeps the admin's orders, and the name of a long run. A node that has none takes no orders.
 	Dir string
-	// Crash is the stack of the goroutine that ended the last process, if that was this same program.
+	// Crash is empty if the last process was asked to stop, or was another program. Otherwise it has the stack of the
+	// goroutine that ended it, if one did.
 	Crash string
 	// Signed is the engine's to set, if it signs blocks before they are published. It gives the last one's height.
 	Signed func() uint64

@@ -24,8 +24,8 @@ const (
 	reprieve = 2 * time.Minute
 )
 
-// recallSuspects keeps them for as long as each process ends in a crash, and adds the call in which the last one did.
-// Another program, or the operator's restart, releases them.
+// recallSuspects keeps them for as long as each process crashes or is killed, and adds the call in which the last one
+// crashed. Another program, or the operator's orderly restart, releases them.
 func (h *Watcher) recallSuspects() {
 	read := func(name string) []skip.Order {
 		encoded, _ := os.ReadFile(filepath.Join(h.process.Dir, name)) // usually there is none
@@ -88,11 +88,22 @@ func (h *Watcher) acquitOrdered(height uint64) {
 	h.Acquit(func(call skip.Call) bool { return h.orders.against(call, height) })
 }
 
+// Released reports whether the next block would skip a call, and nothing here holds up its kind of work.
+func (h *Watcher) Released(call skip.Call) bool {
+	_, published := h.latest()
+	h.acquitOrdered(published + 1)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.orders.against(call, published+1) && h.looks < warnAfterLooks && !h.rests(workOf(call))
+}
+
+func workOf(call skip.Call) broker.Work {
+	return broker.Work{Service: call.Service(), Send: call.ByKey()}
+}
+
 // rests needs the lock.
 func (h *Watcher) rests(work broker.Work) bool {
-	return slices.ContainsFunc(h.suspects, func(suspect skip.Order) bool {
-		return work == broker.Work{Service: suspect.Service(), Send: suspect.ByKey()}
-	})
+	return slices.ContainsFunc(h.suspects, func(suspect skip.Order) bool { return work == workOf(suspect.Call) })
 }
 
 // hasHung reports whether the run in hand should become a suspect. It needs the lock.

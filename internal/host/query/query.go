@@ -48,6 +48,10 @@ type Runner struct {
 
 	mu    sync.Mutex
 	lanes map[string]*queryLane
+
+	// answering is held for reading by each Answer.
+	answering sync.RWMutex
+	draining  chan struct{}
 }
 
 // queryLane is one service's runs.
@@ -74,7 +78,20 @@ type waitingQuery struct {
 func New(b *broker.Broker, dir, crash string, logger *slog.Logger) *Runner {
 	return &Runner{
 		broker: b, logger: logger, fatal: recallFatalQueries(dir, crash, logger), lanes: map[string]*queryLane{},
+		draining: make(chan struct{}),
 	}
+}
+
+var errStopping = connect.NewError(connect.CodeUnavailable, "this node is stopping, and has not begun the query")
+
+// Drain turns all queries away for good, and waits until those that have begun are answered or left behind. It reports
+// whether the node has ever had one.
+func (q *Runner) Drain() (used bool) {
+	close(q.draining)
+	q.answering.Lock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.lanes) > 0
 }
 
 // Answer runs a service's Query handler on one input. The state is not read after it returns.
@@ -84,6 +101,10 @@ func (q *Runner) Answer(
 	if current.Service(service) == nil {
 		return nil, broker.ErrNoQuery
 	}
+	if !q.answering.TryRLock() {
+		return nil, errStopping
+	}
+	defer q.answering.RUnlock()
 	id := sha256.Sum256(append(codec.AppendBytes(nil, service), input...))
 	if err := q.fatal.refusal(service, id); err != nil {
 		return nil, err
@@ -147,22 +168,33 @@ func refuseQuery(service, why string) error {
 // enter waits until a run may begin. Queries go in the order in which they came.
 func (q *Runner) enter(ctx context.Context, service string, id queryID) error {
 	turn := make(chan error, 1)
+	gone := func() error {
+		select {
+		case <-q.draining:
+			return errStopping
+		case <-ctx.Done():
+			return connect.NewError(connect.CodeCanceled, "the caller has gone")
+		default:
+			return nil
+		}
+	}
 	q.mu.Lock()
 	lane := q.lanes[service]
 	if lane == nil {
 		lane = &queryLane{overdue: map[queryID]bool{}, began: map[queryID]time.Time{}}
 		q.lanes[strings.Clone(service)] = lane
 	}
-	lane.waiting = append(lane.waiting, waitingQuery{ctx.Err, time.Now(), id, turn})
+	lane.waiting = append(lane.waiting, waitingQuery{gone, time.Now(), id, turn})
 	lane.admit(service)
 	q.mu.Unlock()
 	select {
 	case err := <-turn:
 		return err
 	case <-ctx.Done():
-		q.change(service, func(map[queryID]bool) {})
-		return <-turn
+	case <-q.draining:
 	}
+	q.change(service, func(map[queryID]bool) {})
+	return <-turn
 }
 
 // admit puts last those whose answers would come too late. In a long queue, every run would otherwise be in vain.
@@ -187,7 +219,7 @@ func (lane *queryLane) admitSince(service string, since time.Time) {
 	lane.waiting = slices.DeleteFunc(lane.waiting, func(w waitingQuery) bool {
 		switch overdue, running := lane.overdue[w.id]; {
 		case w.gone() != nil:
-			w.turn <- connect.NewError(connect.CodeCanceled, "the caller has gone")
+			w.turn <- w.gone()
 		case overdue:
 			w.turn <- refuseQuery(service, "has not returned for this input")
 		case stuck:

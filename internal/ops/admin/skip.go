@@ -27,6 +27,8 @@ const (
 	heightWait = 5 * time.Second
 	// voidWait is short, since the ledger may be stuck in the call that the order was meant for.
 	voidWait = 10 * time.Second
+	// repeatWait is how long an app has to repeat its call once the nodes would skip it.
+	repeatWait = 5 * time.Second
 	// unfinalSlack is more blocks than a simulated ledger cuts beyond those that its finality explains.
 	unfinalSlack = 16
 )
@@ -37,6 +39,9 @@ var ErrSkipOpen = errors.New("not skipped yet")
 // Skip signs an order to skip a call, gives it to each node, and waits to see what the ledger does (R23). It returns
 // the final block that skipped the handler, and how many nodes recorded the order. Any error but ErrSkipOpen means
 // that the handler is not skipped, and that the order will have no effect.
+//
+// An app's call is not saved before its handler has run, and may never come again. The height is zero if it has not
+// come, and the nodes run its service again.
 func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, recorded int, err error) {
 	signed := order.Sign(txn.Target{Network: a.network.Name, Ledger: a.Ledger.Name}, a.Key())
 	offer := orderOffer{request: &memberv1.SkipRequest{Order: skip.Encode(signed)}, holds: map[int]bool{}}
@@ -71,6 +76,9 @@ func (a *Admin) Skip(ctx context.Context, order skip.Order) (height uint64, reco
 		case offer.dead && (err == nil || ledger.Refusal(err) && offer.recorded == 0):
 			return 0, offer.recorded, fmt.Errorf("not skipped, and the order is void on %s: %w", a.Ledger.Name,
 				offer.failures)
+		case order.ByKey() && err == nil && !offer.released.IsZero() &&
+			time.Since(offer.released) > repeatWait+a.Ledger.Finality():
+			return 0, offer.recorded, nil
 		case !wake.Sleep(ctx, offerAgain):
 			return 0, offer.recorded, open(nil)
 		}
@@ -107,26 +115,33 @@ type orderOffer struct {
 	holds    map[int]bool
 	recorded int
 	// dead says that a sound node refuses the order, and that none is known to hold it.
-	dead     bool
+	dead bool
+	// released is since when a quorum would skip the call and holds up nothing for it, or zero.
+	released time.Time
 	failures error
 }
 
 func (a *Admin) offer(ctx context.Context, o *orderOffer) {
-	type answer struct{ refusal error }
+	type answer struct {
+		released bool
+		refusal  error
+	}
 	answers, failures := directory.AskEach(ctx, a.Ledger.Nodes, a.Key(),
 		func(ctx context.Context, link *directory.Link) (*answer, error) {
-			_, err := link.Skip(ctx, o.request)
+			response, err := link.Skip(ctx, o.request)
 			if err != nil && !ledger.Refusal(err) {
 				return nil, err
 			}
-			return &answer{err}, nil
+			return &answer{response.GetReleased(), err}, nil
 		})
-	holders, refusals := 0, 0
+	holders, refusals, released := 0, 0, 0
 	for i, answer := range answers {
 		switch {
 		case answer == nil:
 		case answer.refusal == nil:
-			o.holds[i] = true
+			if o.holds[i] = true; answer.released {
+				released++
+			}
 		default:
 			refusals, failures = refusals+1, errors.Join(failures,
 				fmt.Errorf("%s: %w", a.Ledger.Nodes[i].Name, answer.refusal))
@@ -141,6 +156,11 @@ func (a *Admin) offer(ctx context.Context, o *orderOffer) {
 	// Spares need not be running.
 	validators := min(len(a.Ledger.Nodes), len(a.Ledger.Validators))
 	o.recorded, o.dead, o.failures = len(o.holds), holders == 0 && 3*refusals > validators, failures
+	if 3*released <= 2*validators {
+		o.released = time.Time{}
+	} else if o.released.IsZero() {
+		o.released = time.Now()
+	}
 }
 
 // skipWatch finds out from final blocks what became of the handler that an order names.

@@ -32,6 +32,7 @@ A skipped Send or Invoke is refused, and a skipped Execute rolls it back as fail
 or Rollback is waived: what it would have done, such as a refund, is yours to do.
 
 The command succeeds only once a final block has skipped the handler. Run it again to ask again.
+It also succeeds, with "not saved", if an app has given up its call and the service runs again.
 Where a change needs several admins, each of them runs this same command.`,
 		Args: Arguments(5, 5),
 	}
@@ -60,8 +61,13 @@ Where a change needs several admins, each of them runs this same command.`,
 				"ledger": order.Ledger(), "skip": order.String(), "height": height, "nodes": recorded,
 			}
 			return Print(cmd, result, func(w io.Writer) {
-				fmt.Fprintf(w, "%s\tskipped %q in block %d\torder recorded by %d of %d nodes\n", order.Ledger(),
-					order.Call, height, recorded, len(client.Ledger.Nodes))
+				fate := fmt.Sprintf("skipped %q in block %d", order.Call, height)
+				if height == 0 {
+					fate = fmt.Sprintf("%q is not saved, and its service runs; the order holds before block %d",
+						order.Call, order.Height+skip.Reach)
+				}
+				fmt.Fprintf(w, "%s\t%s\torder recorded by %d of %d nodes\n", order.Ledger(), fate, recorded,
+					len(client.Ledger.Nodes))
 				fmt.Fprintf(w, "next: see with `ferry doctor%s` that it makes blocks again\n", a.pathFlags())
 			})
 		})

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,13 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 	if err != nil {
 		return afterLedger(err)
 	}
-	defer report.Close()
+	defer func() {
+		// Only a stop that was asked for lets the next process begin afresh.
+		if ctx.Err() != nil {
+			_ = report.Truncate(0) // If this fails, the next process is only the warier.
+		}
+		report.Close()
+	}()
 	var stuck atomic.Value
 	changed, restart, tell := make(chan struct{}, 1), make(chan string, 1), p.Stuck.Tell
 	p.Stuck = host.Stuck{
@@ -66,8 +73,12 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 	}
 }
 
-// stackHeading comes before each goroutine's stack in the report of a crash.
-const stackHeading = "\ngoroutine "
+const (
+	// stackHeading comes before each goroutine's stack in the report of a crash.
+	stackHeading = "\ngoroutine "
+	// noStack stands for that of a process which was killed, or which failed with an error.
+	noStack = "no stack"
+)
 
 // keepCrashes opens a file, and has the runtime write a fatal error to it. It returns the stack of the goroutine that
 // caused the one which was there, unless another program wrote it: that may be the one with the corrected contract.
@@ -81,6 +92,7 @@ func keepCrashes(path, program string) (stack string, file *os.File, err error) 
 	if report, same := strings.CutPrefix(string(last), heading); same {
 		_, stack, _ = strings.Cut(report, stackHeading)
 		stack, _, _ = strings.Cut(stack, "\n\n")
+		stack = cmp.Or(stack, noStack)
 	}
 	// The report then has each goroutine's labels, by which the host knows a fatal Query.
 	if err := os.Setenv("GODEBUG", os.Getenv("GODEBUG")+",tracebacklabels=1"); err != nil {

@@ -108,8 +108,7 @@ func (m *Memory) Start() {
 	m.Host.Register(services)
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)
-	serving := rpcserver.ServerConfig{Key: m.key, Claim: m.Host.Claim}
-	go func() { served <- rpcserver.Serve(ctx, listener, services, serving) }()
+	go func() { served <- m.Host.Serve(ctx, listener, services, m.key) }()
 	m.stop = sync.OnceFunc(func() {
 		cancel()
 		err := <-served

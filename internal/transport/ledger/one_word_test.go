@@ -88,6 +88,15 @@ func TestAnInputThatMayEndANodeGoesToOneAtATime(t *testing.T) {
 	expect(connect.CodeFailedPrecondition, 2)
 }
 
+func TestAnInputThatANodeTurnsAwayGoesToTheNext(t *testing.T) {
+	for stopping := range 4 {
+		all := slices.Repeat([]clerk{{witness: says(7, "truth")}}, 4)
+		all[stopping] = clerks(connect.CodeUnavailable, "this node is stopping")[0]
+		_, err := clientOf(t, serve(t, 4, all...)).Query(t.Context(), &ledgerv1.QueryRequest{})
+		must(t, err)
+	}
+}
+
 func TestALyingTasterDelaysOneInputOnce(t *testing.T) {
 	for liar := range 4 {
 		all := slices.Repeat([]clerk{{witness: says(7, "truth")}}, 4)

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -187,5 +188,8 @@ func (c *Client) ping(ctx context.Context, node int, height uint64) error {
 
 // mayStillRun reports whether a node's failure leaves it open that the handler runs on there, or has ended it.
 func mayStillRun(err error) bool {
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		return !errors.Is(err, mux.ErrAnswered)
+	}
 	return err != nil && (!Refusal(err) || connect.CodeOf(err) == connect.CodeFailedPrecondition)
 }

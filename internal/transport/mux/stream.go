@@ -232,9 +232,13 @@ func encodeStatus(err error) []byte {
 	return append([]byte{byte(own.Code())}, text[:min(len(text), maxTextBytes)]...)
 }
 
+// ErrAnswered is the cause of a failure that the server has sent. So the call is over there, which a lost connection
+// leaves open.
+var ErrAnswered = errors.New("the server has ended the call")
+
 func decodeStatus(body []byte) error {
 	if body[0] == 0 {
 		return io.EOF
 	}
-	return connect.NewError(connect.Code(body[0]), strings.ToValidUTF8(string(body[1:]), ""))
+	return connect.NewError(connect.Code(body[0]), strings.ToValidUTF8(string(body[1:]), "")).WithCause(ErrAnswered)
 }

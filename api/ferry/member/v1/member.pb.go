@@ -528,7 +528,9 @@ func (x *SkipRequest) GetOrder() []byte {
 }
 
 type SkipResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The order is in force at this node, which is stuck in no handler and does not rest that kind of work.
+	Released      bool `protobuf:"varint,1,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *SkipResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SkipResponse.ProtoReflect.Descriptor instead.
 func (*SkipResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SkipResponse) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 type ValidatorsRequest struct {
@@ -705,8 +714,9 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"#\n" +
 	"\vSkipRequest\x12\x14\n" +
-	"\x05order\x18\x01 \x01(\fR\x05order\"\x0e\n" +
-	"\fSkipResponse\"\x13\n" +
+	"\x05order\x18\x01 \x01(\fR\x05order\"*\n" +
+	"\fSkipResponse\x12\x1a\n" +
+	"\breleased\x18\x01 \x01(\bR\breleased\"\x13\n" +
 	"\x11ValidatorsRequest\"m\n" +
 	"\x12ValidatorsResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
