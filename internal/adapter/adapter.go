@@ -26,7 +26,6 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -95,10 +94,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	services := connect.NewServer()
 	a.host.Register(services)
 
-	group.Go(func() error {
-		return rpcserver.Serve(ctx, a.Listener, services,
-			rpcserver.ServerConfig{Key: a.Key, Claim: a.host.Claim, Logger: a.Logger})
-	})
+	group.Go(func() error { return a.host.Serve(ctx, a.Listener, services, a.Key) })
 	group.Go(func() error { return a.keepFollowing(ctx) })
 	return group.Wait()
 }
