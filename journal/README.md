@@ -179,3 +179,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
+- [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.

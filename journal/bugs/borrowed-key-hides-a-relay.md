@@ -6,6 +6,6 @@ A node named each connected key by its last listing alone. It now gives every na
 
 **Cost:** nothing in speed or availability. The borrower's name counts as connected too.
 
-A route's last carrier still has one name, that of the last listing, so `status` can show the borrower there. A lone relay's calls took no longer for it. Standbys were not tried.
+A route's last carrier has the name that the key's holder gives, among those that list it.
 
 `TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` was seen to fail without the fix, and the tester's case now passes.

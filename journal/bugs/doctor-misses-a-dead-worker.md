@@ -6,5 +6,4 @@ progress, because a worker that refuses every call shows the same counters.
 They differ in one: an expiry ends the pair's round, and a refusal does not. A wait now goes on across heads while the last call was rolled
 back and the round has risen. The console uses the same code.
 
-Calls so sparse and short that the pair is empty between them are still no finding, and the alert on `oldest_held_seconds` still
-sees only the present head.
+[A later fix](doctor-forgets-a-dead-worker.md) covers calls so sparse and short that the pair is empty between them.

@@ -153,7 +153,7 @@ func TestEachMembersDoctorSaysHowAChainIsTrustedAgain(t *testing.T) {
 		var said string
 		n.await("the doctor of "+own, func() bool {
 			said = n.complaint("doctor", "--keys", alone.Keys)
-			return strings.Contains(said, "unanswered route")
+			return strings.Contains(said, "another chain ID")
 		})
 		if !strings.Contains(said, "`ferry admin peer trust port bank --root DATA`") {
 			t.Errorf("the doctor of %s says %q", own, said)

@@ -33,7 +33,7 @@ func TestNamesThatOnePeerMakesUpHideNoRollbacksOfAnother(t *testing.T) {
 	}
 	add(counted, time.Minute, flood)
 	equal(t, uncounted(counted, event.Verdict{Place: place("port", "desk", 1), Reason: contract.Refused}), nil)
-	equal(t, uncounted(counted, event.Verdict{Place: place("dock", "missing", 1), Reason: contract.UnknownService}), nil)
+	equal(t, uncounted(counted, event.Verdict{Place: place("dock", "gone", 1), Reason: contract.UnknownService}), nil)
 	equal(t, streaks(counted, time.Minute)["rogue/*"], 17_000-16)
 }
 
@@ -96,7 +96,8 @@ func TestCallsThatAWorkerLeavesUnvotedAddUpHoweverSparseTheyAre(t *testing.T) {
 
 func TestALongTextIsCutBetweenCharacters(t *testing.T) {
 	counted := tally.New(start)
-	refusal := event.Verdict{Place: place("port", "desk", 1), Reason: contract.Refused, Result: []byte(strings.Repeat("货", 70))}
+	text := []byte(strings.Repeat("货", 70))
+	refusal := event.Verdict{Place: place("port", "desk", 1), Reason: contract.Refused, Result: text}
 	add(counted, 0, &ledgerv1.Block{Verdicts: refusal.AppendTo(nil)})
 	equal(t, string(counted.Recent(start).Flows[0].Text), strings.Repeat("货", 66))
 }

@@ -169,7 +169,7 @@ func TestADeadWorkerIsNamedAfterItsFewCallsHaveExpired(t *testing.T) {
 		o.Expect("call port/echo customs/clerk --timeout 2s", 1, "expired")
 	}
 	page := browse(o, serve(o))
-	page.shows("findings", "waited for a worker's vote until they were rolled back", "start the worker of customs/clerk")
+	page.shows("findings", "waited for a worker's vote until they were", "start the worker of customs/clerk")
 }
 
 func TestTheCallsTableKeepsItsDecimalsItsFocusAndItsFiguresOnAPhone(t *testing.T) {

@@ -303,7 +303,8 @@ func (s *RouteSource) otherDebt() string {
 	switch {
 	case len(s.PastDeadline) > 0:
 		call := s.PastDeadline[0]
-		return fmt.Sprintf("index %d of %s is pending %v after its deadline", call.Index, call.Pair, seconds(call.WaitedMS))
+		return fmt.Sprintf("index %d of %s is pending %v after its deadline", call.Index, call.Pair,
+			seconds(call.WaitedMS))
 	case s.UnackedEnding:
 		return "the end of a long call, or a word about a deal, waits for its ack"
 	}

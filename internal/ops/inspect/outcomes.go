@@ -112,8 +112,8 @@ func rolledBack(r *Route, callee string, flow Flow) Finding {
 	const clears = "; this clears with the next call that executes, or after ten minutes with none"
 	if flow.Unvoted >= leastUnvoted {
 		return flowFinding(RolledBackCalls, r, callee,
-			fmt.Sprintf("its last %d calls waited for a worker's vote until they were rolled back, the latest %v ago as %s",
-				flow.Unvoted, seconds(flow.AgoMS).Round(time.Second), flow.Reason),
+			fmt.Sprintf("its last %d calls waited for a worker's vote until they were rolled back, the latest %v ago "+
+				"as %s", flow.Unvoted, seconds(flow.AgoMS).Round(time.Second), flow.Reason),
 			fmt.Sprintf("start the worker of %s, or read its log", callee)+clears)
 	}
 	problem := fmt.Sprintf("its last %d calls were all rolled back, the latest %v ago as %s", flow.Streak,

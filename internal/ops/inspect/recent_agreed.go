@@ -64,7 +64,7 @@ func agreedRoute(key flowKey, w witnesses[*tallyv1.Route]) *tallyv1.Route {
 
 func agreedFlow(key flowKey, w witnesses[*tallyv1.Flow]) *tallyv1.Flow {
 	type flow = tallyv1.Flow
-	// Under a stream of calls each node may have seen another last one, so its text need not be agreed. It is only shown.
+	// Under a stream of calls each node may have seen another last one, so its text need not be agreed.
 	reason, _ := commonest(w, (*flow).GetReason)
 	text, _ := commonest(w, func(f *flow) string {
 		if f.GetReason() != reason {

@@ -56,7 +56,8 @@ func diagnose(answers []probed, state *ledgerv1.RoutesResponse) (found []string)
 }
 
 func TestS2OneNodeHidesNothingAndAccusesOnlyUnderItsOwnName(t *testing.T) {
-	const truth = "rolled-back calls: port -> customs/desk: its last 10 calls were all rolled back, the latest 0s ago as refused"
+	const truth = "rolled-back calls: port -> customs/desk: its last 10 calls were all rolled back, " +
+		"the latest 0s ago as refused"
 	for name, c := range map[string]struct {
 		lie func(*probed)
 		// also is in the one finding that the lie may add.
@@ -78,14 +79,17 @@ func TestS2OneNodeHidesNothingAndAccusesOnlyUnderItsOwnName(t *testing.T) {
 		"awaits a block":   {func(p *probed) { p.said.BlockOverdue = true }, "the word of "},
 		"is stuck":         {func(p *probed) { p.said.StuckHandler = "Execute" }, "on 1 of its"},
 		"lets a root expire": {func(p *probed) {
-			p.said.Troubles = []*ledgerv1.TroubleReport{{Kind: ledgerv1.Trouble_TROUBLE_EXPIRED_TRUST_ROOT, Peer: "customs"}}
+			expired := &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_EXPIRED_TRUST_ROOT, Peer: "customs"}
+			p.said.Troubles = append(p.said.Troubles, expired)
 		}, " says: "},
 	} {
-		for liar := range 5 {
-			answers := []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d"), soundAnswer("spare")}
+		for liar := range 5 { // The last is a spare.
+			answers := []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d"), soundAnswer("e")}
 			c.lie(&answers[liar])
 			found := diagnose(answers, soundAnswer("").said)
-			rest := slices.DeleteFunc(slices.Clone(found), func(f string) bool { return c.also != "" && strings.Contains(f, c.also) })
+			rest := slices.DeleteFunc(slices.Clone(found), func(f string) bool {
+				return c.also != "" && strings.Contains(f, c.also)
+			})
 			if !slices.Equal(rest, []string{truth}) || c.also != "" && len(found) != 2 {
 				t.Errorf("%s, by node %d: found %q", name, liar, found)
 			}

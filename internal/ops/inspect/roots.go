@@ -75,7 +75,9 @@ func (in *Inspector) rootsOf(ctx context.Context, l *Ledger) map[string]string {
 	if l == nil {
 		return nil
 	}
-	nodes := slices.DeleteFunc(slices.Clone(in.probes[l.Name]), func(p probe) bool { return p.Role != netfile.RoleLedger })
+	nodes := slices.DeleteFunc(slices.Clone(in.probes[l.Name]), func(p probe) bool {
+		return p.Role != netfile.RoleLedger
+	})
 	w := witnesses[map[string][]byte]{make([]map[string][]byte, len(nodes)), light.EnoughNamed(len(nodes))}
 	var asking sync.WaitGroup
 	for i, p := range nodes {
@@ -101,7 +103,8 @@ func (in *Inspector) rootsOf(ctx context.Context, l *Ledger) map[string]string {
 func wrongRoot(r *Route) Finding {
 	if r.otherChain {
 		return routeFinding(WrongRoot, r,
-			fmt.Sprintf("%s says that it runs under another chain ID than %s trusts, so no relay can deliver", r.From, r.To),
+			fmt.Sprintf("%s says that it runs under another chain ID than %s trusts, so no relay can deliver", r.From,
+				r.To),
 			remedy(ExpiredRoot, r.To, r.From))
 	}
 	return routeFinding(WrongRoot, r,

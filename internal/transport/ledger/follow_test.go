@@ -59,7 +59,7 @@ func newChain(t *testing.T) *chain {
 	for height := uint64(1); height <= chainLength; height++ {
 		block := &ledgerv1.Block{
 			Height: height, TimeUnixMs: int64(1000 * height), Outcomes: fmt.Append(nil, "outcomes of ", height),
-			Logs: []byte("logs"), StepsPerS: 1000,
+			Logs: []byte("logs"), StepsPerS: 1000, Steps: 400,
 		}
 		c.attest(block, periodOf(height))
 		c.blocks, c.shown = append(c.blocks, block), append(c.shown, make(chan struct{}))
@@ -303,7 +303,9 @@ func TestALiarCannotMisstateWhatNothingProves(t *testing.T) {
 	c := newChain(t)
 	nodes, replicas := replicate(t, c)
 	client := clientOf(t, nodes)
-	slow := alters(func(_ *chain, b *ledgerv1.Block) { b.StepsPerS, b.BusyUs = 1, time.Minute.Microseconds() })
+	slow := alters(func(_ *chain, b *ledgerv1.Block) {
+		b.Steps, b.StepsPerS, b.BusyUs = 1, 1, time.Minute.Microseconds()
+	})
 	submit := func(batches int) *ledgerv1.SubmitResponse {
 		request := &ledgerv1.SubmitRequest{Transactions: make([][]byte, batches)}
 		response, err := client.SubmitWithin(t.Context(), time.Minute, request)
@@ -311,7 +313,7 @@ func TestALiarCannotMisstateWhatNothingProves(t *testing.T) {
 		return response
 	}
 	tail(t, c, client, func(block *ledgerv1.Block) {
-		if block.StepsPerS < 500 || block.BusyUs > time.Second.Microseconds() {
+		if block.Steps < 100 || block.StepsPerS < 500 || block.BusyUs > time.Second.Microseconds() {
 			t.Errorf("block %d took %d µs at %d steps a second", block.Height, block.BusyUs, block.StepsPerS)
 		}
 		switch block.Height {

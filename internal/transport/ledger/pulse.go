@@ -36,7 +36,7 @@ type pulse struct {
 
 // A beat is the last that one node said of itself.
 type beat struct {
-	stepsPerS, busyUs int64
+	steps, stepsPerS, busyUs int64
 	// cut is a planned one, and interval the time to the next. That is zero if it told no plan.
 	cut      time.Time
 	interval time.Duration
@@ -47,6 +47,7 @@ func (p *pulse) hear(node int, response *ledgerv1.FollowResponse) {
 	defer p.mu.Unlock()
 	b := &p.beats[node]
 	b.stepsPerS, b.busyUs = signed(response.GetBlock().GetStepsPerS()), response.GetBlock().GetBusyUs()
+	b.steps = signed(response.GetBlock().GetSteps())
 	if cuts := response.GetCutsInUs(); len(cuts) > 1 {
 		b.cut = time.Now().Add(time.Duration(cuts[0]) * time.Microsecond)
 		b.interval = time.Duration(cuts[1]-cuts[0]) * time.Microsecond
@@ -98,6 +99,8 @@ func (c *Client) believedOf(figure func(beat) int64) int64 {
 func (c *Client) temper(block *ledgerv1.Block) {
 	block.StepsPerS = max(block.StepsPerS, uint64(c.believedOf(func(b beat) int64 { return b.stepsPerS }))/2)
 	block.BusyUs = min(block.BusyUs, 2*c.believedOf(func(b beat) int64 { return b.busyUs })+busySlack.Microseconds())
+	// The others may still be at the block before, which may have been larger.
+	block.Steps = max(block.Steps, uint64(max(0, c.believedOf(func(b beat) int64 { return b.steps })))/4)
 }
 
 // temperPlan keeps a node from having calls held past their block, by naming later cuts than the others do. It
