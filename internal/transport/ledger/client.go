@@ -270,8 +270,20 @@ func (c *Client) shun(from *stay, to int, why string) {
 	c.moveTo(from, to%len(c.nodes), errors.New(why))
 }
 
+// shuns is false while no better node is in reach, since this one may only have been behind for a moment.
 func (c *Client) shuns(index int) bool {
-	return slices.Contains(*c.shunned.Load(), index) && inLast(faultShunnedFor, c.nodes[index].left)
+	atFault := func(node int) bool {
+		return slices.Contains(*c.shunned.Load(), node) && inLast(faultShunnedFor, c.nodes[node].left)
+	}
+	if !atFault(index) {
+		return false
+	}
+	for other, n := range c.nodes {
+		if !atFault(other) && !n.link.Mux.OutOfReach() {
+			return true
+		}
+	}
+	return false
 }
 
 func inLast(span time.Duration, moment *atomic.Pointer[time.Time]) bool {

@@ -25,6 +25,8 @@ type Transport struct {
 	moved   atomic.Int64
 	awaited *awaited
 	open    atomic.Pointer[conn]
+	// undialed says that the last dial to end failed.
+	undialed atomic.Bool
 
 	mu     sync.Mutex
 	latest *attempt
@@ -64,6 +66,9 @@ func (t *Transport) Close() {
 	t.running.Wait()
 }
 
+// OutOfReach reports whether the server is silent, or the last dial to it failed.
+func (t *Transport) OutOfReach() bool { return t.undialed.Load() || t.Silent() }
+
 func (t *Transport) attempt() (*attempt, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -76,7 +81,8 @@ func (t *Transport) attempt() (*attempt, error) {
 		t.running.Go(func() {
 			defer t.awaited.Heard() // The next connection is judged afresh.
 			var socket net.Conn
-			if socket, a.err = t.dial(t.life); a.err != nil {
+			socket, a.err = t.dial(t.life)
+			if t.undialed.Store(a.err != nil); a.err != nil {
 				close(a.done)
 				return
 			}
