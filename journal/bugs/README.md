@@ -393,6 +393,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replay-sticks-on-a-call-that-was-rolled-back](replay-sticks-on-a-call-that-was-rolled-back.md): A replay stuck on a call that had been rolled back.
 - [replayed-precommits-hold-a-validator](replayed-precommits-hold-a-validator.md): After a power loss, three of four validators ran and made no block.
 - [replayed-reserve-gives-another-result](replayed-reserve-gives-another-result.md): A replayed reservation booked another result than its caller was told.
+- [reseat-after-a-power-cut-spoils-a-block](reseat-after-a-power-cut-spoils-a-block.md): A reseat after a power cut left a block that nothing would verify.
 - [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.

@@ -16,8 +16,9 @@ import (
 // files or by the set that is in office now.
 //
 // They are those of the last rotation before the block. Validators that a generation.Reseating has seated may also
-// attest its block, and the one before, which the former ones may never have signed. So may generation.Nobody. A
-// reseating names its own validators, so it counts only in a block that hashes have already shown to be the ledger's.
+// attest its block, and the generation.MostUnattested before it, whose attestations may be lost or never made. So may
+// generation.Nobody. A reseating names its own validators, so it counts only in a block that hashes have already shown
+// to be the ledger's.
 type Succession struct {
 	Verifiers *route.Verifiers
 	// Genesis attests the first block. Registry is that of a proved state, or nil if there is none.
@@ -93,18 +94,15 @@ func (s Succession) follow(inOffice route.TrustRoot, first uint64, untrusted []*
 func (s Succession) Attested(inOffice route.TrustRoot, height uint64, untrusted []byte) (route.Attested, error) {
 	attested, failure := s.Verifiers.Attested(inOffice, untrusted)
 	// One order may follow another before any validator has run.
-	for at := height; failure != nil; at++ {
+	for at, passed := height, 0; failure != nil && passed <= generation.MostUnattested; at++ {
 		block, err := s.rotation(at)
 		if err != nil {
 			return attested, errors.Join(failure, err)
 		}
 		seated, reseated := generation.ReseatedBy(block)
-		if reseated {
-			attested, failure = s.Verifiers.Attested(seated, untrusted)
-		} else if at > height {
-			break
-		}
-		if failure != nil && at > height {
+		if !reseated {
+			passed++
+		} else if attested, failure = s.Verifiers.Attested(seated, untrusted); failure != nil && at > height {
 			attested, failure = s.Verifiers.Attested(generation.Nobody(), untrusted)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 
 // Blocks 2 and 8 have rotations, and blocks 5 and 6 have reseatings. Each seats the next set.
 func TestEachBlockTakesTheAttestationsOfItsOwnValidatorsAlone(t *testing.T) {
-	mayAttest := [][]int{1: {0}, 2: {0}, 3: {1}, 4: {1, 2, 3}, 5: {1, 2, 3}, 6: {2, 3}, 7: {3}, 8: {3}, 9: {4}}
+	mayAttest := [][]int{1: {0}, 2: {0}, 3: {1, 2, 3}, 4: {1, 2, 3}, 5: {1, 2, 3}, 6: {2, 3}, 7: {3}, 8: {3}, 9: {4}}
 	var keys []ed25519.PrivateKey
 	var roots []route.TrustRoot
 	for set := range 5 {

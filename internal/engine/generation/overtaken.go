@@ -10,6 +10,10 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// MostUnattested is how many blocks a stopped node's data may end with whose attestations it lacks: the last that it
+// stored, and one that it had only decided.
+const MostUnattested = 2
+
 // A reseating may follow a rotation that nobody has attested. The validators that it seats must not attest that block,
 // or whoever trusts them would follow it to the set that they have replaced. So a key that anybody can derive, and that
 // no peer and no reader trusts, attests it in their place. The next block's hash is what proves it.

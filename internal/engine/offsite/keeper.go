@@ -144,22 +144,25 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 	return false
 }
 
-// put gives a generation's first block the attestation of the one before its base. A reseating is made before there is
-// any, so no other copy need have it.
+// put gives a generation's first block the attestations of those before its base. The base and the block before it may
+// have been stored before there were any, so no other copy need have them.
 func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {
-	if k.generation.BeginsAt(b.Record.GetHeight()) && k.generation.Height > 1 {
+	base := k.generation.Height
+	for back := uint64(1); k.generation.BeginsAt(b.Record.GetHeight()) && back <= generation.MostUnattested; back++ {
 		// A node that has copied its state lacks the block, and leaves this to those that were restored.
-		if record, _ := k.config.Store.Block(k.generation.Height - 1); record != nil {
-			before := Block{Record: record}
-			// No validator has signed a block that a reseating has overtaken, so none has copied its writes.
-			if attests(k.config.Verifiers, generation.Nobody(), record.GetAttestation(), record) {
-				if logged, _ := k.config.Store.Changes(record.GetHeight(), 1, 1); len(logged) > 0 {
-					before.Writes = [][]byte{logged[0].Writes}
-				}
+		record, _ := k.config.Store.Block(base - min(base, back))
+		if record == nil {
+			break
+		}
+		before := Block{Record: record}
+		// No validator has signed a block that a reseating has overtaken, so none has copied its writes.
+		if attests(k.config.Verifiers, generation.Nobody(), record.GetAttestation(), record) {
+			if logged, _ := k.config.Store.Changes(record.GetHeight(), 1, 1); len(logged) > 0 {
+				before.Writes = [][]byte{logged[0].Writes}
 			}
-			if err := k.putBlock(ctx, seat.Key, before); err != nil {
-				return err
-			}
+		}
+		if err := k.putBlock(ctx, seat.Key, before); err != nil {
+			return err
 		}
 	}
 	return k.putBlock(ctx, seat.Key, b)

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest"
@@ -153,4 +154,29 @@ func TestARecordWithoutItsWritesIsNoCopyOfABlockAfterTheCheckpoint(t *testing.T)
 	k.add("5", 3)
 	k.attempt()
 	k.wantRebuilt(nil, 5, "5")
+}
+
+// The third block stands for a reseating's, and the second for one that was only decided.
+func TestAGenerationSuppliesTheAttestationsThatItsLastBlocksLacked(t *testing.T) {
+	h := newHistory(t)
+	for range 3 {
+		h.addMany(1)
+		h.last = catchup.Alias(h.last)
+		h.last.Attestation = catchup.Note(h.root, nil)
+	}
+	h.recover()
+	h.add("restored", 3)
+	k := h.keeping()
+	first, err := h.blocks.Changes(h.last.Height, 1, 1)
+	h.must(err)
+	h.must(k.keepers[0].put(h.Context(), k.seats[0], Block{Record: first[0].Record, Writes: [][]byte{first[0].Writes}}))
+	reader := h.read(h.root)
+	h.must(reader.chooseLineage())
+	for height := uint64(1); height <= 2; height++ {
+		var damage error
+		b := rebuilding{Reader: reader, root: h.root, proved: new(catchup.Ancestry)}
+		if attestation, _ := b.attestation(height, &damage); attestation == nil {
+			t.Errorf("the archive has no attestation of block %d: %v", height, damage)
+		}
+	}
 }

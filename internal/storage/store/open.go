@@ -127,6 +127,7 @@ func (s *Store) check(dir directory, pending *repairs) (m mark, blocks []loggedB
 			return m, nil, err
 		}
 	}
+	s.found = s.height
 	s.unattested, err = recordsOf(blocks[s.Attested()-trimmed:])
 	return m, blocks[m.height-trimmed:], err
 }

@@ -27,3 +27,21 @@ func TestARotationsAttestationOutlivesALossOfPower(t *testing.T) {
 		t.Errorf("%d blocks are attested, and %d must be signed again", after.Attested(), len(owed))
 	}
 }
+
+// No later block's note need have them.
+func TestTheAttestationsThatAStartMakesAgainOutliveALossOfPower(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := mustOpen(t, "data", Options{FS: disk})
+	s.Begin().Seal()
+	must(t, s.Commit(recordAt(1, "unsigned")))
+	must(t, s.Close())
+	s = mustOpen(t, "data", Options{FS: disk})
+	defer s.Close()
+	must(t, s.Attest(recordAt(1, "signed")))
+
+	after := mustOpen(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})})
+	defer after.Close()
+	if after.Attested() != 1 {
+		t.Error("the block must be signed again")
+	}
+}

@@ -68,6 +68,8 @@ type Store struct {
 
 	spare      *workspace // lent to each draft in turn
 	unattested []*ledgerv1.Block
+	// found is the last block that Open found.
+	found uint64
 
 	target        int           // the weight at which the active generation is full
 	unsaved       bool          // the previous generation's checkpoint has not started
@@ -145,7 +147,8 @@ func (s *Store) commitOldest(loggedBytes int, alongside func()) {
 }
 
 // Attest adds the finished record of the next committed block to the history. It does not sync: a
-// crash may hand the block back through Unattested. A rotation is synced, since its signers then delete their keys.
+// crash may hand the block back through Unattested. A rotation is synced, since its signers then delete their keys. So
+// is the last block that Open found, so that the blocks which crashes leave without attestations do not add up.
 func (s *Store) Attest(record *ledgerv1.Block) error {
 	if err := s.Err(); err != nil {
 		return err
@@ -155,7 +158,7 @@ func (s *Store) Attest(record *ledgerv1.Block) error {
 		return fmt.Errorf("attest block %d: block %d is next, and %d are committed", height, next, s.Height())
 	}
 	err := s.history.append(record)
-	if err == nil && slices.ContainsFunc(record.GetStatements(), route.RotationTopic.Matches) {
+	if err == nil && (height == s.found || slices.ContainsFunc(record.GetStatements(), route.RotationTopic.Matches)) {
 		_, err = s.history.sync()
 	}
 	if err != nil {
