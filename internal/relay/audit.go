@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"tidewater.example/ferry/internal/relay/decide"
@@ -21,6 +22,8 @@ const (
 	auditRest = time.Second
 	// nodeSkew is how far apart sound nodes of a quiet machine may see one event.
 	nodeSkew = 100 * time.Millisecond
+	// slowLinkFor is how long one node's delay counts toward the finding that the link is slow.
+	slowLinkFor = 5 * time.Minute
 	// A relay changes nodes for a route that has failed so often in a row. Its rests double while that does not help.
 	failuresToChange   = 3
 	maxChangeDoublings = 7
@@ -157,7 +160,7 @@ func (l *link) audit() bool {
 		if found.words != "" && (apart > 0 || !found.ofSource && timetable.Interval > 0) {
 			found = l.findFault(s, timetable, apart)
 		}
-		if found.words == "" || l.stream.Load() != s {
+		if found.words == "" || l.stream.Load() != s || s.midway() && l.blamesTheLink() {
 			return
 		}
 		l.relay.config.Logger.Info("leaving a node that the others do not bear out", "ledger", l.name,
@@ -171,6 +174,14 @@ func (l *link) audit() bool {
 		l.relay.inquiries.reward()
 	})
 	return true
+}
+
+// blamesTheLink is for a node whose news may only be waiting behind a large message. A liar could trickle one, so that
+// is believed only once so many nodes have done it that one is sound.
+func (l *link) blamesTheLink() bool {
+	l.lateMidway[l.client.Node().Name] = time.Now()
+	maps.DeleteFunc(l.lateMidway, func(_ string, at time.Time) bool { return time.Since(at) > slowLinkFor })
+	return len(l.lateMidway) >= l.client.Witnesses()
 }
 
 // A fault is what an audit has found in the node in use. It has no words if there is none.

@@ -48,12 +48,15 @@ type link struct {
 	// inquiredAt is when all the nodes were last asked anything, or zero.
 	inquiredAt atomic.Int64
 	mayAuditAt atomic.Int64
+	// lateMidway has when an audit last found each node at fault in the middle of a message. It belongs to the audit.
+	lateMidway map[string]time.Time
 	// These say that audit and expectHead are at work.
 	auditing, expecting atomic.Bool
 }
 
 func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
 	l := &link{relay: r, name: name, nodes: nodes, fetches: semaphore.NewWeighted(maxFetches)}
+	l.lateMidway = map[string]time.Time{}
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
@@ -124,7 +127,7 @@ func (l *link) serve(reached func()) error {
 		return err
 	}
 	s := newStream(ctx, cancel, l.relay.now, l.relay.strained)
-	s.moved, s.unsentName = carry.Moved, l.relay.config.Name
+	s.moved, s.midway, s.unsentName = carry.Moved, carry.Midway, l.relay.config.Name
 	l.askAhead(s)
 	written := make(chan struct{})
 	go func() {

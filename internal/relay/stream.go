@@ -60,9 +60,10 @@ type stream struct {
 	abort  context.CancelCauseFunc
 	now    func() time.Duration
 	strain func(now time.Duration) time.Duration
-	// moved counts the bytes that have crossed the connection.
-	moved func() int64
-	wake  chan struct{}
+	// moved counts the bytes that have crossed the connection, and midway reports whether a message is coming on it.
+	moved  func() int64
+	midway func() bool
+	wake   chan struct{}
 	// measured is clock's estimate, for readers that hold no lock.
 	measured atomic.Int64
 	reading  atomic.Pointer[reading]

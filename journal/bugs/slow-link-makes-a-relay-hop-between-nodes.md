@@ -11,4 +11,9 @@ is left up to a second later.
 
 **Test.** `TestAServerIsNotSilentWhileItsAnswerCrossesASlowLink`.
 
-**Still open.** With this change the call took 102 s, and the relay still moved three times. The cause of those moves is not known.
+**A second cause.** With only that change the call took 102 s. The head that a node pushes waits behind the large message, so the relay's audit found that it had "not told of a segment", and left it. The message went on filling the link.
+With small calls following the large one, the next node fared the same, for ever.
+
+A relay now hangs up on a node that it leaves in mid-message. Once so many nodes have been late in mid-message within five minutes that one is sound, it blames the link and stays.
+Believing the first would have let one liar hold a relay by trickling. A liar can still do so for those five minutes, but only after a sound node has been that slow.
+`TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow` shows it.

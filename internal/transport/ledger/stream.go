@@ -140,8 +140,15 @@ func (s *Carry) Receive() (*ledgerv1.CarryResponse, error) {
 // Moved counts the bytes that have crossed the stream's connection, for other requests too.
 func (s *Carry) Moved() int64 { return s.lease.link().Moved() }
 
+// Midway reports whether a message is coming on that connection.
+func (s *Carry) Midway() bool { return s.lease.link().Midway() }
+
 // Close ends the stream, and unblocks Send and Receive.
 func (s *Carry) Close() {
+	// The rest of that message would take a slow link from the next node.
+	if s.lease.stay.ctx.Err() != nil && s.Midway() {
+		s.lease.link().HangUp()
+	}
 	s.lease.release()
 	s.settle(math.MaxUint64, false)
 	_ = s.stream.Close()

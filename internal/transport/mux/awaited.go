@@ -2,6 +2,7 @@ package mux
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -78,6 +79,18 @@ func (t *Transport) Await(bytes int) (done func(answered bool)) {
 
 // Silent reports whether the server has been found silent on the present connection, and not been heard since.
 func (t *Transport) Silent() bool { return t.awaited.Silent() }
+
+// Midway reports whether a frame from the server has begun to come, so that all else waits behind it.
+func (t *Transport) Midway() bool { return t.awaited.midway.Load() }
+
+var errAbandoned = errors.New("it was left in the middle of a message")
+
+// HangUp ends the connection, which is the only way to stop a message that is on its way. The next call makes another.
+func (t *Transport) HangUp() {
+	if c := t.open.Load(); c != nil {
+		c.fail(errAbandoned)
+	}
+}
 
 // Connected is silence.Watch.Connected.
 func (t *Transport) Connected(took time.Duration) { t.awaited.Connected(took) }

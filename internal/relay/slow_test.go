@@ -1,0 +1,92 @@
+package relay_test
+
+import (
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// A throttle stands before a node. While it is on, each connection brings 100 KiB a second from there.
+type throttle struct {
+	on atomic.Bool
+	// passed counts the bytes since then.
+	passed atomic.Int64
+}
+
+func (n *network) throttle(node *ledger.Node) *throttle {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	n.t.Cleanup(func() { listener.Close() })
+	th, behind := new(throttle), node.Address
+	node.Address = listener.Addr().String()
+	n.running.Go(func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", behind)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			n.running.Go(func() { defer far.Close(); _, _ = io.Copy(far, near) })
+			n.running.Go(func() { defer near.Close(); th.pass(near, far) })
+		}
+	})
+	return th
+}
+
+func (th *throttle) pass(to io.Writer, from io.Reader) {
+	for buffer := make([]byte, 2<<10); ; {
+		count, err := from.Read(buffer)
+		if th.on.Load() {
+			th.passed.Add(int64(count))
+			time.Sleep(20 * time.Millisecond)
+		}
+		if _, failed := to.Write(buffer[:count]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// News of the small segments waits behind the large one, at whichever node.
+func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.nodes = 4
+	n.addLedger(t, "a")
+	n.addLedger(t, "b")
+	source := n.ledgers["a"]
+	var throttles []*throttle
+	for i := range source.nodes {
+		throttles = append(throttles, n.throttle(&source.nodes[i]))
+	}
+	n.start("relay-0")
+	n.awaitCarrying("relay-0")
+	for _, th := range throttles {
+		th.on.Store(true)
+	}
+	const size = 1 << 20
+	var large uint64
+	n.do(func() {
+		source.seal("b", make([]byte, size))
+		source.push("b")
+		large = source.head("b").GetSegment()
+	})
+	sealed := time.Now()
+	n.await("the large segment is carried", func() bool {
+		if time.Since(sealed) > 250*time.Millisecond {
+			source.seal("b", []byte("call"))
+			source.push("b")
+			sealed = time.Now()
+		}
+		return n.ledgers["b"].receiver("a").Cursor.Segment >= large
+	})
+	whole := slices.DeleteFunc(throttles, func(th *throttle) bool { return th.passed.Load() < size })
+	if len(whole) > 1 {
+		t.Errorf("%d nodes have sent all of it", len(whole))
+	}
+}
