@@ -31,7 +31,7 @@ func (v *View) recount(state MemoryStore) error {
 	all := balances{}
 	all.count(nil, "backlog", v.readAgenda().backlog)
 	for _, c := range v.schedule().calendars {
-		all.count([]byte(c.service), "timers", c.timers)
+		all.count([]byte(c.name), "timers", c.timers)
 	}
 	for key, value := range state {
 		v.recountRecord(all, key[0], []byte(key[1:]), value)

@@ -22,6 +22,8 @@ type deferred struct {
 	deadlineMs int64
 	// appointment is that of its Abandon handler. A call that only a completion or a waiver can end has none.
 	appointment slot
+	// apart says that it is in a calendar of the caller's ledger, and not in its service's.
+	apart bool
 	// A call can be cancelled once. cancelDue says that the appointment is for that.
 	cancelled, cancelDue bool
 	overdue              bool
@@ -31,9 +33,22 @@ type deferred struct {
 }
 
 // flags share a byte of the record, from its lowest bit up.
-func (d *deferred) flags() [3]*bool { return [...]*bool{&d.overdue, &d.spared.undo, &d.spared.commit} }
+func (d *deferred) flags() [4]*bool {
+	return [...]*bool{&d.overdue, &d.spared.undo, &d.spared.commit, &d.apart}
+}
 
 func (d *deferred) isLeg() bool { return d.deal != route.Hash{} }
+
+// calendar names the one that has the appointment.
+func (d *deferred) calendar(p *pair) string {
+	switch {
+	case !d.apart:
+		return p.name.To
+	case d.isLeg():
+		return p.name.To + "/" + p.routes.peer.Name + "/legs"
+	}
+	return p.name.To + "/" + p.routes.peer.Name
+}
 
 func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 	stored := s.reader.Get(s.keys.numbered(tagDeferred, p.id, index))
@@ -70,13 +85,14 @@ func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
 // abandonAt writes the record with a new appointment.
 func (b *Block) abandonAt(p *pair, index uint64, d *deferred, dueMs int64) {
 	item := append(codec.AppendUints(nil, abandonAppointment, index), p.id...)
-	d.appointment = b.appoint(b.calendarOf(p.name.To), dueMs, item)
+	d.apart = b.settings.mended()
+	d.appointment = b.appoint(b.calendarOf(d.calendar(p)), dueMs, item)
 	b.setDeferred(p, index, d)
 }
 
 func (b *Block) dropAppointment(p *pair, d *deferred) {
 	if d.appointment != (slot{}) {
-		b.unappoint(b.calendarOf(p.name.To), d.appointment)
+		b.unappoint(b.calendarOf(d.calendar(p)), d.appointment)
 	}
 }
 

@@ -46,25 +46,26 @@ const (
 	tagAnswered   = 'Q'             // peer, position: a pair with outcomes to apply
 	tagSettled    = 'S'             // pair's number, page: the blocks in which its calls settled
 	// The engines keep their catalog of the history under 'T'.
-	tagAnswering   = 'W' // peer, position: a pair with receipts in its outbox
-	tagAppointment = 'B' // service, second, position: a timer, or a pending call to abandon
-	tagSecondList  = 'G' // service, second: the bounds of its appointments
-	tagDeferred    = 'J' // pair, index: the destination's record of a pending call
-	tagLongTally   = 'O' // peer, [callee, [caller, lane]]: its counts of long calls
-	tagPending     = 'U' // pair, index: the source's record of a call that was deferred, until it settles
-	tagRoster      = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
-	tagLateSettled = 'y' // pair, page: the blocks in which calls that were deferred settled
-	tagSecondsHeap = 'z' // service, position: a second in which it has appointments
-	tagDeal        = '4' // deal: the source's record, until its outcome
-	tagLeg         = '5' // deal: a destination's record, until its leg has ended
-	tagLegPayload  = '6' // deal: that leg's payload
-	tagAdminLog    = '@' // see admin_log.go
-	tagAgreed      = '7' // pair, index: a settlement gave the call its outcome, until that is applied
-	tagFailedTimer = '8' // service: how many of its timers have failed; service, number: the slot of one
-	tagLongPlace   = '9' // pair, index: the bytes of a long call that its destination may still have open
-	tagGap         = '3' // service, second, position: the other end of a gap among its appointments
-	tagEndedKeys   = 'X' // position: dated keys that wait to be forgotten
-	tagSessions    = 'Y' // position: a session that waits to be forgotten
+	tagAnswering    = 'W' // peer, position: a pair with receipts in its outbox
+	tagAppointment  = 'B' // service, second, position: a timer, or a pending call to abandon
+	tagSecondList   = 'G' // service, second: the bounds of its appointments
+	tagDeferred     = 'J' // pair, index: the destination's record of a pending call
+	tagLongTally    = 'O' // peer, [callee, [caller, lane]]: its counts of long calls
+	tagPending      = 'U' // pair, index: the source's record of a call that was deferred, until it settles
+	tagRoster       = 'V' // service: the bounds of its pending calls' numbers; service, number: one of them
+	tagLateSettled  = 'y' // pair, page: the blocks in which calls that were deferred settled
+	tagSecondsHeap  = 'z' // service, position: a second in which it has appointments
+	tagDeal         = '4' // deal: the source's record, until its outcome
+	tagLeg          = '5' // deal: a destination's record, until its leg has ended
+	tagLegPayload   = '6' // deal: that leg's payload
+	tagAdminLog     = '@' // see admin_log.go
+	tagAgreed       = '7' // pair, index: a settlement gave the call its outcome, until that is applied
+	tagFailedTimer  = '8' // service: how many of its timers have failed; service, number: the slot of one
+	tagLongPlace    = '9' // pair, index: the bytes of a long call that its destination may still have open
+	tagGap          = '3' // service, second, position: the other end of a gap among its appointments
+	tagRecordRation = '1' // member: when its ration of records will be whole again
+	tagEndedKeys    = 'X' // position: dated keys that wait to be forgotten
+	tagSessions     = 'Y' // position: a session that waits to be forgotten
 )
 
 var (

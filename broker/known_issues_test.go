@@ -15,24 +15,6 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// Blocks have ten turns for appointments. The calls of a fall due just before b's own timer.
-func TestL6OnePeersPendingCallsDelayNoTimer(t *testing.T) {
-	f := deferring(t, brokertest.Terms())
-	f.a.Do(f.long(200)...)
-	f.roundTrip()
-	f.b.Env.Steps = 40
-	f.advance(2 * time.Hour)
-	f.b.Do(f.invocation("after 0"))
-	for range 5 {
-		f.b.Step()
-	}
-	runs, wrong := f.b.View().QueryContract("app", nil)
-	if f.equal(wrong, nil); !strings.Contains(string(runs), "@") {
-		wrong = errors.New("the timer has not fired in five blocks")
-	}
-	openbug.Shows(t, "Many pending calls that end together delay their service's timers and deals", wrong)
-}
-
 // Each ledger fills its long window to the other, and each Abandon insists on a long call back.
 func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
 	callLong := func(ctx contract.Context, to contract.Address) error {

@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"fmt"
+	"time"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/member"
@@ -12,7 +15,21 @@ func (b *Block) takeRecord(record *member.Record) error {
 	if err := b.settings.Takes(b.broker.config.Ledger, record); err != nil {
 		return err
 	}
-	return b.register(registry.Change{SetMember: record}, "record")
+	change := registry.Change{SetMember: record}
+	if !b.settings.mended() {
+		return b.register(change, "record")
+	}
+	key := peerKey(nil, tagRecordRation, record.Name)
+	stored := codec.NewReader(b.store.Get(key))
+	wholeAt, left := member.Ration(time.UnixMilli(stored.Int()), time.UnixMilli(b.nowMs))
+	if !left {
+		return fmt.Errorf("%s has used up its ration of records", record.Name)
+	}
+	if err := b.register(change, "record"); err != nil {
+		return err
+	}
+	b.store.Set(key, codec.AppendUints(nil, uint64(wholeAt.UnixMilli())))
+	return nil
 }
 
 // closures says why no new call is saved to each peer to which none is (R21).

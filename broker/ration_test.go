@@ -1,11 +1,10 @@
 package broker_test
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -18,9 +17,11 @@ func TestR20ABlockKeepsToTheRationOfRecords(t *testing.T) {
 		records = append(records, recordOf("a", "a", 2+number, member.Active).Encode())
 	}
 	f.b.Step(records...)
-	var wrong error
-	if taken := f.b.View().Registry().Member("a").Number - 1; taken > 32 {
-		wrong = fmt.Errorf("one block took %d records of one member", taken)
-	}
-	openbug.Shows(t, "A faulty validator can pass by the ration on members' records", wrong)
+	f.equal(f.b.View().Registry().Member("a").Number, uint64(33))
+	latest := records[len(records)-1]
+	f.b.Step(latest)
+	f.equal(f.b.View().Registry().Member("a").Number, uint64(33))
+	f.advance(30 * time.Second)
+	f.b.Step(latest)
+	f.equal(f.b.View().Registry().Member("a").Number, uint64(101))
 }

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"slices"
+	"strings"
 
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -10,7 +11,7 @@ import (
 // binary heap. Adding or removing one touches two records, and a block with none due reads only the schedule.
 // See journal/long-calls.md.
 
-// schedule has a calendar for each service with appointments, in turn order.
+// schedule has the calendars with appointments, in turn order.
 type schedule struct {
 	calendars []*calendar
 	// lastTimer numbers the ledger's timers.
@@ -22,11 +23,17 @@ type schedule struct {
 }
 
 type calendar struct {
-	service string
+	// name is a service's, for its timers and deals. One for a peer's pending calls or legs goes on after a slash.
+	name string
 	// seconds is the size of the heap, and first its least item. Rules 5 may leave a second in it with no list.
 	seconds, first uint64
 	// timers counts the appointments that are timers.
 	timers uint64
+}
+
+func (c *calendar) service() string {
+	service, _, _ := strings.Cut(c.name, "/")
+	return service
 }
 
 // slot is where an appointment is.
@@ -72,19 +79,19 @@ func (v *View) AlarmMs() (alarmMs int64) {
 	return alarmMs
 }
 
-// calendarOf returns a service's calendar, which will be written.
-func (b *Block) calendarOf(service string) *calendar {
+// calendarOf returns a calendar, which will be written.
+func (b *Block) calendarOf(name string) *calendar {
 	all := b.schedule()
 	all.dirty = true
-	at := slices.IndexFunc(all.calendars, func(c *calendar) bool { return c.service == service })
+	at := slices.IndexFunc(all.calendars, func(c *calendar) bool { return c.name == name })
 	if at < 0 {
-		at, all.calendars = len(all.calendars), append(all.calendars, &calendar{service: service})
+		at, all.calendars = len(all.calendars), append(all.calendars, &calendar{name: name})
 	}
 	return all.calendars[at]
 }
 
 func (b *Block) calendarKey(tag byte, c *calendar, numbers ...uint64) []byte {
-	b.keys.buffer = codec.AppendUints(b.keys.named(tag, c.service, ""), numbers...)
+	b.keys.buffer = codec.AppendUints(b.keys.named(tag, c.name, ""), numbers...)
 	return b.keys.buffer
 }
 
@@ -171,7 +178,7 @@ func (b *Block) saveSchedule() {
 			b.dropSecond(c)
 		}
 		if c.seconds > 0 {
-			out = codec.AppendUints(codec.AppendBytes(out, c.service), c.seconds, c.first, c.timers)
+			out = codec.AppendUints(codec.AppendBytes(out, c.name), c.seconds, c.first, c.timers)
 		}
 	}
 	b.store.Set(scheduleKey, out)

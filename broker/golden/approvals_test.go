@@ -117,3 +117,13 @@ func reseatInTheLog(w *world) {
 	w.mends(new(w.logEntry(last)).Signers(), "[admin]", "[admin second]")
 	w.mends(w.logEntry(4).Standing, registry.Waiting, registry.Lapsed)
 }
+
+func floodOfRecords(w *world) {
+	w.change(w.a, registry.Change{SetMember: recordOfB(1, member.Active)})
+	var records [][]byte
+	for number := range uint64(40) {
+		records = append(records, recordOfB(2+number, member.Active).Encode())
+	}
+	w.step(w.a, records...)
+	w.mends(w.a.View().Registry().Member("b").Number, 41, 33)
+}

@@ -8,6 +8,7 @@ var faults = map[string]story{
 	"key that is put back":        {play: keyThatIsPutBack},
 	"raise before a suspension":   {play: raiseBeforeASuspension},
 	"relay that its record lacks": {play: relayThatItsRecordLacks},
+	"flood of records":            {play: floodOfRecords},
 	"reseat":                      {play: reseatInTheLog},
 	"withdrawal that comes late":  {play: withdrawalThatComesLate},
 
@@ -38,6 +39,7 @@ var faults = map[string]story{
 		t.PairBytes, t.RouteBytes = 1<<20, 4<<20
 	}},
 
+	"timer behind pending calls":        {play: timerBehindPendingCalls},
 	"timers beside calls":               {play: timersBesideCalls},
 	"cancels behind a backlog":          {play: cancelsBehindABacklog},
 	"small operations make large calls": {play: smallOperationsMakeLargeCalls},

@@ -127,3 +127,17 @@ func largestLogs(w *world) {
 	}})
 	s.mends(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 2, 1)
 }
+
+// A block has ten turns for appointments, and two hundred of a's pending calls fall due before b's own timer.
+func timerBehindPendingCalls(w *world) {
+	handlers := clerk()
+	handlers.Invoke = func(ctx contract.Context, _ contract.Invocation) error { return ctx.After(0, nil) }
+	s := w.stage("ab", handlers).acquainted()
+	s.do(s.a, times(200, func() txn.Op { return s.long("b/app", time.Hour) })...)
+	s.rounds(2)
+	s.b.Env.Steps = 40
+	s.jump(2 * time.Hour)
+	s.do(s.b, s.op(txn.Invoke, ""))
+	s.rounds(2, s.b)
+	s.mends(s.ran(s.b, "Timer"), 0, 1)
+}

@@ -8,11 +8,8 @@ import (
 	"tidewater.example/ferry/internal/wire/member"
 )
 
-// Each of a member's records rewrites the registry of every ledger (R20). So a node takes a burst of them, which covers
-// any admin's work, and then one in every recordEvery. That is by its clock, since an idle ledger may make no block.
-const recordBurst, recordEvery = 32, 30 * time.Second
-
-// recordRation has, by member, when its burst will be whole again. The zero value is ready.
+// recordRation has, by member, when its burst will be whole again. It keeps records that the broker would refuse
+// from asking for blocks, so it goes by the node's clock. The zero value is ready.
 type recordRation struct {
 	mu      sync.Mutex
 	wholeAt map[string]time.Time
@@ -21,9 +18,9 @@ type recordRation struct {
 // take calls admit unless the member has used its ration up, and charges it if the record is accepted.
 func (r *recordRation) take(name string, admit func() (accepted bool)) {
 	r.mu.Lock()
-	owed := max(time.Until(r.wholeAt[name]), 0) + recordEvery
+	wholeAt, left := member.Ration(r.wholeAt[name], time.Now())
 	r.mu.Unlock()
-	if owed > recordBurst*recordEvery || !admit() {
+	if !left || !admit() {
 		return
 	}
 	r.mu.Lock()
@@ -31,7 +28,7 @@ func (r *recordRation) take(name string, admit func() (accepted bool)) {
 	if r.wholeAt == nil {
 		r.wholeAt = map[string]time.Time{}
 	}
-	r.wholeAt[name] = time.Now().Add(owed)
+	r.wholeAt[name] = wholeAt
 }
 
 // admitRecord says why a record is invalid, if it is. One that is put off is offered again by whoever holds it.

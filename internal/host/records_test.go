@@ -19,7 +19,7 @@ func TestAMemberCannotPublishInEveryBlock_R20(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if taken["flood"] != recordBurst+19 || taken["calm"] != 10 {
+		if taken["flood"] != 32+19 || taken["calm"] != 10 {
 			t.Errorf("in ten minutes the node took %v", taken)
 		}
 	})
