@@ -62,7 +62,8 @@ func (b *Block) keepAppointments(ofLimited bool) {
 
 // appointmentsCrowded reports whether they have used half of their steps or of their bytes.
 func (b *Block) appointmentsCrowded(mostBytes int) bool {
-	return 2*b.appointmentTurns*appointmentParts <= b.env.Steps || 2*(mostBytes-b.produced)*appointmentParts <= b.env.Bytes
+	return 2*b.appointmentTurns*appointmentParts <= b.env.Steps ||
+		2*(mostBytes-b.produced)*appointmentParts <= b.env.Bytes
 }
 
 // passTurn puts a calendar's service behind the others, and the calendar behind the service's others. It returns those.
