@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -53,4 +54,32 @@ func TestD1OneLegMayHaveAllOfADealsPayload(t *testing.T) {
 		wrong = errors.New(result.Detail)
 	}
 	openbug.Shows(t, "A leg of nearly 256 KiB is refused", wrong)
+}
+
+// The Callback of a's first call to b makes a call to c, which a has suspended, and returns the error.
+func TestR6ASuspendedThirdLedgerHoldsUpNoOutcome(t *testing.T) {
+	services := map[string]contract.Contract{"app": {
+		Execute: func(contract.Context, contract.Call) ([]byte, error) { return nil, nil },
+		Callback: func(ctx contract.Context, o contract.Outcome) (err error) {
+			if o.Key == "first" {
+				_, err = ctx.Send(contract.Request{To: appOf("c")})
+			}
+			return err
+		},
+	}}
+	all := brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services}, brokertest.Spec{Name: "c", Services: services})
+	f, a := &dealing{fixture: &fixture{T: t}, all: all}, all[0]
+	third := *a.View().Registry().Peer("c")
+	third.Suspended = true
+	f.admin(a, registry.Change{SetPeer: &third})
+	for _, key := range []string{"first", "second"} {
+		f.codes(a.Do(txn.Op{Kind: txn.Send, Service: "app", Key: key, Peer: appOf("b")}), event.Saved)
+	}
+	f.rounds(10, all...)
+	var wrong error
+	if applied := len(a.Outcomes()); applied < 2 {
+		wrong = fmt.Errorf("%d of the two calls to b have their outcomes", applied)
+	}
+	openbug.Shows(t, "A third ledger can hold up a pair's outcomes", wrong)
 }

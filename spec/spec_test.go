@@ -11,14 +11,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/need"
 )
 
 var mutantLine = regexp.MustCompile(`(?m)^ \* mutant ([A-Z_]+):`)
 
 func TestModelsHoldAndMutantsFail(t *testing.T) {
-	if _, err := exec.LookPath("spin"); err != nil {
-		t.Skip("install Debian's spin")
-	}
+	need.Program(t, "spin")
 	models, _ := filepath.Glob("*.pml")
 	for _, model := range models {
 		text, err := os.ReadFile(model)

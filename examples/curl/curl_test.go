@@ -6,15 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
 
 func TestScript(t *testing.T) {
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
+	need.Program(t, "curl")
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("bank"))
 	output, err := exec.CommandContext(n.Ctx, "sh", "call.sh", n.Layout.Dir, n.Gateways("port")[0].Address,
 		"order-1").Output()

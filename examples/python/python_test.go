@@ -12,6 +12,7 @@ import (
 
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/pgtest"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -25,9 +26,7 @@ func TestMain(m *testing.M) { testnet.Main(m, nil) }
 func harbour(t *testing.T) (
 	n *testnet.Net, psql func(args ...string) string, start func(script, ledger string) (kill func()),
 ) {
-	if exec.Command(python, "-c", "import psycopg").Run() != nil {
-		t.Skip("install Debian's python3-psycopg")
-	}
+	need.Tool(t, exec.Command(python, "-c", "import psycopg").Run() == nil, "install Debian's python3-psycopg")
 	n = testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	server := pgtest.New(t)
 	database := server.Database()

@@ -14,15 +14,15 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
 
 func TestCallerAndWorker(t *testing.T) {
-	if _, err := os.Stat("dist/worker.js"); err != nil {
-		t.Skip("build the example first: npm ci && npm run build")
-	}
+	_, missing := os.Stat("dist/worker.js")
+	need.Tool(t, missing == nil, "build the example first: npm ci && npm run build")
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	node := func(script, ledger string, args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(n.Ctx, "node", append([]string{

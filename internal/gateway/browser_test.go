@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -24,6 +23,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -114,10 +114,7 @@ fetch("https://%s/ferry.v1.GatewayService/Call", {
 
 func TestABrowserCallsFromAnAllowedOriginOnly(t *testing.T) {
 	t.Parallel()
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	chromium := need.Program(t, "chromium")
 	n, _ := start(t)
 	page := fmt.Sprintf(callFromAPage, byName(n), n.Token("port"))
 	serve := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, page) })
@@ -137,6 +134,7 @@ func TestABrowserCallsFromAnAllowedOriginOnly(t *testing.T) {
 		n.Must(chromedp.Do(ctx, chromedp.Navigate(url)))
 		var title string
 		n.Until("the page has its answer", func() bool {
+			var err error
 			title, err = chromedp.Run(ctx, chromedp.Evaluate[string]("document.title"))
 			return err == nil && title != ""
 		})

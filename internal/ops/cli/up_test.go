@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -111,9 +112,7 @@ func TestUpRunsOneHostsShare(t *testing.T) {
 }
 
 func TestCurlReachesAGateway(t *testing.T) {
-	if _, err := exec.LookPath("curl"); err != nil {
-		t.Skip("curl is not installed")
-	}
+	need.Program(t, "curl")
 	o := testnet.Running(t)
 	gateway := o.Network().Ledgers[0].Gateways[0]
 	token, err := identity.LoadToken(o.Layout.Token("port", netfile.AppToken))

@@ -22,6 +22,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/ports"
 )
 
@@ -44,9 +45,7 @@ func open(t *testing.T, config Config) *Archive {
 
 // startS3 runs a MinIO server with one bucket, until the test ends or stop is called.
 func startS3(t *testing.T) (config Config, stop func()) {
-	if _, err := exec.LookPath("minio"); err != nil {
-		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
-	}
+	need.Program(t, "minio")
 	address, user, password := ports.Reserve(t), "ferry", rand.Text()
 	t.Setenv("AWS_ACCESS_KEY_ID", user)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", password)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"tidewater.example/ferry/internal/testkit/need"
 )
 
 // Server is a database server, with the superuser ferry. It stops with the test.
@@ -49,9 +51,7 @@ func (s *Server) Backup(flags ...string) *Server {
 
 func prepare(t testing.TB, settings []string) *Server {
 	installed, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
-	if len(installed) == 0 {
-		t.Skip("install Debian's postgresql")
-	}
+	need.Tool(t, len(installed) > 0, "install Debian's postgresql")
 	s := &Server{Programs: installed[0], t: t, settings: settings}
 	// A socket's path is short, and the server's user cannot enter the test's own directory.
 	var err error
