@@ -103,7 +103,8 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Start("bank.node0")
 	w.Expect("proceed bank", 0)
 	w.Eventually("call bank/echo port/echo", "port is gone for good")
-	w.Expect("restore port", 0)
+	w.Expect("restore port", 1, "must not run again")
+	w.Expect("restore port --without bank", 0)
 	w.Start()
 	w.Until("port hears of the settlement", func() bool {
 		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
@@ -150,6 +151,31 @@ func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
 	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
 	w.Expect(sign+" --from "+late+" --roll-back-rest", 0, "Rolled back: 1")
 	w.Expect("admin settlement apply bank "+file, 0, "final at height")
+}
+
+func TestEachSurvivorSettlesOnTheArchivesWordOnceNoNodeRuns(t *testing.T) {
+	t.Parallel()
+	port := testnet.Ledger("port")
+	port.Engine, port.BlockMS, port.Archive, port.OffSite = netfile.Comet, 100, t.TempDir(), true
+	w := &world{Net: testnet.Start(t, port, testnet.Ledger("bank"), testnet.Ledger("customs"))}
+	survivors, dir := []string{"bank", "customs"}, t.TempDir()
+	for _, survivor := range survivors {
+		w.Eventually("call "+survivor+"/echo port/echo --key first --wait 5s", "executed")
+	}
+	w.Stop("relay-0")
+	w.kill(w.named("port.node0", "port.node1", "port.node2", "port.gateway0"))
+	w.Pause(w.Process("port.node3"))
+	for _, survivor := range survivors {
+		w.OK("call", survivor+"/echo", "port/echo", "--detach", "--key", "open")
+		w.OK("admin", "peer", "suspend", survivor, "port")
+		w.OK("admin", "settlement", "draft", survivor, "port", filepath.Join(dir, survivor))
+	}
+	w.Expect("admin settlement sign port "+filepath.Join(dir, "bank"), 1, "port.node3 may still run")
+	w.kill(w.named("port.node3"))
+	for _, survivor := range survivors {
+		w.Expect("admin settlement sign port "+filepath.Join(dir, survivor), 0, "Rolled back: 1")
+		w.OK("admin", "settlement", "apply", survivor, filepath.Join(dir, survivor))
+	}
 }
 
 // papers defers each long call, and gives any other a large result.

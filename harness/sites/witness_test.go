@@ -1,8 +1,14 @@
 package sites_test
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/host/sighting"
@@ -49,4 +55,85 @@ func TestABackupHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	if w.OK("restore", "port", backup); !keeps() {
 		t.Error("the restored node has nothing of bank")
 	}
+}
+
+// Promise 1: only the gateway has seen the call.
+func TestAReseatHeedsTheGateway(t *testing.T) {
+	t.Parallel()
+	w, dir := start(t, func(*netfile.LedgerPlan) {}), t.TempDir()
+	backup, order, seen := filepath.Join(dir, "backup"), filepath.Join(dir, "order"), w.Layout.SeenFile("port.gateway0")
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop("bank.node0")
+	w.OK("backup", "port", backup)
+	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
+	w.destroy(false)
+	w.OK("admin", "reseat", "port", order, "--validators", w.validatorKey(0)+","+w.validatorKey(1))
+	restore := "restore port " + backup + " --without bank --order " + order
+	w.Expect(restore, 1, "the gateway's file", "holds an attestation")
+
+	// The gateway is on another machine, and comes back after the nodes.
+	w.Must(os.Rename(seen, filepath.Join(dir, "seen")))
+	w.Expect(restore, 0, "Restored port")
+	w.Must(os.Rename(filepath.Join(dir, "seen"), seen))
+	w.Start("port.node0", "port.node1")
+	w.OK("proceed", "port", "--without", "bank")
+	w.Succeeds("admin service add port/desk echo")
+	w.Start("port.gateway0")
+	w.Until("a node ends", func() bool { return w.hasLogged("two histories", "port.node0", "port.node1") })
+	w.kill(w.named("port.node0", "port.node1"))
+}
+
+func (w *world) hasLogged(words string, processes ...string) bool {
+	return slices.ContainsFunc(processes, func(name string) bool {
+		log, _ := os.ReadFile(w.Layout.Log(name))
+		return strings.Contains(string(log), words)
+	})
+}
+
+// Promise 1: the ledger gave up off-site blocks while its archive was away, and its kept files are from before then.
+func TestARestoreDoesNotTakeAKeptSettingsWordAlone(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	kept, err := os.ReadFile(w.Layout.File)
+	w.kill(w.processes("port"))
+	w.Must(errors.Join(err, os.Rename(archive, archive+".away"),
+		os.WriteFile(w.Layout.File, bytes.ReplaceAll(kept, []byte("off_site = true\n"), nil), 0o600)))
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key second --wait 5s", "executed")
+	w.Stop("bank.node0")
+	w.destroy(false)
+	w.Must(errors.Join(os.RemoveAll(archive), os.Rename(archive+".away", archive),
+		os.WriteFile(w.Layout.File, kept, 0o600)))
+	w.Expect("restore port", 1, "without the `off_site`", "no word of that from bank")
+	w.Start("bank.node0")
+	w.Eventually("restore port", "holds an attestation")
+}
+
+// Promise 1: the archive has lost all but one copy of an attested block.
+func TestARestoreFromABackupHeedsALoneCopyOfTheNextBlock(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop("bank.node0")
+	backup, height := filepath.Join(t.TempDir(), "backup"), 0
+	w.OK("backup", "port", backup)
+	_, said, _ := w.Try("calls", "port/echo", "--from", backup)
+	_, err := fmt.Sscanf(said, "This copy of port ends at block %d", &height)
+	w.Must(err)
+	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
+	w.destroy(false)
+	left := 1
+	copies := objects(archive, "port.recovery/*/b*/h*")
+	for _, path := range slices.Concat(copies, objects(archive, "port.recovery/*/c*")) {
+		name := filepath.Base(path)
+		switch of, _ := strconv.Atoi(name[1:13]); {
+		case of == height+1 && name[0] == 'h' && !strings.HasSuffix(name, ".attested") && left > 0:
+			left--
+		case of > height:
+			w.Must(os.Remove(path))
+		}
+	}
+	w.Expect("restore port "+backup, 1, "port.archive", "may have been attested")
+	w.Expect("restore port --without bank", 0, fmt.Sprint("to block ", height+1))
 }

@@ -29,6 +29,24 @@ func (n *Node) successionBy(proved func(height uint64) (*ledgerv1.Block, error))
 // RootAt returns the validators in office at a block, up to the one after the store's last.
 func (n *Node) RootAt(height uint64) (route.TrustRoot, error) { return n.succession().RootAt(height) }
 
+// Unseated returns the validators that each committed reseating has replaced, by its height.
+func (n *Node) Unseated() (former map[uint64]route.TrustRoot, failure error) {
+	defer kv.Catch(&failure)
+	s := n.succession()
+	if s.Registry == nil {
+		return nil, nil
+	}
+	former = map[uint64]route.TrustRoot{}
+	for _, height := range s.Registry.Rotations {
+		record, err := n.rotation(height)
+		if _, reseated := generation.ReseatedBy(record); reseated {
+			former[height], err = s.RootAt(height)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return former, failure
+}
+
 // rootInOffice is the one that attests the block after a height. Validators that an order has seated are in office
 // before they have attested anything, or readers would go back to those that they replace.
 func (n *Node) rootInOffice(attested uint64) (route.TrustRoot, error) {

@@ -76,7 +76,9 @@ func (n *node) ownChain() hindsight.Chain {
 		}
 		return n.host.History().Block(ctx, height)
 	}
-	return hindsight.Chain{Tip: n.tip(), Began: n.began, Block: block}
+	return hindsight.Chain{
+		Tip: n.tip(), Began: n.began, Block: block, TimeMs: last.GetTimeUnixMs(), Unseated: n.unseated,
+	}
 }
 
 // weigh is a sighting.Config's. It runs off the driver, since a block may have to come from the archive.

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/files"
@@ -85,6 +86,18 @@ func hasHeldOffice(cfg *Config, blocks *store.Store, root route.TrustRoot, curre
 		seated, _ := catchup.RootAfter(rotation, route.TrustRoot{})
 		return seated.Equal(root)
 	})
+}
+
+// unseated is a hindsight.Chain's.
+func (n *node) unseated() (tips []hindsight.Tip) {
+	if n.cfg.generation.IsZero() {
+		return nil
+	}
+	former, _ := n.catchup.Unseated() // A block that cannot be read is passed over, as in any comparison.
+	for height, root := range former {
+		tips = append(tips, hindsight.Tip{Height: height - 1, GenesisMs: n.cfg.GenesisTime.UnixMilli(), Root: root})
+	}
+	return tips
 }
 
 // keptOrder returns nil unless one was carried out on this node's data.

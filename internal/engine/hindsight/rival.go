@@ -1,11 +1,13 @@
 package hindsight
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -20,6 +22,9 @@ type Chain struct {
 	// Began is the height at which this run began. Data from before then may be the true rival of a false history.
 	Began uint64
 	Block func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
+	// TimeMs is that of the last block. Unseated, if set, lists where the history ended before each reseating.
+	TimeMs   int64
+	Unseated func() []Tip
 }
 
 // Compare judges attestations that a running node is shown. It returns the highest proof of a block after the tip, and
@@ -39,20 +44,34 @@ func (s *Search) compare(ctx context.Context, own Chain, source string, untruste
 	since := own.Tip
 	since.Height = own.Began
 	proofs, open := s.weigh(since, source, untrusted)
+	// Unseated keys may be in other hands, so only the ledger's own gateways are heard with what they have signed.
+	if source == sighting.Gateway && own.Unseated != nil {
+		for _, tip := range own.Unseated() {
+			more, err := s.weigh(tip, source, untrusted)
+			proofs, open = append(proofs, more...), cmp.Or(open, err)
+		}
+	}
 	for _, proof := range proofs {
-		if proof.Height > own.Height {
+		// Those validators may be back in office, in blocks that this node has yet to get. Those would be newer.
+		if proof.Height > own.Height && !proof.Root.Equal(own.Root) && proof.timeMs <= own.TimeMs {
+			return nil, s.rival(proof)
+		} else if proof.Height > own.Height {
 			if later == nil || proof.Height > later.Height {
 				later = proof
 			}
 		} else if block, err := own.Block(ctx, proof.Height); err != nil {
 			open = fmt.Errorf("%w: %w", errUnread, err)
 		} else if !proof.isOf(block) {
-			return nil, errors.Join(fmt.Errorf("%w: %s holds an attestation of another block %d than this node's: put "+
-				"back the data that has that block, or give up its calls with `ferry vouch`", ErrRival, source,
-				proof.Height), s.keepRival(source, proof.Attestation))
+			return nil, s.rival(proof)
 		}
 	}
 	return later, open
+}
+
+func (s *Search) rival(proof *Proof) error {
+	return errors.Join(fmt.Errorf("%w: %s holds an attestation of another block %d than this node's: put back the "+
+		"data that has that block, or give up its calls with `ferry vouch`", ErrRival, proof.Source, proof.Height),
+		s.keepRival(proof.Source, proof.Attestation))
 }
 
 // CheckRival fails if an earlier run ended with ErrRival, and the node still has the same history.

@@ -32,3 +32,21 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 	moved, err := r.moved(r.roots[len(r.roots)-1])
 	return 0, cmp.Or(err, moved)
 }
+
+// CheckUnclaimed fails if one of the validators has left a copy of a block. That proves nothing, but if the archive
+// has lost the other copies, the block may have been attested.
+func (r *Reader) CheckUnclaimed(height uint64, in generation.Generation) (failure error) {
+	f := folder{r.site, in}
+	listed, failure := r.listing(f.blocksPrefix(height / folderBlocks))
+	for _, o := range listed[height] {
+		if !isNamedFor(o, r.trusted()...) {
+			continue
+		}
+		if _, err := f.getBlock(r.ctx, o, height); err == nil {
+			return fmt.Errorf("block %d may have been attested, though %w", height, errUnproved)
+		} else if isSilence(err) {
+			failure = err
+		}
+	}
+	return failure
+}

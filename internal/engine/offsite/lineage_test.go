@@ -131,6 +131,20 @@ func TestJunkNeitherCastsADoubtNorHidesABlock(t *testing.T) {
 	h.wantRebuilt(nil, 0, "3")
 }
 
+func TestALoneCopyIsNoProofAndNoDenial(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(2)
+	h.add("3", 1)
+	h.plant(fmt.Sprintf("%s%012d.%s", h.blocksPrefix(0), 4, tagOf(h.keys[0])), "junk")
+	if later, err := h.read(h.root).Later(2, h.generation); later != 0 || err != nil {
+		t.Errorf("after block 2 comes %d: %v", later, err)
+	}
+	if err := h.read(h.root).CheckUnclaimed(3, h.generation); !errors.Is(err, errUnproved) {
+		t.Errorf("block 3 gives %v", err)
+	}
+	h.must(h.read(h.root).CheckUnclaimed(4, h.generation))
+}
+
 func TestBlocksBeyondAMissingOneCastADoubt(t *testing.T) {
 	h := newHistory(t)
 	h.addMany(2)

@@ -28,6 +28,8 @@ var ErrOldData = errors.New("it says that this data is old")
 type Question struct {
 	Ledger       string
 	Height, Head uint64
+	// Gone says that the ledger is not to run again. A member that has settled with it takes nothing more from it.
+	Gone bool
 	// Members, if set, gets the records that the other ledger has, less those whose IDs are Held.
 	Members func(untrusted [][]byte) error
 	Held    []uint64
@@ -51,9 +53,9 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	case seen.GetTaken() > q.Head:
 		return untrusted, fmt.Errorf("%w: it has taken segment %d of this ledger, and this data has made %d",
 			ErrOldData, seen.GetTaken(), q.Head)
-	case seen.GetSettled():
+	case seen.GetSettled() && !q.Gone:
 		return untrusted, errors.New("it has settled with this ledger as gone for good, so this one must not run again")
-	case seen.GetUnsure():
+	case seen.GetUnsure() && !seen.GetSettled():
 		return untrusted, errors.New("it lacks blocks of its own ledger")
 	case !stranger && (err != nil || q.Members == nil):
 		return untrusted, err

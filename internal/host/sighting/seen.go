@@ -16,6 +16,9 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// Gateway is the source of what one of the ledger's own gateways shows.
+const Gateway = "a gateway"
+
 // Seen is the file that makes a gateway a witness of its own ledger. It is a list of the last few blocks in which the
 // validators changed, and then the last block that did work.
 type Seen string
@@ -42,12 +45,17 @@ func (s Seen) Note(block *ledgerv1.Block) error {
 	return addVersion(string(s), encoded, room)
 }
 
+// Attestations returns those of the blocks, or nil if the file cannot be read.
+func (s Seen) Attestations() (untrusted [][]byte) {
+	for _, handover := range ReadList(string(s)).GetHandovers() {
+		untrusted = append(untrusted, handover.GetAttestation())
+	}
+	return untrusted
+}
+
 // Show returns nil once enough nodes have weighed those blocks, and lack none that counts.
 func (s Seen) Show(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey) error {
-	request := new(sightingv1.ShowRequest)
-	for _, handover := range ReadList(string(s)).GetHandovers() {
-		request.Attestations = append(request.Attestations, handover.GetAttestation())
-	}
+	request := &sightingv1.ShowRequest{Attestations: s.Attestations()}
 	if request.Attestations == nil {
 		return nil
 	}

@@ -112,7 +112,7 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 
 func (s service) Show(ctx context.Context, request *sightingv1.ShowRequest) (*sightingv1.ShowResponse, error) {
 	if s.config.Weigh != nil {
-		if err := s.config.Weigh(ctx, "a gateway", bounded(request.GetAttestations())); err != nil {
+		if err := s.config.Weigh(ctx, Gateway, bounded(request.GetAttestations())); err != nil {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 	}

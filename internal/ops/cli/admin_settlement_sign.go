@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -40,6 +42,7 @@ This takes the member's record key, or in a network without records the ledger's
 	rest := cmd.Flags().Bool("roll-back-rest", false,
 		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
 	committed := cmd.Flags().StringSlice("committed", nil, "your records show that these locked `deals` committed")
+	reused := cmd.Flags().StringSlice("without", nil, "these `nodes` are gone, though their addresses take connections")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		gone, s, err := readSettlement(network, args, func(s *admin.Settlement) string { return s.Gone })
 		if err != nil {
@@ -53,7 +56,7 @@ This takes the member's record key, or in a network without records the ledger's
 		if err != nil {
 			return hint.Next(err, "put that key there from its backup, or name its directory with --keys")
 		}
-		if err := checkGone(cmd.Context(), network, gone); err != nil {
+		if err := checkGone(cmd.Context(), network, gone, *reused); err != nil {
 			return err
 		}
 		if gone.Archive == "" && len(*from) == 0 && !*lost {
@@ -120,10 +123,20 @@ func checkNoGuess(s *admin.Settlement, doubt error) error {
 		"records show as \"executed\" in the file, name each such deal with --committed, and add --roll-back-rest")
 }
 
-// checkGone refuses a ledger of which any node answers, since the others may come back.
-func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger) error {
+// checkGone refuses a ledger of which any node may still run, since the others may come back. A node that is paused,
+// or has another key by now, answers nothing, but its machine still takes a connection.
+func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger, reused []string) error {
 	ctx, cancel := context.WithTimeout(ctx, stillRunsWithin)
 	defer cancel()
+	listens := make([]bool, len(l.Nodes))
+	var dialing sync.WaitGroup
+	for i, node := range l.Nodes {
+		dialing.Go(func() {
+			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
+				listens[i], _ = true, conn.Close()
+			}
+		})
+	}
 	answers, _ := directory.AskEach(ctx, l.Nodes, nil, func(ctx context.Context, link *directory.Link) (*bool, error) {
 		_, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Held: directory.Held(network)})
 		// A node's own refusal has no cause on this machine.
@@ -133,9 +146,17 @@ func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger)
 		}
 		return new(true), nil
 	})
+	dialing.Wait()
 	if at := slices.IndexFunc(answers, func(runs *bool) bool { return runs != nil }); at >= 0 {
 		return hint.Next(fmt.Errorf("ledger %s still runs on %s, and could decide these calls otherwise", l.Name,
 			l.Nodes[at].Name), "stop every one of its nodes for good first")
+	}
+	for i, node := range l.Nodes {
+		if listens[i] && !slices.Contains(reused, node.Name) {
+			return hint.Next(fmt.Errorf("%s may still run, since %s takes connections", node.Name, node.Address),
+				"stop it for good, even if it is paused; if that is a proxy or another program, name the node with "+
+					"--without")
+		}
 	}
 	return nil
 }

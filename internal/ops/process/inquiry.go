@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
@@ -26,6 +30,10 @@ type inquiry struct {
 	named Generation
 	// archiveRead says that the data is all that the archive has, which is then not asked.
 	archiveRead bool
+	// trustsArchive says that only the machine's `off_site` shows that the archive has every attested block.
+	trustsArchive bool
+	// gone is as in witnesses, and reseats says that new validators are to follow the data.
+	gone, reseats bool
 }
 
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
@@ -43,7 +51,8 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	state := p.Layout.NodeState(p.Name)
 	own, _ := generation.Read(vfs.Default, state) // Without it, more blocks count against the data.
 	known := generation.Latest(q.data.Generation, own, q.named)
-	search, err := hindsight.Open(vfs.Default, state, p.Verifiers, witnesses{p, past, live.Of(siblings), known}.list)
+	asked := witnesses{p, past, live.Of(siblings), known, q.gone}
+	search, err := hindsight.Open(vfs.Default, state, p.Verifiers, asked.list)
 	if err != nil {
 		return last, err
 	}
@@ -56,21 +65,46 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 			return found.Proof == nil && u.Role == hindsight.Archive && errors.Is(u.Why, hindsight.ErrNotYet)
 		})
 	})
+	// Otherwise each gateway shows its blocks to validators that can take them up.
+	if last.Proof == nil && (q.gone || q.reseats) {
+		last.Proof = notedByGateways(p, search, tip)
+	}
 	return last, errors.Join(err, ctx.Err())
 }
 
+// gatewayFile begins the source of a proof that notedByGateways finds.
+const gatewayFile = "the gateway's file "
+
+// notedByGateways returns nil unless a gateway on this machine has answered from a block after the tip.
+func notedByGateways(p *process, search *hindsight.Search, tip hindsight.Tip) *hindsight.Proof {
+	dir := filepath.Dir(p.Layout.SeenFile(p.Ledger.Name))
+	files, _ := os.ReadDir(dir) // Most machines have no gateway.
+	for _, file := range files {
+		path := filepath.Join(dir, file.Name())
+		for _, untrusted := range sighting.Seen(path).Attestations() {
+			if proof := search.Check(tip, gatewayFile+path, untrusted); proof != nil {
+				return proof
+			}
+		}
+	}
+	return nil
+}
+
 // checkNoneSawPast refuses data that a witness has seen past, or that the archive may have. The nodes wait for the
-// members when they start, but new validators take no attestation of the former ones for proof. So before an order is
+// members when they start, but new validators take no member's proof that the former ones signed. So before an order is
 // carried out, every member must answer too.
-func checkNoneSawPast(ctx context.Context, q inquiry, order *Reseating, done *Restored) error {
+func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 	found, err := q.ask(ctx)
-	if found.Proof != nil {
+	if found.Proof != nil && strings.HasPrefix(found.Proof.Source, gatewayFile) {
+		return hint.Next(errors.New(found.Proof.Explain(q.data.Height)),
+			findLater+"; only if that block is lost for good, stop the gateway and delete its file")
+	} else if found.Proof != nil {
 		return hint.Next(errors.New(found.Proof.Explain(q.data.Height)), findLater)
 	} else if err != nil {
 		return err
 	}
 	needed := hindsight.Only(found.Unheard, func(u hindsight.Unheard) bool {
-		return u.Role == hindsight.Archive || u.Role == hindsight.Member && order != nil ||
+		return u.Role == hindsight.Archive || u.Role == hindsight.Member && q.reseats ||
 			u.Role == hindsight.Sibling && u.Objects()
 	})
 	if objecting := hindsight.Only(needed, hindsight.Unheard.Objects); len(objecting) > 0 {
@@ -81,6 +115,14 @@ func checkNoneSawPast(ctx context.Context, q inquiry, order *Reseating, done *Re
 		return hint.Next(fmt.Errorf("not every witness has said that it saw no later block: there is no such word "+
 			"from %s", hindsight.Describe(needed)),
 			"start or reconnect them, or name those that are absent with --without here, and again to `ferry proceed`")
+	}
+	// A ledger that gives up off-site blocks while its archive is out of reach can leave no word of that there.
+	members := hindsight.Only(found.Unheard, func(u hindsight.Unheard) bool { return u.Role == hindsight.Member })
+	if q.trustsArchive && len(members) > 0 {
+		return hint.Next(fmt.Errorf("the archive ends at block %d, and lacks later ones if the ledger has since run "+
+			"without the `off_site` that this machine's files have; there is no word of that from %s", q.data.Height,
+			hindsight.Describe(members)), "start or reconnect them; if you are sure that the ledger had off-site "+
+			"blocks to its end, name them with --without; otherwise look for a node's data, or add --accept-loss")
 	}
 	for name, why := range found.Unknown {
 		done.Unasked[name] = why.Error()

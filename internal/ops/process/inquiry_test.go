@@ -15,7 +15,7 @@ import (
 // expect takes the words of a refusal, or "" for none.
 func (q inquiry) expect(t *testing.T, refusal string) {
 	t.Helper()
-	err := checkNoneSawPast(t.Context(), q, nil, &Restored{Unasked: map[string]string{}})
+	err := checkNoneSawPast(t.Context(), q, &Restored{Unasked: map[string]string{}})
 	if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 		t.Errorf("got %v, want %q", err, refusal)
 	}

@@ -30,6 +30,8 @@ type witnesses struct {
 	siblings *ledger.List
 	// generation is the latest that the asker knows. The archive's copies from before it may have been disowned.
 	generation generation.Generation
+	// gone says that the asker takes the ledger for gone, so that a member which has settled with it does not object.
+	gone bool
 }
 
 // sourcesOf lists the witnesses for a node that starts.
@@ -37,7 +39,7 @@ func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight
 	// The engine refuses a generation that it cannot read.
 	ofState, _ := generation.Read(vfs.Default, p.Layout.NodeState(p.Name))
 	ofData, _ := generation.Read(vfs.Default, p.Layout.NodeData(p.Name))
-	return witnesses{p, past, siblings, generation.Latest(ofState, ofData)}.list
+	return witnesses{process: p, past: past, siblings: siblings, generation: generation.Latest(ofState, ofData)}.list
 }
 
 func (w witnesses) list() (sources []hindsight.Source) {
@@ -91,7 +93,7 @@ func (w witnesses) nodesOf(
 	}
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
-			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name]}
+			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name], Gone: w.gone}
 			if tip.IsCold() && id == "" {
 				q.Held, q.Members = held(), func(untrusted [][]byte) error {
 					w.Latest.heard.Take(network, untrusted)
@@ -177,5 +179,9 @@ func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	return reader.Later(height, w.generation)
+	later, err := reader.Later(height, w.generation)
+	if later == 0 && err == nil && w.forCommand() {
+		err = reader.CheckUnclaimed(height+1, w.generation)
+	}
+	return later, err
 }

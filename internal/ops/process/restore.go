@@ -107,7 +107,9 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	if err := cmp.Or(checkNoneSawPast(ctx, question, source.Order, done), remembered); err != nil {
+	question.reseats = source.Order != nil
+	question.trustsArchive = end.archived && end.doubt == nil && !source.AcceptLoss
+	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
 		return nil, err
 	}
 	if end.doubt != nil {

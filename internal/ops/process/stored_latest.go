@@ -12,7 +12,7 @@ import (
 // ErrStale means that a ledger has gone past a copy of it.
 var ErrStale = errors.New("the copy lacks later blocks")
 
-// CheckLatest returns nil if the copy has every block that its ledger ever showed, and ErrStale if it has not. Any
+// CheckLatest returns nil if the copy has every block that a gone ledger ever showed, and ErrStale if it has not. Any
 // other error says why that is unknown. heard is the link of the last segment that a peer has taken from the ledger.
 func (s *Stored) CheckLatest(ctx context.Context, peer string, heard route.Hash) error {
 	if !s.hasSealed(peer, heard) {
@@ -22,7 +22,7 @@ func (s *Stored) CheckLatest(ctx context.Context, peer string, heard route.Hash)
 	if q.asker == nil {
 		return errors.New("no witness can be asked without the key of one of the ledger's nodes")
 	}
-	q.archiveRead = true // The caller reads it as a copy of its own, unless it is lost.
+	q.archiveRead, q.gone = true, true // The caller reads the archive as a copy of its own, unless it is lost.
 	found, err := q.ask(ctx)
 	objecting := hindsight.Only(found.Unheard, hindsight.Unheard.Objects)
 	members := hindsight.Only(found.Unheard, func(u hindsight.Unheard) bool { return u.Role == hindsight.Member })
