@@ -115,10 +115,10 @@ func (w *world) copy(from, to string) {
 	w.Must(exec.CommandContext(w.Ctx, "cp", "-a", from, to).Run())
 }
 
-// processes lists a ledger's nodes and gateways.
-func (w *world) processes(ledger string) []netfile.Process {
+// portProcesses lists its nodes and gateways.
+func (w *world) portProcesses() []netfile.Process {
 	return slices.DeleteFunc(w.Network.Processes(), func(p netfile.Process) bool {
-		return !strings.HasPrefix(p.Name, ledger+".")
+		return !strings.HasPrefix(p.Name, "port.")
 	})
 }
 
@@ -131,7 +131,7 @@ func (w *world) kill(processes []netfile.Process) {
 	killing.Wait()
 }
 
-func (w *world) destroy(keepMachines bool) { w.lose(w.processes("port"), keepMachines) }
+func (w *world) destroy(keepMachines bool) { w.lose(w.portProcesses(), keepMachines) }
 
 // lose kills processes and deletes their data. Unless the machines are kept, their memory, watermarks and decryption
 // keys go too, and the keys come from the backup.

@@ -52,7 +52,7 @@ func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 		}
 		return failing >= 2
 	})
-	w.kill(w.processes("port"))
+	w.kill(w.portProcesses())
 	w.Must(os.Rename(archive+".away", archive))
 	for _, node := range []string{"port.node2", "port.node3"} {
 		w.Must(os.RemoveAll(w.Layout.NodeData(node)))

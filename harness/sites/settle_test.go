@@ -138,7 +138,7 @@ func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
 			return len(kept) > 0 && kept[0].GetHeight() > last
 		})
 	})
-	w.kill(w.processes("port"))
+	w.kill(w.portProcesses())
 	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "open")
 	w.OK("admin", "peer", "suspend", "bank", "port")
 	w.OK("admin", "settlement", "draft", "bank", "port", file)

@@ -96,7 +96,7 @@ func TestARestoreDoesNotTakeAKeptSettingsWordAlone(t *testing.T) {
 	w, archive := inDirectory(t, true)
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
 	kept, err := os.ReadFile(w.Layout.File)
-	w.kill(w.processes("port"))
+	w.kill(w.portProcesses())
 	w.Must(errors.Join(err, os.Rename(archive, archive+".away"),
 		os.WriteFile(w.Layout.File, bytes.ReplaceAll(kept, []byte("off_site = true\n"), nil), 0o600)))
 	w.Start()
