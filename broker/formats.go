@@ -29,6 +29,8 @@ type (
 	Genesis = registry.Genesis
 	// Registry lists a ledger's admin, peers, services, gateways and relays.
 	Registry = registry.Registry
+	// Build lists the versions that one program can run.
+	Build = registry.Build
 
 	// PublicKey is one to which deliveries are encrypted.
 	PublicKey = route.PublicKey

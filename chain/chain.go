@@ -50,6 +50,12 @@ type Payer interface {
 	Funds(ctx context.Context) (transactions float64, account string, err error)
 }
 
+// A Versioned is a Chain whose node is another program than the adapter, and so may have other versions.
+type Versioned interface {
+	// Build returns the broker.Broker.Build of the node that Await last reached, or none if that did not say.
+	Build() broker.Build
+}
+
 // Progress says how far a node has come.
 type Progress struct {
 	// Executed is the last block that has run and can never be undone.

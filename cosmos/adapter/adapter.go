@@ -10,17 +10,20 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
+	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
 )
 
@@ -61,6 +64,9 @@ type Chain struct {
 	state     *state
 	account   *link.Account
 	lifetimes *lifetimes
+
+	// status is the node's last, of which nothing is proven.
+	status atomic.Pointer[modulev1.StatusResponse]
 
 	// accepted has the chain's height at which the node's mempool took each transaction. Only Submit uses it.
 	accepted map[*broker.Tx]int64
@@ -114,6 +120,14 @@ func checkTerms(spec chain.Spec) error {
 		}
 	}
 	return nil
+}
+
+// Build implements chain.Versioned. A false answer can only hold up an upgrade, since the validators vote on that.
+func (c *Chain) Build() (build broker.Build) {
+	if json.Unmarshal(c.status.Load().GetBuild(), &build) != nil {
+		return broker.Build{}
+	}
+	return build
 }
 
 // Close comes after the last use.

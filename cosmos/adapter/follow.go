@@ -52,9 +52,11 @@ func (c *Chain) poll(ctx context.Context) (*tip, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollLimit)
 	defer cancel()
 	// A node that has stopped or restarted may show that only by failing queries, while its RPC still answers.
-	if _, err := c.node.Module.Status(ctx, &modulev1.StatusRequest{}); err != nil {
+	status, err := c.node.Module.Status(ctx, &modulev1.StatusRequest{})
+	if err != nil {
 		return nil, err
 	}
+	c.status.Store(status)
 	chainHeight, err := c.node.Height(ctx)
 	if err != nil {
 		return nil, err
@@ -95,6 +97,9 @@ func (c *Chain) verify(ctx context.Context, chainHeight int64) (*tip, error) {
 			err, c.ledger, trusted.root.ChainID)
 	case err != nil:
 		return nil, err
+	case next.Header.ChainID != trusted.root.ChainID:
+		// Nothing tells a restart from a rehearsal that began from the last block, with the validators' own keys.
+		return nil, c.askForTrust(errors.New(newID(next, trusted)))
 	}
 	if !next.root.TrustRoot().Equal(trusted.root.TrustRoot()) {
 		err = c.memory.saveRoot(next.root)

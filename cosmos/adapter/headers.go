@@ -87,8 +87,12 @@ func (s *source) tipAt(ctx context.Context, trusted footing, chainHeight int64) 
 	})
 }
 
+func newID(t *tip, known footing) string {
+	return fmt.Sprintf("the chain's ID is %.64q and not %q, as after a restart or in a rehearsal", t.Header.ChainID,
+		known.root.ChainID)
+}
+
 // checkLog takes only a log that goes on from the last one proven here. A new chain ID needs such a log to go on from.
-// A rehearsal's does not go on, unless it began from a later export.
 func (f footing) checkLog(t *tip, stored ferry.Stored) error {
 	goesOn, err := f.leadsTo(t, stored)
 	switch {

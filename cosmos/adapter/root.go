@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -46,7 +47,7 @@ func printRoot(ctx context.Context, s Session, chainID string) error {
 	if doubt != "" {
 		witnesses = s.Ledger.Believed()
 	}
-	last, err := agreedTip(ctx, s.Ledger, witnesses, func(ctx context.Context, adapter int) (*tip, error) {
+	last, err := agreedTip(ctx, s.Ledger, witnesses, func(ctx context.Context, adapter int) (sighting, error) {
 		return askTip(ctx, s.Ledger, adapter, known, chainID)
 	})
 	if errors.Is(err, errUntrusted) && chainID == "" {
@@ -54,6 +55,9 @@ func printRoot(ctx context.Context, s Session, chainID string) error {
 			"or has lost the header that ended a root, name it with --chain-id")
 	} else if err != nil {
 		return node.Next(err, "check each node's chain.rpc and chain.grpc, and run this where enough are in reach")
+	}
+	if doubt == "" && last.Header.ChainID != known.root.ChainID {
+		doubt = newID(last, known)
 	}
 	if doubt != "" {
 		askToCompare(s.Command.ErrOrStderr(), doubt, last.Header, last.root)
@@ -83,40 +87,51 @@ func newestFooting(l *node.Ledger) (newest footing, err error) {
 	return newest, nil
 }
 
+// A sighting is a tip, with the ID that its full node gives itself.
+type sighting struct {
+	*tip
+	by string
+}
+
 // askTip checks the last header of one adapter's full node from a root. For a chain that is named, the root is the one
 // that the node claims.
-func askTip(ctx context.Context, l *node.Ledger, adapter int, known footing, chainID string) (*tip, error) {
+func askTip(ctx context.Context, l *node.Ledger, adapter int, known footing, chainID string) (sighting, error) {
 	full, err := dial(l.Spec, l.Nodes[adapter].Settings)
 	if err != nil {
-		return nil, err
+		return sighting{}, err
 	}
 	defer full.node.Close()
 	if chainID != "" {
 		status, err := full.node.Module.Status(ctx, &modulev1.StatusRequest{})
 		if err != nil {
-			return nil, err
+			return sighting{}, err
 		}
 		if known.root, err = attestation.DecodeRoot(status.Root); err != nil {
-			return nil, err
+			return sighting{}, err
 		}
 		known.root.ChainID, known.head = chainID, attestation.Head{}
 	}
 	chainHeight, err := full.node.Height(ctx)
 	if err != nil {
-		return nil, err
+		return sighting{}, err
 	}
-	return full.tipAt(ctx, known, chainHeight)
+	last, err := full.tipAt(ctx, known, chainHeight)
+	if err != nil {
+		return sighting{}, err
+	}
+	id, err := full.node.ID(ctx)
+	return sighting{last, id}, err
 }
 
 // agreedTip returns a tip whose root so many full nodes give, or all if the adapters name fewer.
 func agreedTip(
-	ctx context.Context, l *node.Ledger, witnesses int, ask func(context.Context, int) (*tip, error),
+	ctx context.Context, l *node.Ledger, witnesses int, ask func(context.Context, int) (sighting, error),
 ) (*tip, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		adapter int
-		last    *tip
+		last    sighting
 		err     error
 	}
 	asked := oneForEachFullNode(l)
@@ -127,17 +142,22 @@ func agreedTip(
 			answers <- answer{adapter, last, err}
 		}()
 	}
-	needed, alike := min(witnesses, len(asked)), map[string]int{}
+	needed, alike := min(witnesses, len(asked)), map[string][]string{}
 	failures := fmt.Errorf("no one root comes from %d of the full nodes", needed)
 	for range asked {
 		given := <-answers
+		var root string
+		if given.err == nil {
+			if root = string(given.last.root.TrustRoot().Data); slices.Contains(alike[root], given.last.by) {
+				given.err = errors.New("it is another adapter's under another address, so give both the same")
+			}
+		}
 		if given.err != nil {
 			failures = errors.Join(failures, fmt.Errorf("that of %s: %w", l.Nodes[given.adapter].Name, given.err))
 			continue
 		}
-		root := string(given.last.root.TrustRoot().Data)
-		if alike[root]++; alike[root] == needed {
-			return given.last, nil
+		if alike[root] = append(alike[root], given.last.by); len(alike[root]) == needed {
+			return given.last.tip, nil
 		}
 	}
 	return nil, failures

@@ -3,6 +3,7 @@ package adapter
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,9 +14,9 @@ import (
 
 // agreedRoot has full nodes whose roots nothing proves, and tells those apart by their chain IDs.
 func agreedRoot(t *testing.T, l *node.Ledger, ask func(adapter int) (string, error)) (string, error) {
-	agreed, err := agreedTip(t.Context(), l, l.Believed(), func(_ context.Context, adapter int) (*tip, error) {
+	agreed, err := agreedTip(t.Context(), l, l.Believed(), func(_ context.Context, adapter int) (sighting, error) {
 		chainID, err := ask(adapter)
-		return &tip{root: attestation.Root{ChainID: chainID}}, err
+		return sighting{&tip{root: attestation.Root{ChainID: chainID}}, strconv.Itoa(adapter)}, err
 	})
 	if err != nil {
 		return "", err

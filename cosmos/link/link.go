@@ -79,6 +79,16 @@ func (n *Node) Height(ctx context.Context) (_ int64, err error) {
 	return status.SyncInfo.LatestBlockHeight, nil
 }
 
+// ID is the name that the node has among its peers, on its own word.
+func (n *Node) ID(ctx context.Context) (_ string, err error) {
+	defer withstand(&err)
+	status, err := n.RPC.Status(ctx)
+	if err != nil {
+		return "", err
+	}
+	return string(status.NodeInfo.ID()), nil
+}
+
 // At makes gRPC queries read the state after one of the chain's blocks.
 func At(ctx context.Context, chainHeight int64) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, grpctypes.GRPCBlockHeightHeader, strconv.FormatInt(chainHeight, 10))

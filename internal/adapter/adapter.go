@@ -81,10 +81,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	a := &adapter{Config: config, broker: config.NewBroker()}
+	versioned, _ := a.Chain.(chain.Versioned)
 	a.host, err = host.New(host.Config{
 		Network: a.Network, Ledger: a.Ledger, Engine: a.Engine, Broker: a.broker, Verifiers: a.Verifiers,
 		BlockSteps: a.BlockSteps, BlockBytes: a.BlockBytes, Blocks: blocks{ctx, a.Chain}, History: a.History,
-		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Sightings: a.Sightings,
+		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Sightings: a.Sightings, ChainNode: versioned,
 		Logger: a.Logger, Metrics: a.Metrics,
 	})
 	if err != nil {

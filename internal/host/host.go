@@ -62,6 +62,8 @@ type Config struct {
 	Engine    string
 	Broker    *broker.Broker
 	Verifiers *route.Verifiers
+	// ChainNode, if set, is the other program that runs the ledger's blocks.
+	ChainNode interface{ Build() broker.Build }
 	// BlockSteps and BlockBytes are a block's capacity.
 	BlockSteps, BlockBytes int
 	// MaxBatchBytes, if set, is the largest batch that the engine can order.

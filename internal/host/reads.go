@@ -267,7 +267,7 @@ func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) 
 			current = current.Own()
 		}
 		return &ledgerv1.RegistryResponse{
-			Height: r.height, Registry: current.Encode(), Build: s.config.Broker.Build().Encode(),
+			Height: r.height, Registry: current.Encode(), Build: s.build(current).Encode(),
 		}, nil
 	})
 }

@@ -38,7 +38,7 @@ func (h *Host) troubles(r reading, routes []*ferryv1.RouteStatus) (reports []*le
 			fmt.Sprintf("%d MiB are free, and below %d its blocks refuse new calls", free>>20, reserve>>20))
 	}
 	if plan := r.roles.registry.Upgrade; plan != nil {
-		if lacking := h.config.Broker.Build().Lacks(plan.Versions); !lacking.Empty() {
+		if lacking := h.build(r.roles.registry).Lacks(plan.Versions); !lacking.Empty() {
 			add(ledgerv1.Trouble_TROUBLE_OUTDATED_NODE, "",
 				fmt.Sprintf("it will stop at the upgrade in block %d, since it lacks %v", plan.Height, lacking))
 		}

@@ -9,8 +9,10 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [absent-validator-blocks-the-first-block](absent-validator-blocks-the-first-block.md): One absent validator kept a new ledger from its first block.
 - [absent-validator-costs-many-turns-on-slow-disks](absent-validator-costs-many-turns-on-slow-disks.md): On slow disks, one absent validator cost seven rounds.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
+- [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
 - [adapters-follow-a-chain-that-went-back](adapters-follow-a-chain-that-went-back.md): Adapters followed a Cosmos chain that had gone back under the same ID.
+- [adapters-report-rules-that-their-chain-lacks](adapters-report-rules-that-their-chain-lacks.md): Adapters reported rules that their chain lacked.
 - [added-adapter-cannot-be-given-a-root](added-adapter-cannot-be-given-a-root.md): `ferry cosmos trust` did not run on an added adapter's machine.
 - [added-validator-fails-every-rotation](added-validator-fails-every-rotation.md): After a validator was added, every rotation failed half way.
 - [admin-change-on-a-full-disk](admin-change-on-a-full-disk.md): A full disk left an empty key file that failed every later `rekey`.
@@ -19,6 +21,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [agreeing-endorsers-admit-nobody](agreeing-endorsers-admit-nobody.md): Endorsers that agreed admitted nobody.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answers-over-4-mib](answers-over-4-mib.md): A gRPC client dropped the answer to a large batch.
+- [app-can-leave-out-its-mempool](app-can-leave-out-its-mempool.md): A Cosmos app could leave out its mempool.
 - [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
 - [app-mempool-and-full-block-halt-the-chain](app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
 - [app-mempool-fills-full-nodes](app-mempool-fills-full-nodes.md): With the SDK's app-side mempool, full nodes filled up.
@@ -162,6 +165,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
 - [full-node-forges-state-after-an-export](full-node-forges-state-after-an-export.md): A full node could forge a Cosmos ledger's state after an export.
 - [full-node-spends-its-adapters-coins](full-node-spends-its-adapters-coins.md): An adapter took the price of a byte on its full node's word, and only once.
+- [full-node-with-two-names-counts-twice](full-node-with-two-names-counts-twice.md): A full node with two names counted twice for a trust root.
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
@@ -187,6 +191,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
+- [idle-chain-ignores-its-upgrade](idle-chain-ignores-its-upgrade.md): An idle Cosmos chain ignored its upgrade.
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
 - [idle-ledger-believes-a-brief-clock-jump](idle-ledger-believes-a-brief-clock-jump.md): An idle simulated ledger believed a brief jump of its clock.
@@ -283,6 +288,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
+- [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.

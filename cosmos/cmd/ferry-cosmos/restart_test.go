@@ -48,7 +48,7 @@ func TestAProofFromAcrossARestartNeedsTheLedgerOrAFlag(t *testing.T) {
 }
 
 // R22. The same validator starts two chains from one export. The second lacks a call that the adapter has shown.
-func TestANewChainIDIsFollowedOnlyWithEveryBlockOrOnceItIsNamed(t *testing.T) {
+func TestANewChainIDIsFollowedOnlyOnceItIsTrusted(t *testing.T) {
 	n := generateEchoes(t, 1)
 	bank := n.Ledger("bank")
 	full := bank.Nodes[0]
@@ -76,7 +76,19 @@ func TestANewChainIDIsFollowedOnlyWithEveryBlockOrOnceItIsNamed(t *testing.T) {
 		_, stop = n.apart(full, chainID, exported)
 		n.restart("bank.node0")
 	}
+	following := func() int { return strings.Count(n.log("bank.node0"), "following the chain") }
+	before := following()
 	restartAs("bank-2")
+	n.await("the adapter to decide", func() bool {
+		return following() > before || strings.Contains(n.log("bank.node0"), "or in a rehearsal")
+	})
+	if following() > before {
+		t.Fatal("the adapter follows what may be a rehearsal")
+	}
+	if said := n.notice("cosmos", "root", "bank"); !strings.Contains(said, `ID is "bank-2" and not "bank"`) {
+		t.Errorf("of the root of another chain, it says %q", said)
+	}
+	n.ferry("cosmos", "trust", "bank", n.ferry("cosmos", "root", "bank"))
 	save("after")
 	if said := n.notice("cosmos", "root", "bank"); said != "" {
 		t.Errorf("beside an adapter that has followed the restart, it says %q", said)
@@ -96,9 +108,9 @@ func TestANewChainIDIsFollowedOnlyWithEveryBlockOrOnceItIsNamed(t *testing.T) {
 	seen := height()
 	restartAs("bank-3")
 	n.await("a longer log", func() bool { return height() > seen+2 })
-	following := func() int { return strings.Count(n.log("bank.node0"), "following the chain") }
 	n.await("the adapter to name the command", func() bool {
-		return strings.Contains(n.log("bank.node0"), "`ferry cosmos trust bank`")
+		_, refusal, _ := strings.Cut(n.log("bank.node0"), "does not go on from a last block")
+		return strings.Contains(refusal, "`ferry cosmos trust bank`")
 	})
 	if said := n.complaint("cosmos", "root", "bank"); !strings.Contains(said, "--chain-id") {
 		t.Errorf("with no ID named, it says %q", said)
@@ -106,7 +118,7 @@ func TestANewChainIDIsFollowedOnlyWithEveryBlockOrOnceItIsNamed(t *testing.T) {
 	if said := n.complaint("cosmos", "root", "bank", "--chain-id", "bank-4"); !strings.Contains(said, `"bank-3"`) {
 		t.Errorf("with another ID named, it says %q", said)
 	}
-	before := following()
+	before = following()
 	n.ferry("cosmos", "trust", "bank", n.ferry("cosmos", "root", "bank", "--chain-id", "bank-3"))
 	n.await("the adapter to follow", func() bool { return following() > before })
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"regexp"
@@ -86,6 +87,12 @@ func TestOnlyARootThatFollowsIsPrinted(t *testing.T) {
 	trust(-time.Hour)
 	if said := n.notice("cosmos", "root", "bank"); !strings.Contains(said, "has the hash") {
 		t.Errorf("from an expired root, it says %q", said)
+	}
+	bank.Nodes[0].Chain = maps.Clone(bank.Nodes[1].Chain)
+	bank.Nodes[0].Chain[adapter.SettingGRPC] = "passthrough:///" + bank.Nodes[1].Chain[adapter.SettingGRPC]
+	trust(-time.Hour)
+	if said := n.complaint("cosmos", "root", "bank"); !strings.Contains(said, "under another address") {
+		t.Errorf("where one full node has two names, it says %q", said)
 	}
 	bank.Nodes[0].Chain = rehearsal
 	for root, want := range map[string]string{

@@ -52,20 +52,27 @@ func TestAChainOfTheLastReleaseUpgradesOneProcessAtATime(t *testing.T) {
 	}
 	specs := launch.Specs(n.layout, n.Processes())
 	alone := slices.IndexFunc(specs, func(s launch.Spec) bool { return s.Name == bank.Nodes[3].Name })
+	// Calls settle before every restarted adapter answers again, and until then the command sends nothing.
+	upgrade := func(ledger string) (said string) {
+		n.await("every adapter of "+ledger, func() bool {
+			said = n.complaint("admin", "upgrade", ledger)
+			return !strings.Contains(said, "nothing was sent") || !strings.Contains(said, "does not answer")
+		})
+		return said
+	}
 	for _, spec := range slices.Concat(specs[alone:], specs[:alone]) {
 		settleMore()
+		if spec.Name == bank.Nodes[2].Name {
+			if said := upgrade("bank"); !strings.Contains(said, "the chain's node beside bank.node3 lacks rules") {
+				t.Errorf("beside an old full node, the upgrade gives %q", said)
+			}
+		}
 		n.group.Process(spec.Name).Kill()
 		must(t, n.group.StartAll(n.ctx, []launch.Spec{spec}))
 	}
 	for _, ledger := range []string{"bank", "shop"} {
 		settleMore()
-		// Calls settle before every restarted adapter answers again, and until then the command sends nothing.
-		var said string
-		n.await("every adapter of "+ledger, func() bool {
-			said = n.complaint("admin", "upgrade", ledger)
-			return !strings.Contains(said, "nothing was sent") || !strings.Contains(said, "does not answer")
-		})
-		if said != "" {
+		if said := upgrade(ledger); said != "" {
 			t.Fatalf("the upgrade of %s: %s", ledger, said)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 var errRotate = errors.New("this ledger's validators change through staking, and its trust root follows them")
@@ -55,7 +56,9 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	queued := q.number(bytesKey) > 0 || q.Has([]byte(proposalKey))
 	alarmMs := view.AlarmMs()
 	due := view.Due() || alarmMs != 0 && alarmMs <= ctx.BlockTime().UnixMilli()
-	if !params.EmptyBlocks && height > 1 && !queued && !due && !rotated && rotation == nil {
+	// Only blocks bring the ledger to an upgrade. A build without rules 6 has stopped where this first holds.
+	planned := view.Registry().Upgrade != nil && view.Registry().At(height).Rules >= registry.MendedRules
+	if !params.EmptyBlocks && height > 1 && !queued && !due && !planned && !rotated && rotation == nil {
 		return nil, nil
 	}
 

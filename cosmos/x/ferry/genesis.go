@@ -77,14 +77,19 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis *modulev1.GenesisState) er
 	for _, entry := range genesis.Entries {
 		s.Set(entry.Key, entry.Value)
 	}
-	k.Lift(ctx)
+	k.allowLift(ctx)
 	return nil
 }
 
-// Lift lets this block take a ledger whose rules are older than broker.OldestRules to those. It is for the handler of
-// the chain's upgrade that brings this version of the module, since every validator then runs it. It does nothing to
-// any other ledger.
-func (k *Keeper) Lift(ctx sdk.Context) { k.queue(ctx).Set([]byte(liftKey), []byte{1}) }
+// Lift lets this block take a ledger whose rules are older than broker.OldestRules to those, and splits any old record
+// that is too large for state sync. It is for the handler of the chain's upgrade that brings this version of the
+// module, since every validator then runs it. It changes no other ledger.
+func (k *Keeper) Lift(ctx sdk.Context) {
+	k.state(ctx).splitOldRecords()
+	k.allowLift(ctx)
+}
+
+func (k *Keeper) allowLift(ctx sdk.Context) { k.queue(ctx).Set([]byte(liftKey), []byte{1}) }
 
 // ExportGenesis returns the whole ledger, with its open calls and its history.
 func (k *Keeper) ExportGenesis(ctx sdk.Context) *modulev1.GenesisState {

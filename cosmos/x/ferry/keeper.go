@@ -40,7 +40,8 @@ type Config struct {
 	Staking   Staking
 	// Authority is the account that may join a network and change the parameters, usually that of governance.
 	Authority string
-	// Mempool is the app's method of that name. The module takes out of that what a block has turned down.
+	// Mempool is the app's method of that name. The module takes out of that what a block has turned down. Every app
+	// needs it, since a node's operator can turn that mempool on.
 	Mempool func() mempool.Mempool
 	// Contracts are those written for any Ferry ledger. Other modules add theirs with [Keeper.Register].
 	Contracts map[string]contract.Contract
@@ -78,10 +79,13 @@ type parsedKey struct {
 	hash   [sha256.Size]byte
 }
 
-// NewKeeper panics if the store has another name than ModuleName.
+// NewKeeper panics if the store has another name than ModuleName, or the config has no Mempool.
 func NewKeeper(config Config) *Keeper {
 	if config.Store.Name() != ModuleName {
 		panic(fmt.Sprintf("ferry: the store is named %q, and must be named %q", config.Store.Name(), ModuleName))
+	}
+	if config.Mempool == nil {
+		panic("ferry: add `Mempool: app.Mempool` to ferry.Config")
 	}
 	parsed, _ := lru.New[parsedKey, *broker.Tx](parsedTransactions) // It fails only for a size below 1.
 	k := &Keeper{

@@ -1,8 +1,10 @@
 package ferry_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
+	"reflect"
 	"testing"
 	"time"
 
@@ -71,5 +73,25 @@ func TestOnlyTheChainsOwnUpgradeOrRestartLiftsItsLedger(t *testing.T) {
 		if held := f.balance(payment.Escrow, payment.Denom); held != 5 {
 			t.Errorf("after %s a payment of 5 leaves %d coins in escrow", name, held)
 		}
+	}
+}
+
+func TestALiftSplitsARecordThatStateSyncWouldRefuse(t *testing.T) {
+	f := newAged(t)
+	whole := &modulev1.Block{ChainHeight: 7, Record: bytes.Repeat([]byte("log"), 22<<20)}
+	leaf, err := whole.Marshal()
+	must(t, err)
+	store := f.upgrading().MultiStore().GetKVStore(f.Ferry.Config().Store)
+	store.Set([]byte("r/\x00\x00\x00\x00\x00\x00\x00\x01"), leaf)
+	f.Ferry.Lift(f.upgrading())
+	f.block()
+	for _, entry := range f.Ferry.ExportGenesis(f.context()).Entries {
+		if len(entry.Value) >= 64e6 {
+			t.Errorf("the leaf %q has %d bytes", entry.Key, len(entry.Value))
+		}
+	}
+	var kept modulev1.RecordResponse
+	if f.ask("Record", &modulev1.RecordRequest{Height: 1}, &kept); !reflect.DeepEqual(kept.Block, whole) {
+		t.Errorf("the record is of height %d, and has %d bytes", kept.Block.ChainHeight, len(kept.Block.Record))
 	}
 }

@@ -56,6 +56,24 @@ func (s state) block(height uint64) *modulev1.Block {
 	return block
 }
 
+func (s state) saveBlock(height uint64, block *modulev1.Block) {
+	record := block.Record
+	for offset := pieceBytes; offset < len(record); offset += pieceBytes {
+		s.Set(pieceKey(height, offset), record[offset:min(offset+pieceBytes, len(record))])
+	}
+	s.save(numbered(blockPrefix, height),
+		&modulev1.Block{ChainHeight: block.ChainHeight, Record: record[:min(len(record), pieceBytes)]})
+}
+
+// splitOldRecords cuts up those that rules 3 or older kept whole. It reads every record.
+func (s state) splitOldRecords() {
+	for height := range s.head().Blocks {
+		if len(s.Get(numbered(blockPrefix, height))) > 2*pieceBytes {
+			s.saveBlock(height, s.block(height))
+		}
+	}
+}
+
 // appendBlock keeps the next block's record, and moves the head of the log.
 func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block) error {
 	// The record has only numbers and bytes, which every version of the library writes alike.
@@ -64,11 +82,7 @@ func (s state) appendBlock(ctx sdk.Context, record *ledgerv1.Block) error {
 		return err
 	}
 	height := record.GetHeight()
-	for offset := pieceBytes; offset < len(encoded); offset += pieceBytes {
-		s.Set(pieceKey(height, offset), encoded[offset:min(offset+pieceBytes, len(encoded))])
-	}
-	encoded = encoded[:min(len(encoded), pieceBytes)]
-	s.save(numbered(blockPrefix, height), &modulev1.Block{ChainHeight: ctx.BlockHeight(), Record: encoded})
+	s.saveBlock(height, &modulev1.Block{ChainHeight: ctx.BlockHeight(), Record: encoded})
 
 	hashes, err := tlog.StoredHashes(int64(height), attestation.Entry(Attested(record)), s)
 	if err != nil {

@@ -14,7 +14,6 @@ const secondChanceBlocks = 6
 // turnedDown has the transactions that the module refused in recent blocks. CometBFT drops those from its mempool and
 // never rechecks them, so the app's would keep them for good on a node that does not propose.
 type turnedDown struct {
-	// pool may be nil.
 	pool func() mempool.Mempool
 
 	// An app may run a block's transactions side by side.
@@ -23,7 +22,7 @@ type turnedDown struct {
 }
 
 func (t *turnedDown) note(ctx sdk.Context, tx sdk.Tx) {
-	if ctx.ExecMode() != sdk.ExecModeFinalize || t.pool == nil || t.pool().CountTx() == 0 {
+	if ctx.ExecMode() != sdk.ExecModeFinalize || t.pool().CountTx() == 0 {
 		return
 	}
 	t.mu.Lock()

@@ -3,6 +3,7 @@ package ferry_test
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,4 +124,15 @@ func TestANodeThatNeverProposesLetsGoOfWhatABlockTurnedDown(t *testing.T) {
 	if held := f.Mempool().CountTx(); held > 0 {
 		t.Errorf("the app's mempool holds %d transactions, which CometBFT's has dropped", held)
 	}
+}
+
+func TestAnAppCannotLeaveOutItsMempool(t *testing.T) {
+	config := newFixture(t).Ferry.Config()
+	config.Mempool = nil
+	defer func() {
+		if said, _ := recover().(string); !strings.Contains(said, "app.Mempool") {
+			t.Errorf("the keeper is made with %q", said)
+		}
+	}()
+	ferry.NewKeeper(config)
 }

@@ -13,8 +13,7 @@ import (
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
-// queries implements modulev1.QueryServer. Unkept and MoreKeys are for adapters of the fourth release, which may serve
-// a chain whose nodes have this one.
+// queries implements modulev1.QueryServer.
 type queries struct{ keeper *Keeper }
 
 func (q queries) open(ctx context.Context) (state, *modulev1.Params, *broker.Registry, error) {
@@ -33,7 +32,7 @@ func (q queries) Status(ctx context.Context, _ *modulev1.StatusRequest) (*module
 	}
 	response := &modulev1.StatusResponse{
 		Params: params, Height: s.head().Blocks - 1, ChainHeight: sdk.UnwrapSDKContext(ctx).BlockHeight(),
-		Root: registered.Root.Data,
+		Root: registered.Root.Data, Build: q.keeper.broker(params).Build().Encode(),
 	}
 	for _, height := range registered.Rotations[max(0, len(registered.Rotations)-RecentRotations):] {
 		if handover := s.handover(height); handover.Anchor == nil {

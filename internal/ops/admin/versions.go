@@ -174,7 +174,7 @@ func (a *Admin) reportsWithout(current *registry.Registry, all []Report, without
 func newest(reports []Report) (all registry.Versions) {
 	for _, report := range reports {
 		if report.Build != nil {
-			all = all.With(report.Build.Newest().Above(all))
+			all = all.With(report.Build.Newest().With(report.Build.ChainLacks).Above(all))
 		}
 	}
 	return all
@@ -186,7 +186,11 @@ func checkReports(reports []Report, wanted registry.Versions) error {
 		if report.Build == nil {
 			problems = append(problems, fmt.Errorf("%s does not answer", report.Node))
 		} else if lacking := report.Build.Lacks(wanted); !lacking.Empty() {
-			problems = append(problems, fmt.Errorf("%s lacks %v", report.Node, lacking))
+			who := report.Node
+			if lacking.Above(report.Build.ChainLacks).Empty() && !report.Build.ChainLacks.Empty() {
+				who = "the chain's node beside " + who
+			}
+			problems = append(problems, fmt.Errorf("%s lacks %v", who, lacking))
 		}
 	}
 	if problems == nil {

@@ -137,6 +137,26 @@ func (r *Registry) Planning(upgrade Upgrade, height uint64) (*Registry, error) {
 type Build struct {
 	Rules     []uint32            `json:"rules"`
 	Contracts map[string][]uint32 `json:"contracts,omitempty"`
+	// ChainLacks has the newest versions of an adapter that the lists leave out, since its chain's node lacks them.
+	ChainLacks Versions `json:"chain_lacks,omitzero"`
+}
+
+// Beside returns what an adapter with this build can run together with its chain's node. The node has the versions in
+// force, whether or not it lists them.
+func (b Build) Beside(node Build, inForce Versions) Build {
+	shared := func(own, listed []uint32, running uint32) []uint32 {
+		return slices.DeleteFunc(slices.Clone(own), func(version uint32) bool {
+			return version != running && !slices.Contains(listed, version)
+		})
+	}
+	both := Build{Rules: shared(b.Rules, node.Rules, inForce.Rules), Contracts: map[string][]uint32{}}
+	for name, own := range b.Contracts {
+		if versions := shared(own, node.Contracts[name], inForce.Contracts[name]); len(versions) > 0 {
+			both.Contracts[name] = versions
+		}
+	}
+	both.ChainLacks = both.Lacks(b.Newest())
+	return both
 }
 
 // Encode gives the build as JSON.
@@ -169,6 +189,9 @@ func (b Build) String() string {
 	text := fmt.Sprint("rules ", b.Rules)
 	for _, name := range slices.Sorted(maps.Keys(b.Contracts)) {
 		text += fmt.Sprintf(", contract %s %v", name, b.Contracts[name])
+	}
+	if !b.ChainLacks.Empty() {
+		text += fmt.Sprintf("; its chain's node lacks %v", b.ChainLacks)
 	}
 	return text
 }
