@@ -20,9 +20,9 @@ func trustCommand() *cobra.Command {
 		Use: "trust LEDGER ROOT", Short: "Have this machine's adapters check the chain from another trust root",
 		Long: `Have this machine's adapters check the chain from a trust root that "ferry cosmos root" has printed.
 
-An adapter needs this once its own root has expired, or if its chain has a new ID or does not follow from that. It need
-not be restarted. Unless its root has only expired, it also stops requiring the blocks that it has proven. If the chain lacks
-one that it has shown, it exits, and follows the chain at its next start.`,
+An adapter needs this once its own root has expired, or if its chain has a new ID or does not follow from that root.
+It need not be restarted. Unless its root has only expired, it also stops requiring the blocks that it has proven.
+If the chain lacks one that it has shown, it exits, and follows the chain at its next start.`,
 		Args: node.Arguments(2, 2),
 	}, setTrust)
 }

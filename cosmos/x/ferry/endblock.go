@@ -11,8 +11,10 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
-	"tidewater.example/ferry/internal/wire/registry"
 )
+
+// plannedRules are the first under which a planned upgrade counts as work.
+const plannedRules = 6
 
 var errRotate = errors.New("this ledger's validators change through staking, and its trust root follows them")
 
@@ -57,7 +59,7 @@ func (k *Keeper) endBlock(ctx sdk.Context) (deleted map[string][]byte, err error
 	alarmMs := view.AlarmMs()
 	due := view.Due() || alarmMs != 0 && alarmMs <= ctx.BlockTime().UnixMilli()
 	// Only blocks bring the ledger to an upgrade. A build without rules 6 has stopped where this first holds.
-	planned := view.Registry().Upgrade != nil && view.Registry().At(height).Rules >= registry.MendedRules
+	planned := view.Registry().Upgrade != nil && view.Registry().At(height).Rules >= plannedRules
 	if !params.EmptyBlocks && height > 1 && !queued && !due && !planned && !rotated && rotation == nil {
 		return nil, nil
 	}
