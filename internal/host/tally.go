@@ -23,35 +23,19 @@ const (
 
 type tallyService struct{ *Host }
 
-// lastSearch has the searches that read many pairs.
+// lastSearch is what the last search for unanswered pairs found, which stands until the next is due.
 type lastSearch struct {
-	unanswered search[*tallyv1.Unanswered]
-	long       search[*tallyv1.LongRoute]
-	// watch belongs to the second.
-	watch broker.LongWatch
-}
-
-// A search keeps what it last found, which stands until the next is due.
-type search[Found any] struct {
 	mu    sync.Mutex
 	due   time.Time
-	found []Found
-}
+	found []*tallyv1.Unanswered
 
-func (s *search[Found]) latest(find func() []Found) []Found {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if began := time.Now(); !began.Before(s.due) {
-		s.found = find()
-		s.due = began.Add(searchShare * time.Since(began))
-	}
-	return s.found
+	// The search for long calls bounds its own reads, so it has no rest.
+	longMu sync.Mutex
+	long   broker.LongWatch
 }
 
 // ageMs is how long ago the block was cut. A ledger that rests makes none, so what waits grows old by the node's clock.
-func (p *Publication) ageMs() int64 {
-	return max(0, time.Now().UnixMilli()-p.block.GetCutUnixUs()/1000)
-}
+func (p *Publication) ageMs() int64 { return max(0, time.Now().UnixMilli()-p.block.GetCutUnixUs()/1000) }
 
 func (s tallyService) Recent(ctx context.Context, _ *tallyv1.RecentRequest) (*tallyv1.RecentResponse, error) {
 	if err := s.Authorize(ctx, Member|Reader); err != nil {
@@ -59,15 +43,19 @@ func (s tallyService) Recent(ctx context.Context, _ *tallyv1.RecentRequest) (*ta
 	}
 	return read(service(s), func(r reading) (*tallyv1.RecentResponse, error) {
 		recent := s.tally.Recent(time.Now())
-		recent.Unanswered = s.lastSearch.unanswered.latest(func() []*tallyv1.Unanswered {
-			return s.unanswered(r.Publication)
-		})
-		recent.LongRoutes = s.longRoutes(r)
+		recent.Unanswered, recent.LongRoutes = s.unanswered(r.Publication), s.longRoutes(r)
 		return recent, nil
 	})
 }
 
 func (h *Host) unanswered(p *Publication) []*tallyv1.Unanswered {
+	last := &h.lastSearch
+	last.mu.Lock()
+	defer last.mu.Unlock()
+	began := time.Now()
+	if began.Before(last.due) {
+		return last.found
+	}
 	nowMs := p.block.GetTimeUnixMs() + p.ageMs()
 	var found []*tallyv1.Unanswered
 	for after, more := uint64(0), true; more; more = after != 0 {
@@ -77,16 +65,18 @@ func (h *Host) unanswered(p *Publication) []*tallyv1.Unanswered {
 	}
 	slices.SortStableFunc(found, func(a, b *tallyv1.Unanswered) int { return cmp.Compare(b.WaitedMs, a.WaitedMs) })
 	listed := map[string]int{}
-	return slices.Clone(slices.DeleteFunc(found, func(pair *tallyv1.Unanswered) bool {
+	last.found = slices.Clone(slices.DeleteFunc(found, func(pair *tallyv1.Unanswered) bool {
 		listed[pair.Peer]++
 		return listed[pair.Peer] > mostUnanswered
 	}))
+	last.due = began.Add(searchShare * time.Since(began))
+	return last.found
 }
 
 func (h *Host) longRoutes(r reading) []*tallyv1.LongRoute {
-	return h.lastSearch.long.latest(func() []*tallyv1.LongRoute {
-		return h.lastSearch.watch.Look(r.View, r.ClockMs(r.block.GetTimeUnixMs())+r.ageMs())
-	})
+	h.lastSearch.longMu.Lock()
+	defer h.lastSearch.longMu.Unlock()
+	return h.lastSearch.long.Look(r.View, r.ClockMs(r.block.GetTimeUnixMs())+r.ageMs())
 }
 
 func (h *Host) count(p *Publication) { h.tally.Add(p.block, time.Now(), p.roles.services) }

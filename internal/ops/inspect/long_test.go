@@ -82,7 +82,7 @@ func TestDoctorFindsALongCallWhoseCancelGetsNoAnswer(t *testing.T) {
 
 func TestALongCallIsAProblemOnlyOnceItIsPendingPastItsDeadline(t *testing.T) {
 	n := pending(t)
-	n.Expect("call port/echo customs/desk X2 --key short --long --timeout 10s --detach", 0)
+	n.Expect("call port/echo customs/desk X2 --key short --long --timeout 25s --detach", 0)
 	n.Eventually("trace short "+as(n, "port"), "after deferring it")
 	n.Stop("relay-0")
 	n.Eventually("doctor "+as(n, "port"), "unanswered route: port -> customs", "index 2 of port/echo -> customs/desk")

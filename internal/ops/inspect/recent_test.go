@@ -31,6 +31,10 @@ func soundAnswer(node string) probed {
 	}
 }
 
+func soundAnswers() []probed {
+	return []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d")}
+}
+
 // diagnose watches port for a minute, in which its nodes always give the same answers.
 func diagnose(answers []probed, state *ledgerv1.RoutesResponse) (found []string) {
 	in := &Inspector{network: &netfile.Network{Ledgers: []netfile.Ledger{
@@ -83,8 +87,8 @@ func TestS2OneNodeHidesNothingAndAccusesOnlyUnderItsOwnName(t *testing.T) {
 			p.said.Troubles = append(p.said.Troubles, expired)
 		}, " says: "},
 	} {
-		for liar := range 5 { // The last is a spare.
-			answers := []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d"), soundAnswer("e")}
+		for liar := range 5 {
+			answers := append(soundAnswers(), soundAnswer("spare"))
 			c.lie(&answers[liar])
 			found := diagnose(answers, soundAnswer("").said)
 			rest := slices.DeleteFunc(slices.Clone(found), func(f string) bool {
@@ -98,7 +102,7 @@ func TestS2OneNodeHidesNothingAndAccusesOnlyUnderItsOwnName(t *testing.T) {
 }
 
 func TestCountsOutlastTheRestartOfHalfTheNodesAndTheFirstBlockAfterARest(t *testing.T) {
-	answers := []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d")}
+	answers := soundAnswers()
 	answers[0].recent, answers[1].recent = new(tallyv1.RecentResponse), new(tallyv1.RecentResponse)
 	later := proto.CloneOf(answers[0].said)
 	later.Height, later.TimeUnixMs = later.Height+1, later.TimeUnixMs+600_000
@@ -108,7 +112,7 @@ func TestCountsOutlastTheRestartOfHalfTheNodesAndTheFirstBlockAfterARest(t *test
 }
 
 func TestARestedServiceHidesNoOtherProblem(t *testing.T) {
-	answers := []probed{soundAnswer("a"), soundAnswer("b"), soundAnswer("c"), soundAnswer("d")}
+	answers := soundAnswers()
 	for _, overdue := range []bool{false, true} {
 		for _, answer := range answers {
 			answer.said.StuckHandler, answer.said.BlockOverdue = "Execute", overdue
