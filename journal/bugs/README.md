@@ -287,6 +287,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
+- [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
@@ -425,6 +426,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-by-the-dba-locks-the-connector-out](restored-by-the-dba-locks-the-connector-out.md): An upgrade by the superuser locked the connector out.
 - [restored-callers-call-is-never-offered](restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
 - [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
+- [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
@@ -569,6 +571,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
+- [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
 - [webhook-trouble-outlasts-its-call](webhook-trouble-outlasts-its-call.md): An offer's trouble outlasted its call.
 - [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.

@@ -3,6 +3,6 @@
 An independent tester, a model, started a connector from block 1 after 6,000 calls. A new call stalled without being offered, since its pair took no
 offer while it was behind.
 
-Such a pair now takes an offer after every three deliveries. The connector cannot tell repeats from verdicts that the service has lost, so a service
-that was put back must refuse offers itself until it has caught up.
+Such a pair now takes an offer after every three deliveries. The connector cannot tell repeats from verdicts that the service has lost, so
+a start with `--from-block` [holds offers again](restored-service-gets-offers-during-its-replay.md), and this applies to any other backlog.
 `TestANewCallIsOfferedWhileOldVerdictsAreDelivered` shows it.

@@ -29,12 +29,20 @@ func (k *connector) findCursors(c *client.Client) (map[string]*ferryv1.Cursor, e
 		}
 		cursors[stream] = cursor
 	}
-	if k.FromBlock > 0 {
-		if len(changed) == 0 {
-			return nil, fmt.Errorf("--from-block %d would pass over blocks that %s has yet to take: leave it out, "+
-				"or remove that file if another program has applied them", k.FromBlock, k.State)
-		}
-		k.Logger.Info("delivering all from a block on, as each start with --from-block does", "block", k.FromBlock)
+	if k.FromBlock == 0 {
+		return cursors, k.spool.rewind(changed, 0)
+	} else if len(changed) == 0 {
+		return nil, fmt.Errorf("--from-block %d would pass over blocks that %s has yet to take: leave it out, "+
+			"or remove that file if another program has applied them", k.FromBlock, k.State)
 	}
-	return cursors, k.spool.rewind(changed)
+	info, err := c.Info(k.ctx)
+	if err == nil {
+		err = k.spool.rewind(changed, info.Height)
+	}
+	if err != nil {
+		return nil, err
+	}
+	k.Logger.Info("delivering all from a block on before any offer, as each start with --from-block does",
+		"block", k.FromBlock)
+	return cursors, nil
 }

@@ -46,7 +46,12 @@ func TestANewCallIsOfferedWhileOldVerdictsAreDelivered(t *testing.T) {
 	t.Parallel()
 	const calls = 400
 	d := newDesk(t)
-	d.start("hook", "--from-block", "1")
+	d.start("hook")
+	state := filepath.Join(d.Layout.Data, "webhooks", "customs/desk")
+	d.Process("hook").Kill()
+	behind, err := os.ReadFile(state)
+	d.Must(err)
+	d.Revive("hook")
 	port := d.Client("port")
 	sender := port.NewSender()
 	for range calls {
@@ -62,7 +67,9 @@ func TestANewCallIsOfferedWhileOldVerdictsAreDelivered(t *testing.T) {
 		}
 		return false
 	})
-	d.Must(os.RemoveAll(filepath.Join(d.Layout.Data, "webhooks")))
+	// This is the file of a copy that has been away while another served.
+	d.Process("hook").Kill()
+	d.Must(os.WriteFile(state, behind, 0o600))
 	d.Revive("hook")
 	d.Until("the pair is behind", func() bool { return repeats.Load() > 10 })
 	if status := d.call(port, 0, "new"); string(status.Result) != "cleared" {

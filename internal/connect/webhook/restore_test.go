@@ -1,37 +1,54 @@
 package webhook_test
 
 import (
-	"errors"
 	"net/http"
+	"strings"
 	"testing"
-	"time"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-func TestARestoredServiceGetsNoOfferBeforeItsLostVerdicts(t *testing.T) {
+func TestARestoredServiceGetsNoOfferBeforeAllThatItHasLost(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
 	d.start("hook", "--from-block", "1")
 	port := d.Client("port")
 	d.call(port, 0, "crate")
+	_, err := d.Client("customs").Call(d.Ctx, client.Call{From: "desk", To: "port/echo", Lane: 2, Key: "ask"})
+	d.Must(err)
 	d.hears(0, "offer 1 crate", "verdict 1 executed crate cleared")
 	d.Process("hook").Kill()
 	d.forget()
-	d.interfere(func(w http.ResponseWriter, e *event) bool {
-		if e.Data.Lane == 0 {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-		return e.Data.Lane == 0
-	})
-	d.Revive("hook")
-	d.Eventually("doctor", "503")
-	_, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk", Lane: 1, Timeout: time.Minute})
-	d.Must(err)
-	var wrong error
-	if len(d.lane(1)) > 0 {
-		wrong = errors.New("a new call was offered before the service had its lost verdict again")
+	fail := func(kinds map[string]bool) {
+		d.interfere(func(w http.ResponseWriter, e *event) bool {
+			if e.Type == "call.offer" && len(d.lane(0))+len(d.lane(2)) < 2 {
+				t.Error("a new call was offered before the service had all that it had lost")
+			} else if kinds[e.Type] {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+			return kinds[e.Type]
+		})
 	}
-	openbug.Shows(t, "A restored HTTP service gets new offers during its replay", wrong)
+	fail(map[string]bool{"call.verdict": true, "call.outcome": true})
+	d.Revive("hook")
+	_, err = port.Send(d.Ctx, client.Call{From: "echo", To: "customs/desk", Lane: 1})
+	d.Must(err)
+	d.Until("the call waits", func() bool { return t.Failed() || d.doctorSays("no call is offered until") })
+
+	// The replay outlasts a start without the flag, and the outcomes count too.
+	d.Process("hook").Kill()
+	fail(map[string]bool{"call.outcome": true})
+	d.start("again")
+	d.hears(0, "verdict 1 executed crate cleared")
+	d.Until("the call still waits", func() bool {
+		return t.Failed() || d.doctorSays("no call is offered until") && !d.doctorSays("from port/echo lane 0")
+	})
+	fail(nil)
+	d.call(port, 3, "new")
+	d.Until("the replay is over", func() bool { return !d.doctorSays("no call is offered until") })
+}
+
+func (d *desk) doctorSays(text string) bool {
+	out, said, _ := d.Try("doctor")
+	return strings.Contains(out+said, text)
 }

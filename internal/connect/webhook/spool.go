@@ -19,8 +19,10 @@ import (
 // pageMessages bounds what a pair holds in memory, and what a crash makes it deliver again.
 const pageMessages, pageBytes = 256, 1 << 20
 
+const replayKey = "replay"
+
 // A spool keeps the streams' cursors with the requests that are yet to be delivered. So the streams go on while one
-// pair's requests fail. The service's bucket has the cursors, and a bucket for each pair.
+// pair's requests fail. The service's bucket has the cursors, the end of the last replay, and a bucket for each pair.
 type spool struct {
 	db      *bbolt.DB
 	service []byte
@@ -116,10 +118,15 @@ func putCursor(service *bbolt.Bucket, stream string, cursor *ferryv1.Cursor) err
 }
 
 // rewind puts streams at the starts of blocks. It drops the requests that they will bring again, which would otherwise
-// come before earlier ones.
-func (s *spool) rewind(cursors map[string]*ferryv1.Cursor) error {
+// come before earlier ones. If until is set, that begins a replay which ends with that block.
+func (s *spool) rewind(cursors map[string]*ferryv1.Cursor, until uint64) error {
 	return s.db.Update(func(tx *bbolt.Tx) error {
 		service := tx.Bucket(s.service)
+		if until > 0 {
+			if err := service.Put([]byte(replayKey), binary.BigEndian.AppendUint64(nil, until)); err != nil {
+				return err
+			}
+		}
 		for stream, cursor := range cursors {
 			if err := putCursor(service, stream, cursor); err != nil {
 				return err
@@ -139,22 +146,58 @@ func (s *spool) rewind(cursors map[string]*ferryv1.Cursor) error {
 	})
 }
 
-// dropFrom removes a pair's last messages, from a block on, and gives their places again.
+// dropFrom removes a pair's last messages, from a block on, and gives their places again. It fails at one whose block
+// is unknown, which might be lost if it went and out of order if it stayed.
 func dropFrom(queue *bbolt.Bucket, height uint64) error {
 	for place := queue.Sequence(); ; place-- {
-		var m spooled
 		key := binary.BigEndian.AppendUint64(nil, place)
-		if value := queue.Get(key); value != nil {
-			if err := json.Unmarshal(value, &m); err != nil {
-				return err
-			}
-		}
-		if m.Height == 0 || m.Height < height {
+		value := queue.Get(key)
+		if value == nil {
 			return queue.SetSequence(place)
-		} else if err := queue.Delete(key); err != nil {
+		}
+		var m spooled
+		switch err := json.Unmarshal(value, &m); {
+		case err != nil:
+			return err
+		case m.Height == 0 && height > 1:
+			return fmt.Errorf("%s has undelivered requests from an earlier release, whose blocks are unknown: leave "+
+				"--from-block out, or give 1 if the service's data has been put back", queue.Tx().DB().Path())
+		case m.Height > 0 && m.Height < height:
+			return queue.SetSequence(place)
+		}
+		if err := queue.Delete(key); err != nil {
 			return err
 		}
 	}
+}
+
+// replayEnd returns the last block of the last replay, or 0.
+func (s *spool) replayEnd() (until uint64, err error) {
+	err = s.db.View(func(tx *bbolt.Tx) error {
+		if stored := tx.Bucket(s.service).Get([]byte(replayKey)); stored != nil {
+			until = binary.BigEndian.Uint64(stored)
+		}
+		return nil
+	})
+	return until, err
+}
+
+// owesUpTo reports whether any message from a block or an earlier one is undelivered.
+func (s *spool) owesUpTo(height uint64) (owed bool, err error) {
+	err = s.db.View(func(tx *bbolt.Tx) error {
+		service := tx.Bucket(s.service)
+		return service.ForEachBucket(func(pair []byte) error {
+			_, first := service.Bucket(pair).Cursor().First()
+			if owed || first == nil {
+				return nil
+			}
+			var m spooled
+			err := json.Unmarshal(first, &m)
+			owed = m.Height <= height
+			return err
+		})
+	})
+	return owed, err
 }
 
 func push(service *bbolt.Bucket, m message) error {

@@ -2,7 +2,9 @@ package webhook_test
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -71,25 +73,49 @@ func TestAFileThatIsCutOrLostHidesNoRollback(t *testing.T) {
 	d.hears(0, "verdict 1 rolled_back refused banned")
 }
 
+// releasedFile writes a file of the fifth release. Its cursors are at a block, and it has one request undelivered.
+func (d *desk) releasedFile(block byte, pair, request string) (path string) {
+	path = filepath.Join(d.TempDir(), "state")
+	db, err := bbolt.Open(path, 0o600, nil)
+	d.Must(err)
+	d.Must(errors.Join(db.Update(func(tx *bbolt.Tx) error {
+		cursor := []byte{8, block}
+		service, _ := tx.CreateBucket([]byte("customs/desk"))
+		queue, _ := service.CreateBucket([]byte(pair))
+		return errors.Join(service.Put([]byte("verdicts"), cursor), service.Put([]byte("outcomes"), cursor),
+			queue.SetSequence(7), queue.Put(binary.BigEndian.AppendUint64(nil, 7), []byte(request)))
+	}), db.Close()))
+	return path
+}
+
 func TestAFileOfTheFifthReleaseIsDeliveredAndGoneOnFrom(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
-	state := filepath.Join(t.TempDir(), "state")
-	db, err := bbolt.Open(state, 0o600, nil)
-	d.Must(err)
-	d.Must(errors.Join(db.Update(func(tx *bbolt.Tx) error {
-		const request = `{"id": "outcome_1", "made": "2027-01-08T00:00:00Z", "body": {"type": "call.outcome",
-			"timestamp": "2027-01-08T00:00:00Z", "data": {"lane": 1, "index": 7, "verdict": "executed"}}}`
-		blockOne := []byte{8, 1}
-		service, _ := tx.CreateBucket([]byte("customs/desk"))
-		queue, _ := service.CreateBucket([]byte("customs/desk to port/echo lane 1"))
-		return errors.Join(service.Put([]byte("verdicts"), blockOne), service.Put([]byte("outcomes"), blockOne),
-			queue.SetSequence(7), queue.Put(binary.BigEndian.AppendUint64(nil, 7), []byte(request)))
-	}), db.Close()))
-	d.start("hook", "--state", state, "--from-block", "1")
+	d.start("hook", "--state", d.releasedFile(1, "customs/desk to port/echo lane 1",
+		`{"id": "outcome_1", "made": "2027-01-08T00:00:00Z", "body": {"type": "call.outcome",
+		"timestamp": "2027-01-08T00:00:00Z", "data": {"lane": 1, "index": 7, "verdict": "executed"}}}`))
 	d.hears(1, "outcome 7 executed")
 	d.call(d.Client("port"), 0, "a")
 	d.hears(0, "offer 1 a", "verdict 1 executed a cleared")
+}
+
+func TestARequestThatTheFifthReleaseLeftDoesNotOvertakeAReplay(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.start("hook")
+	d.call(d.Client("port"), 0, "a")
+	d.call(d.Client("port"), 0, "b")
+	d.Until("all has come", func() bool { return d.count() == 4 })
+	d.Process("hook").Kill()
+	last := d.lane(0)[3]
+	body, err := json.Marshal(last)
+	d.Must(err)
+	state := d.releasedFile(2, "customs/desk from port/echo lane 0", fmt.Sprintf(`{"id": %q, "body": %s}`, last.ID, body))
+	d.forget()
+	d.start("again", "--state", state, "--from-block", "1")
+	d.hears(0, "verdict 1 executed a cleared", "verdict 2 executed b cleared")
+	d.refusesToStart("whose blocks are unknown", "--from-block", "2",
+		"--state", d.releasedFile(2, "customs/desk from port/echo lane 0", "{}"))
 }
 
 func firstID(t *testing.T, rules uint32) string {

@@ -39,6 +39,8 @@ type connector struct {
 	retries  *connect.Retries
 	drains   connect.Drains
 	troubles troubles
+	replay   replay
+	tasks    sync.WaitGroup
 	// pairs has a *pair under each name.
 	pairs sync.Map
 }
@@ -60,11 +62,10 @@ func Run(parent context.Context, cfg Config) (err error) {
 		return err
 	}
 	defer c.Close()
-	var tasks sync.WaitGroup
-	if err := k.start(c, &tasks); err != nil {
+	if err := k.start(c); err != nil {
 		end(err)
 	}
-	tasks.Wait()
+	k.tasks.Wait()
 	k.drains.Wait()
 	if parent.Err() != nil {
 		return nil
@@ -72,11 +73,15 @@ func Run(parent context.Context, cfg Config) (err error) {
 	return context.Cause(ctx)
 }
 
-func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
+func (k *connector) start(c *client.Client) error {
 	cursors, err := k.findCursors(c)
 	if err != nil {
 		return err
 	}
+	if k.replay.until, err = k.spool.replayEnd(); err != nil {
+		return err
+	}
+	k.replay.over = make(chan struct{})
 	waiting, err := k.spool.pairs()
 	if err != nil {
 		return err
@@ -85,16 +90,16 @@ func (k *connector) start(c *client.Client, tasks *sync.WaitGroup) error {
 	for _, name := range waiting {
 		k.drains.Wake(name)
 	}
-	tasks.Go(func() { k.end(k.FollowOutcomes(k.ctx, c, cursors[outcomes], k.takeOutcomes, nil)) })
+	k.tasks.Go(func() { k.end(k.FollowOutcomes(k.ctx, c, cursors[outcomes], k.takeOutcomes, k.replay.heard.Store)) })
 	if k.Serve {
 		server := &connect.Server{
 			Service: k.Service, Retries: k.retries, Cursor: cursors[verdicts], Vote: k.vote, Commit: k.takeVerdicts,
 		}
-		tasks.Go(func() { k.end(server.Run(k.ctx, c)) })
+		k.tasks.Go(func() { k.end(server.Run(k.ctx, c)) })
 	}
 	var reporter connect.Reporter
-	tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
-	tasks.Go(func() {
+	k.tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
+	k.tasks.Go(func() {
 		for connect.Sleep(k.ctx, time.Second/4) {
 			reporter.Set(k.troubles.list()...)
 		}
