@@ -136,7 +136,19 @@ func (s *Sender) Send(ctx context.Context, call Call) (*Pending, error) {
 	return s.calls.add(ctx, call, s, nil)
 }
 
-// Pending is a call that the client is saving. It goes on until it is answered or the client closes.
+// Stop sends none of the sender's unanswered calls again, and fails each. One that an attempt may have saved fails with
+// ErrUnknown. Use a new sender afterwards.
+func (s *Sender) Stop() {
+	s.calls.mu.Lock()
+	defer s.calls.mu.Unlock()
+	for _, c := range s.chains {
+		for _, p := range slices.Clone(c.calls) {
+			s.calls.giveUp(p, context.Canceled)
+		}
+	}
+}
+
+// Pending is a call that the client is saving. It goes on until it is answered, its sender stops or the client closes.
 type Pending struct {
 	call *ferryv1.Call
 	done chan struct{}

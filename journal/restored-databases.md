@@ -39,8 +39,19 @@ The insert fails instead, and the pair shows a problem.
 
 A row that is deleted and entered again has the same event twice, so the event includes a count of its earlier runs, which the database keeps. The row's time would not do, since a row that is made again after a restore has another.
 
-A trigger that waits for several pairs still gets another key if another outcome comes last. Replaying in the ledger's order would not mend that, because the first run did not follow that order either.
-Only applying all events one at a time, always, would, and then one failing pair would hold up every other.
+A trigger that waits for several pairs gets another key if another outcome comes last. The connector then sees a call with no row, and a new row. That looks the same whether the row repeats the call,
+or is a new one beside a call whose cause was lost. So no rule can always choose rightly, and the question is who decides.
+
+| Option | Judgement |
+|---|---|
+| Replay in the ledger's order | The first run did not follow that order either. |
+| Always apply events one at a time | One failing pair would hold up every other. |
+| Draw keys from the row's content and a count | It needs no order. But a row with a time or a serial number in it would then be paid twice, and that is the commoner case. |
+| Send the new row under the lost call's key if their contents match | A row would have two keys, and `trace` and `prove` would not know the app's. It does nothing for contents that differ. |
+| **Keep the new row back until the call has a row, or the operator has given it up** | Chosen. Rows that the ledger already has go past it, since their outcomes may make the missing row. |
+
+The cost is that a pair which has lost such rows for good waits for its operator. After each start, a pair's first such row also waits for a look-up of the pair's open calls.
+A repeat that goes to another pair than the first call did is still not seen.
 
 ## Cost
 

@@ -442,6 +442,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
+- [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
 - [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.
@@ -532,6 +533,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
+- [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.

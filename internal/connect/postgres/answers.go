@@ -32,17 +32,9 @@ type answer struct {
 // land records a page's answers as they come. It fails unless every call is saved.
 func (l *line) land(ctx context.Context, page []flight) error {
 	for len(page) > 0 {
-		var answers []answer
-		var broken error
-		gathered := make(chan struct{})
-		go func() { answers, broken = l.gather(ctx, page); close(gathered) }()
-		select {
-		case <-gathered:
-		case <-time.After(reportAfter):
-			l.report(ctx, l.sending, fmt.Errorf("the ledger has not taken a row in %v: it is out of reach, or has no "+
-				"room for the row's peer", reportAfter))
-			<-gathered
-		}
+		stop := l.reportDelay(ctx)
+		answers, broken := l.gather(ctx, page)
+		stop()
 		failed := l.record(ctx, page, answers)
 		for _, a := range answers {
 			failed = cmp.Or(failed, a.err)
@@ -56,6 +48,21 @@ func (l *line) land(ctx context.Context, page []flight) error {
 		page = page[len(answers):]
 	}
 	return nil
+}
+
+// reportDelay reports a problem unless stop is called in time. Nothing is reported once that has returned.
+func (l *line) reportDelay(ctx context.Context) (stop func()) {
+	reported := make(chan struct{})
+	timer := time.AfterFunc(reportAfter, func() {
+		defer close(reported)
+		l.report(ctx, l.setback(l.name, "sending"), fmt.Errorf("the ledger has not taken a row in %v: it is out of "+
+			"reach, or has no room for the row's peer", reportAfter))
+	})
+	return func() {
+		if !timer.Stop() {
+			<-reported
+		}
+	}
 }
 
 // gather returns the answers to a page's first rows, of which it waits for one at least. It also says why the chain of
@@ -75,6 +82,8 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 		case f.Verb == "withdraw":
 			a.verdict, a.reason = notSaved, connect.Word(ferryv1.Cause_CAUSE_WITHDRAWN)
 			a.detail = "it was cancelled before it left"
+			continue
+		case f.Verb == "recall":
 			continue
 		case f.Verb != "call":
 			// A cancel must not overtake its call.
@@ -125,7 +134,7 @@ func (l *line) order(ctx context.Context, r row) (err error) {
 		request := &ferryv1.CompleteRequest{Pair: l.pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body}
 		_, err = l.ledger.Complete(ctx, request)
 		// Only its size can be invalid. The app cannot complete it again, so it ends as such a vote would.
-		if refusal, is := errors.AsType[*client.Refusal](err); is && refusal.Cause == ferryv1.Cause_CAUSE_INVALID {
+		if isInvalid(err) {
 			request.Refuse, request.Result = true, []byte("result_too_large")
 			_, err = l.ledger.Complete(ctx, request)
 		}
@@ -138,6 +147,11 @@ func (l *line) order(ctx context.Context, r row) (err error) {
 		_, err = l.ledger.Cancel(ctx, l.Service, r.Key)
 	}
 	return err
+}
+
+func isInvalid(err error) bool {
+	refusal, is := errors.AsType[*client.Refusal](err)
+	return is && refusal.Cause == ferryv1.Cause_CAUSE_INVALID
 }
 
 // lookUp finds the outcome of a call that is older than its row, if the stream of outcomes has passed it. The app may
@@ -177,8 +191,8 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	if len(ordinals) == 0 {
 		return nil
 	}
-	_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8)",
-		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results)
+	_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results, l.explained.Load())
 	if ended {
 		l.wake(l.name)
 	}

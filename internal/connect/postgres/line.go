@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,10 +24,15 @@ const (
 	maxPages = 256
 	// nothing is the lowest unread ordinal of a pair that has no unread row.
 	nothing = math.MaxInt64
+	// A chain's first pages grow by the first factor after a failure, and by the second after an interruption.
+	slowGrowth, quickGrowth = 2, 32
 )
 
 // errRefused ends a chain of calls. The ledger refuses all that were sent behind a call that is not saved.
 var errRefused = errors.New("a call was not saved")
+
+// errOutdated ends a chain whose rows must be read again.
+var errOutdated = errors.New("a row has been cancelled, or is no longer in doubt")
 
 // A line sends one pair's rows in the order of their ordinals. All that it does may be done twice, or by two copies at
 // once: a row's key makes one call, and each call is saved only after the one before it.
@@ -39,6 +45,12 @@ type line struct {
 	requests chan struct{}
 	// unsent has the rows that are cleared to leave. It belongs to next.
 	unsent []row
+	// doubted is the key of a row that is kept back, and doubt its problem. They belong to next too.
+	doubted string
+	doubt   *connect.Setback
+	reviews *time.Ticker
+	// explained says that the pair has no unexplained call. Only a restore could give it one, and that ends the term.
+	explained atomic.Bool
 	// sending belongs to run, and to land while a chain lasts.
 	sending *connect.Setback
 
@@ -46,8 +58,13 @@ type line struct {
 	// The rows that are visible in the snapshot seen have all been read, up to the ordinal unread.
 	unread int64
 	seen   string
-	// flying has the ordinals that are read and not yet answered. A late commit makes the line read them again.
-	flying map[int64]bool
+	// flying has the ordinals that are read and not yet answered, with the keys of those that were read as calls. A late
+	// commit makes the line read them again.
+	flying map[int64]string
+	// recalled has the keys of the rows that were cancelled since the last read began.
+	recalled map[string]bool
+	// interrupt ends the present chain.
+	interrupt context.CancelCauseFunc
 }
 
 // row is a result of ferry.read.
@@ -98,6 +115,7 @@ func (o *outbox) startLine(ctx context.Context, name string) (*line, error) {
 	}
 	l := &line{
 		outbox: o, name: name, pair: pair, woken: make(chan struct{}, 1), requests: o.peers[peer], unread: nothing,
+		recalled: map[string]bool{},
 	}
 	o.lines.Go(func() { l.run(ctx) })
 	return l, nil
@@ -116,21 +134,53 @@ func (l *line) tell(first int64, snapshot string) {
 	}
 }
 
-func (l *line) run(ctx context.Context) {
-	l.sending = l.setback(l.name, "sending")
-	for careful := false; ctx.Err() == nil; careful = true {
-		l.flying, l.unsent = map[int64]bool{}, nil
-		if err := l.chain(ctx, careful); !errors.Is(err, errRefused) {
-			l.fail(ctx, l.sending, err)
+// recall ends the chain if it has any of the keys as a call. The client would keep that through an outage, and then send
+// it.
+func (l *line) recall(keys []string) {
+	if len(keys) == 0 {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, key := range keys {
+		l.recalled[key] = true
+	}
+	for _, key := range l.flying {
+		if l.recalled[key] {
+			l.interrupt(errOutdated)
+			return
 		}
-		l.tell(0, "")
 	}
 }
 
-// chain sends rows until one fails. A careful chain begins with single rows, since the next may well fail too.
-func (l *line) chain(ctx context.Context, careful bool) error {
+func (l *line) run(ctx context.Context) {
+	l.sending, l.doubt = l.setback(l.name, "sending"), l.setback(l.name, "doubt")
+	l.reviews = time.NewTicker(reviewEvery)
+	defer l.reviews.Stop()
+	for growth := 0; ctx.Err() == nil; l.tell(0, "") {
+		chained, interrupt := context.WithCancelCause(ctx)
+		l.mu.Lock()
+		l.flying, l.interrupt, l.unsent, l.doubted = map[int64]string{}, interrupt, nil, ""
+		l.mu.Unlock()
+		interrupt(l.chain(chained, growth))
+		switch err := context.Cause(chained); {
+		case errors.Is(err, errOutdated):
+			growth = quickGrowth
+		case errors.Is(err, errRefused):
+			growth = slowGrowth
+		default:
+			growth = slowGrowth
+			l.fail(ctx, l.sending, err)
+		}
+	}
+}
+
+// chain sends rows until one fails. With a growth it begins with a single row, since the next may well end it too.
+func (l *line) chain(ctx context.Context, growth int) error {
 	sender := l.ledger.NewSender()
-	for most := 1; careful && most < pageRows; most *= 2 {
+	defer sender.Stop()
+	defer context.AfterFunc(ctx, sender.Stop)()
+	for most := 1; growth > 0 && most < pageRows; most *= growth {
 		page, err := l.next(ctx, sender, most)
 		if err == nil {
 			err = l.land(ctx, page)
@@ -179,13 +229,12 @@ func (l *line) chain(ctx context.Context, careful bool) error {
 // that the answers to those before it are recorded.
 func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page []flight, err error) {
 	for len(l.unsent) == 0 {
-		select {
-		case <-l.woken:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if l.unsent, err = l.read(ctx, most); err == nil && len(l.unsent) > 0 {
-			err = l.clear(ctx, l.unsent)
+		if l.unsent, err = l.await(ctx, most); err == nil && len(l.unsent) > 0 {
+			stop := l.reportDelay(ctx)
+			if l.unsent, err = l.sift(ctx, l.unsent); err == nil {
+				err = l.clear(ctx, l.unsent)
+			}
+			stop()
 		}
 		if err != nil {
 			return nil, err
@@ -205,6 +254,25 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 	}
 	l.unsent = nil
 	return page, ctx.Err()
+}
+
+// await reads rows once there may be some. Meanwhile it reviews any doubt.
+func (l *line) await(ctx context.Context, most int) ([]row, error) {
+	var due <-chan time.Time
+	if l.doubted != "" {
+		due, most = l.reviews.C, pageRows
+	}
+	select {
+	case <-l.woken:
+		return l.read(ctx, most)
+	case <-due:
+		if err := l.review(ctx); err != nil || l.doubted != "" {
+			return nil, err
+		}
+		return nil, errOutdated
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // clear readies rows to leave. It makes them durable, and withdraws the keys of those that are cancelled. Their
@@ -241,6 +309,7 @@ func (l *line) read(ctx context.Context, most int) (fresh []row, _ error) {
 	l.mu.Lock()
 	first, seen := l.unread, l.seen
 	l.unread = nothing
+	clear(l.recalled)
 	l.mu.Unlock()
 	if first == nothing {
 		return nil, nil
@@ -250,8 +319,13 @@ func (l *line) read(ctx context.Context, most int) (fresh []row, _ error) {
 	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
 	l.mu.Lock()
 	for _, r := range rows {
-		if !l.flying[r.Ordinal] {
-			l.flying[r.Ordinal], fresh = true, append(fresh, r)
+		if _, flies := l.flying[r.Ordinal]; flies {
+			continue
+		}
+		if l.flying[r.Ordinal], fresh = "", append(fresh, r); r.Verb == "call" {
+			if l.flying[r.Ordinal] = r.Key; l.recalled[r.Key] {
+				err = errOutdated
+			}
 		}
 	}
 	l.mu.Unlock()

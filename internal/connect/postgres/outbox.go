@@ -52,11 +52,11 @@ func (t *term) send(ctx context.Context, s share) error {
 	lines := map[string]*line{}
 	seen, busyAt := "1:1:", time.Now() // No transaction is visible in this snapshot.
 	for pause := busyPoll; connect.Sleep(ctx, pause); {
-		var news map[string]int64
+		var news map[string]tidings
 		if news, seen, err = t.news(ctx, seen); err != nil {
 			return err
 		}
-		for pair, first := range news {
+		for pair, fresh := range news {
 			if !s.has(pair) {
 				continue
 			}
@@ -65,7 +65,8 @@ func (t *term) send(ctx context.Context, s share) error {
 					return err
 				}
 			}
-			lines[pair].tell(first, seen)
+			lines[pair].recall(fresh.recalled)
+			lines[pair].tell(fresh.first, seen)
 			busyAt = time.Now()
 		}
 		if pause = busyPoll; time.Since(busyAt) > idleAfter {
@@ -75,18 +76,24 @@ func (t *term) send(ctx context.Context, s share) error {
 	return nil
 }
 
-// news returns each pair's lowest ordinal among the rows that were committed since a snapshot, and the next snapshot.
-func (t *term) news(ctx context.Context, seen string) (news map[string]int64, now string, err error) {
+// tidings has the lowest ordinal among a pair's new rows, and the keys of earlier rows that have been cancelled.
+type tidings struct {
+	first    int64
+	recalled []string
+}
+
+// news returns what each pair has had committed since a snapshot, and the next snapshot.
+func (t *term) news(ctx context.Context, seen string) (news map[string]tidings, now string, err error) {
 	var pair string
-	var first int64
+	var fresh tidings
 	var snapshot *string
-	news = map[string]int64{}
+	news = map[string]tidings{}
 	rows, _ := t.own.Query(ctx, "SELECT * FROM ferry.news($1, $2, $3::text::pg_snapshot)", t.id, t.Service, seen)
-	_, err = pgx.ForEachRow(rows, []any{&pair, &first, &snapshot}, func() error {
+	_, err = pgx.ForEachRow(rows, []any{&pair, &fresh.first, &fresh.recalled, &snapshot}, func() error {
 		if snapshot != nil {
 			now = *snapshot
 		} else {
-			news[pair] = first
+			news[pair] = fresh
 		}
 		return nil
 	})

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -88,28 +87,65 @@ func TestTheResultThatADealDropsIsNoMismatch(t *testing.T) {
 	east.is(problems, "")
 }
 
-func TestATriggerThatWaitsForTwoPairsPaysOnceThroughARestore(t *testing.T) {
-	b := south(t)
+// payTwice restores a bank whose trigger has paid on the last of two outcomes, and lets the other one come last. It
+// returns the key of the first payment, once the second waits.
+func (b *bank) payTwice(to string, first func()) (key string) {
 	// The pairs go side by side, so either outcome may be written last. The table decides which.
 	b.exec("CREATE TABLE slow AS SELECT 'a' AS key")
 	b.prefix("settle", `IF NEW.key IN ('a', 'b') THEN
 		IF NOT EXISTS (SELECT FROM ferry.calls WHERE outcome IS NULL) THEN
-			PERFORM bank.pay('ann', 'north/echo', '', 10);
+			PERFORM bank.pay('ann', '`+to+`', '', 10);
 		ELSIF NEW.key = (TABLE slow) THEN RAISE 'not yet'; END IF;
 	END IF;`)
 	b.connect().Kill()
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/echo', 1), ('b', 'north/echo', 2)")
 	backup := b.server.Backup()
 	b.connect()
-	b.becomes(accounts, "ann 990 0, bob 1000 0")
+	first()
+	key = b.show("SELECT key FROM ferry.calls WHERE lane = 0")
 
 	b.fallBack(backup)
 	b.exec("UPDATE slow SET key = 'b'")
 	b.connect()
-	b.becomes(accounts, "ann 990 0, bob 1000 0")
-	var wrong error
-	if paid := b.show("SELECT index FROM ferry.calls WHERE lane = 0"); paid != "1" {
-		wrong = fmt.Errorf("the ledger has %s payments, and the books have 1", paid)
+	b.Until("the payment is made again, or waits", func() bool {
+		return b.saved(to) > 1 || b.show("SELECT count(*) FROM ferry.problems WHERE kind = 'doubt'") == "1"
+	})
+	if paid := b.saved(to); paid != 1 {
+		b.Fatalf("the ledger has %d payments, and the books have 1", paid)
 	}
-	openbug.Shows(t, "A trigger that waits for several pairs can pay twice after a restore", wrong)
+	return key
+}
+
+func TestATriggerThatWaitsForTwoPairsPaysOnceThroughARestore(t *testing.T) {
+	b := south(t)
+	key := b.payTwice("north/echo", func() { b.becomes(accounts, "ann 990 0, bob 1000 0") })
+	b.Eventually("doctor", "may repeat call "+key)
+	b.exec(insert("later"))
+	b.exec(`UPDATE ferry.calls SET cancel = true WHERE lane = 0 AND key <> 'later';
+		UPDATE bank.accounts SET held = held + 10 WHERE name = 'ann'`)
+	b.exec(`INSERT INTO ferry.calls (key, destination, payload)
+		SELECT $1, destination, payload FROM ferry.calls WHERE cancel`, key)
+	b.becomes("SELECT index, outcome FROM ferry.calls WHERE lane = 0 ORDER BY 1",
+		"1 executed, 2 executed, <nil> not_saved")
+	b.becomes(accounts, "ann 990 0, bob 1000 0")
+	b.becomes(problems, "")
+}
+
+func TestARowInDoubtWaitsForACallThatIsStillOpenAndLeavesOnceThatIsExplained(t *testing.T) {
+	b := south(t)
+	// Nothing serves north/bank.
+	key := b.payTwice("north/bank", func() { b.becomes("SELECT index FROM ferry.calls WHERE lane = 0", "1") })
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('later', 'north/bank')")
+	b.exec(`INSERT INTO ferry.calls (key, destination, payload)
+		SELECT $1, destination, payload FROM ferry.calls WHERE lane = 0 AND key <> 'later'`, key)
+	b.becomes("SELECT index, key = 'later' FROM ferry.calls WHERE lane = 0 ORDER BY 1", "1 false, 2 false, 3 true")
+	b.becomes(problems, "")
+}
+
+func TestATriggersCallToNoPeerIsNotSaved(t *testing.T) {
+	b := south(t)
+	b.prefix("commit", "PERFORM bank.pay('ann', 'nowhere/bank', '', 1);")
+	b.connect()
+	b.send(payment(0, "bob", 20))("executed")
+	b.becomes("SELECT outcome FROM ferry.calls", "not_saved")
 }

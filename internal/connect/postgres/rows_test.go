@@ -90,6 +90,22 @@ func TestARowThatIsCancelledBeforeItLeavesIsNeverSent(t *testing.T) {
 	b.becomes(problems, "")
 }
 
+func TestARowThatIsCancelledDuringAnOutageIsNeverSent(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.Process("south.gateway0").Kill()
+	b.exec(insert("a") + insert("b") + insert("c"))
+	const waiting = "south/bank to north/echo lane 0 sending"
+	b.becomes(problems, waiting)
+	b.exec("UPDATE ferry.calls SET cancel = true WHERE key <> 'b'; DELETE FROM ferry.problems")
+	b.becomes(problems, waiting)
+	b.Revive("south.gateway0")
+	b.becomes("SELECT key, index, outcome, reason FROM ferry.calls ORDER BY 1",
+		"a <nil> not_saved cancelled, b 1 executed <nil>, c <nil> not_saved cancelled")
+	b.becomes("SELECT count(*) FROM ferry.outbox", "0")
+	b.becomes(problems, "")
+}
+
 func TestARowThatWaitsForRoomWithholdsNoEarlierAnswer(t *testing.T) {
 	t.Parallel()
 	north := ledger("north")

@@ -110,17 +110,16 @@ func (t *term) takeVerdicts(ctx context.Context, decisions []*ferryv1.Decision, 
 	return t.take(ctx, &t.verdicts, &e, next)
 }
 
-// awaitVerdicts returns once the inbox has had the verdict of each call that the service had accepted when the term
-// began. Only then is it known whether outcomes must take their turn in a replay.
-func (t *term) awaitVerdicts(ctx context.Context) error {
+// awaitTaken returns once the inbox has had all of a stream's past, up to the present block.
+func (t *term) awaitTaken(ctx context.Context, s *stream) error {
 	info, err := t.client.Info(ctx)
 	for err == nil {
 		var next uint64
-		from := t.verdicts.taken.Load()
-		if next, err = t.Earliest(ctx, t.client, connect.Accepted, from); next == 0 || next > info.Height {
+		from := s.taken.Load()
+		if next, err = t.Earliest(ctx, t.client, s.past, from); next == 0 || next > info.Height {
 			break
 		}
-		for t.verdicts.taken.Load() == from && connect.Sleep(ctx, behindPause) {
+		for s.taken.Load() == from && connect.Sleep(ctx, behindPause) {
 			continue
 		}
 	}
@@ -132,7 +131,8 @@ var handlersKey = regexp.MustCompile(`^~\d`)
 
 func (t *term) takeOutcomes(ctx context.Context) error {
 	if t.Serve != "" {
-		if err := t.awaitVerdicts(ctx); err != nil {
+		// Only the verdicts tell whether outcomes must take their turn in a replay.
+		if err := t.awaitTaken(ctx, &t.verdicts); err != nil {
 			return err
 		}
 	}

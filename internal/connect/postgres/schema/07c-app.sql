@@ -99,7 +99,9 @@ DECLARE
 BEGIN
   PERFORM ferry.insist_on_calls(TG_RELID), ferry.commit_durably();
   line := NEW.source || ' to ' || NEW.destination || ' lane ' || NEW.lane;
-  IF TG_OP = 'UPDATE' THEN
+  IF TG_OP = 'UPDATE' AND NEW.index IS NULL THEN
+    INSERT INTO ferry.outbox (pair, ordinal, verb, key) VALUES (line, ferry.draw_ordinals(), 'recall', NEW.key);
+  ELSIF TG_OP = 'UPDATE' THEN
     PERFORM ferry.post_cancel(line, NEW.key);
   ELSE
     INSERT INTO ferry.outbox (pair, ordinal, verb, key, size)
@@ -115,10 +117,11 @@ CREATE CONSTRAINT TRIGGER post_call AFTER INSERT ON ferry.calls INITIALLY DEFERR
   EXECUTE FUNCTION ferry.post();
 ALTER TABLE ferry.calls ENABLE ALWAYS TRIGGER check_call, ENABLE ALWAYS TRIGGER post_call;
 
--- A row with no index is withdrawn in place of being sent, or else its answer posts the cancel.
+-- A row with no index is withdrawn in place of being sent, or else its answer posts the cancel. Its recall tells a
+-- copy that has read it already.
 DROP TRIGGER post_cancel ON ferry.calls;
 CREATE CONSTRAINT TRIGGER post_cancel AFTER UPDATE OF cancel ON ferry.calls INITIALLY DEFERRED FOR EACH ROW
-  WHEN (NEW.cancel AND NOT OLD.cancel AND NEW.outcome IS NULL AND NEW.index IS NOT NULL)
+  WHEN (NEW.cancel AND NOT OLD.cancel AND NEW.outcome IS NULL)
   EXECUTE FUNCTION ferry.post();
 
 -- A completion leaves once the call is known to be pending.

@@ -1,19 +1,20 @@
 DROP FUNCTION ferry.news, ferry.read;
 
--- This lists the pairs whose rows have been committed since a snapshot, whatever their ordinals. Its last row has only
--- the present snapshot. No transaction that stays open delays it, and it passes no dead rows.
+-- This lists the pairs whose rows have been committed since a snapshot, whatever their ordinals, with the keys of their
+-- recalls. Its last row has only the present snapshot. No transaction that stays open delays it, and it passes no dead
+-- rows.
 CREATE FUNCTION ferry.news(copy text, service text, seen pg_snapshot)
-RETURNS TABLE (pair text, first bigint, snapshot text) LANGUAGE plpgsql STABLE AS $$
+RETURNS TABLE (pair text, first bigint, recalled text[], snapshot text) LANGUAGE plpgsql STABLE AS $$
 BEGIN
   PERFORM ferry.fence(copy);
   RETURN QUERY
-  SELECT o.pair, min(o.ordinal), NULL FROM (
-    SELECT b.pair, b.ordinal FROM ferry.outbox b WHERE xid >= pg_snapshot_xmax(seen)
+  SELECT o.pair, min(o.ordinal), array_agg(o.key) FILTER (WHERE o.verb = 'recall'), NULL FROM (
+    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE xid >= pg_snapshot_xmax(seen)
     UNION ALL
-    SELECT b.pair, b.ordinal FROM ferry.outbox b WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(seen)))
+    SELECT b.pair, b.ordinal, b.verb, b.key FROM ferry.outbox b WHERE xid = ANY (ARRAY(SELECT pg_snapshot_xip(seen)))
   ) o WHERE split_part(o.pair, ' ', 1) = service GROUP BY o.pair
   UNION ALL
-  SELECT '', 0, pg_current_snapshot()::text;
+  SELECT '', 0, NULL, pg_current_snapshot()::text;
 END $$;
 
 -- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on. A call
@@ -52,7 +53,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[]
+  results bytea[], explained boolean
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -82,7 +83,11 @@ BEGIN
     END IF;
     COMMIT;
   END LOOP;
-  DELETE FROM ferry.problems WHERE pair = line AND kind = 'sending';
+  DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
+  IF explained THEN
+    INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
+    ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
+  END IF;
 END $$;
 
 -- Earlier steps let a loader pass by the triggers. Its rows may be old, and made up for since, so they are not sent.

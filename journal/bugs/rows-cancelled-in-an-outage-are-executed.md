@@ -1,0 +1,10 @@
+# Rows that were cancelled during an outage were executed
+
+An independent tester, a model, entered 100 payments while the gateway was down, and cancelled them all. When the gateway came back they were sent, and in one run of three executed.
+
+The connector read a row's `cancel` once, and then left the row with the client, which kept it through the outage.
+
+The cancel of a row with no index now leaves a note in the outbox. A line that has read the row stops its sender, with the new `Sender.Stop`, and reads its rows again.
+A cancel that meets a row in flight therefore costs its pair about three round trips.
+
+`TestARowThatIsCancelledDuringAnOutageIsNeverSent` shows it.
