@@ -104,7 +104,8 @@ func (l *line) openKeys(ctx context.Context) (keys []string, _ error) {
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(lookUpsAtOnce)
 	next := pairs[0].Callback + 1
-	for index := max(min(cmp.Or(pairs[0].FirstPending, next), next), explained+1); index <= pairs[0].Outbound && ctx.Err() == nil; index++ {
+	first := max(min(cmp.Or(pairs[0].FirstPending, next), next), explained+1)
+	for index := first; index <= pairs[0].Outbound && ctx.Err() == nil; index++ {
 		asking.Go(func() error {
 			status, err := l.ledger.LookupIndex(ctx, l.pair, index)
 			mu.Lock()

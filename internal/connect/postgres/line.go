@@ -58,8 +58,8 @@ type line struct {
 	// The rows that are visible in the snapshot seen have all been read, up to the ordinal unread.
 	unread int64
 	seen   string
-	// flying has the ordinals that are read and not yet answered, with the keys of those that were read as calls. A late
-	// commit makes the line read them again.
+	// flying has the ordinals that are read and not yet answered, with the keys of those that were read as calls. A
+	// late commit makes the line read them again.
 	flying map[int64]string
 	// recalled has the keys of the rows that were cancelled since the last read began.
 	recalled map[string]bool
@@ -134,8 +134,8 @@ func (l *line) tell(first int64, snapshot string) {
 	}
 }
 
-// recall ends the chain if it has any of the keys as a call. The client would keep that through an outage, and then send
-// it.
+// recall ends the chain if it has any of the keys as a call. The client would keep that through an outage, and then
+// send it.
 func (l *line) recall(keys []string) {
 	if len(keys) == 0 {
 		return

@@ -110,7 +110,8 @@ func TestARequestThatTheFifthReleaseLeftDoesNotOvertakeAReplay(t *testing.T) {
 	last := d.lane(0)[3]
 	body, err := json.Marshal(last)
 	d.Must(err)
-	state := d.releasedFile(2, "customs/desk from port/echo lane 0", fmt.Sprintf(`{"id": %q, "body": %s}`, last.ID, body))
+	state := d.releasedFile(2, "customs/desk from port/echo lane 0",
+		fmt.Sprintf(`{"id": %q, "body": %s}`, last.ID, body))
 	d.forget()
 	d.start("again", "--state", state, "--from-block", "1")
 	d.hears(0, "verdict 1 executed a cleared", "verdict 2 executed b cleared")

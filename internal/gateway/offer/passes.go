@@ -39,8 +39,8 @@ type expiries struct {
 	// doubledMs doubles with each block in which calls expire while the worker is voting, until a vote decides one. The
 	// last such block was at doubledAtMs.
 	doubledMs, doubledAtMs int64
-	// early has the undecided calls that were passed before their deadlines, in order. If a pass is lost, such a call is
-	// offered after all.
+	// early has the undecided calls that were passed before their deadlines, in order. If a pass is lost, such a call
+	// is offered after all.
 	early []uint64
 }
 
