@@ -62,6 +62,8 @@ type Client struct {
 	calls *pipeline
 	clock ledgerClock
 	waits waits
+	// pending is kept only while completions are traced.
+	pending pendingList
 }
 
 // New returns a client. It connects when first used.
@@ -74,6 +76,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c := &Client{patience: cfg.Patience, clock: ledgerClock{asking: make(chan struct{}, 1)}}
 	c.waits.open, c.waits.lookups = make(chan struct{}, maxOpenWaits), make(chan struct{}, maxWatchedLookups)
+	c.pending.turn = make(chan struct{}, 1)
 	var links []failover.Link
 	for _, gateway := range cfg.Gateways {
 		link, err := failover.Dial(gateway.Address, gateway.Key, cfg.Token)

@@ -38,20 +38,21 @@ func (c *Client) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*f
 func (c *Client) traceCompletion(
 	ctx context.Context, req *ferryv1.CompleteRequest, after uint64, void *ferryv1.CompleteResponse,
 ) (*ferryv1.CompleteResponse, error) {
-	for call, err := range c.ListPending(ctx, req.Pair.GetTo()) {
-		switch {
+	// Most calls end with their completion, and the blocks since then are few beside a service's pending calls.
+	end, err := c.endOf(ctx, req, after, void.Height)
+	if err == nil && end == nil {
+		var state ferryv1.LegState
+		var pending bool
+		switch state, pending, err = c.findPending(ctx, req, void.Height); {
 		case err != nil:
-			return nil, err
-		case !names(req, call.Pair, call.Index):
-		case legState(call) == ferryv1.LegState_LEG_STATE_UNSPECIFIED:
-			return nil, errors.New("the call was deferred only after the last attempt")
-		case legState(call) == ferryv1.LegState_LEG_STATE_ROLLED_BACK || req.Refuse:
-			return void, nil
-		default:
+		case !pending:
+			end, err = c.endOf(ctx, req, void.Height, c.heard.Load())
+		case state == ferryv1.LegState_LEG_STATE_UNSPECIFIED:
+			err = errors.New("the call was deferred only after the last attempt")
+		case state != ferryv1.LegState_LEG_STATE_ROLLED_BACK && !req.Refuse:
 			return &ferryv1.CompleteResponse{Height: void.Height}, nil
 		}
 	}
-	end, err := c.endOf(ctx, req, after, c.heard.Load())
 	if err != nil {
 		return nil, err
 	} else if end == nil || !fulfils(end, req) {
@@ -65,22 +66,14 @@ func names(req *ferryv1.CompleteRequest, pair *ferryv1.Pair, index uint64) bool 
 	return index == req.Index && pair.GetFrom() == req.Pair.GetFrom() && pair.GetLane() == req.Pair.GetLane()
 }
 
-// legState is unspecified for a call that is no leg.
-func legState(call *ferryv1.PendingCall) ferryv1.LegState {
-	for _, leg := range call.Deal.GetLegs() {
-		if proto.Equal(leg.Pair, call.Pair) {
-			return leg.State
-		}
-	}
-	return ferryv1.LegState_LEG_STATE_UNSPECIFIED
-}
-
 // endOf returns the second verdict of a completion's call, or nil if it is not between two blocks.
 func (c *Client) endOf(
 	ctx context.Context, req *ferryv1.CompleteRequest, after, through uint64,
 ) (end *ferryv1.Decision, err error) {
 	rest := &ferryv1.VerdictsRequest{Service: req.Pair.GetTo(), Cursor: &ferryv1.Cursor{Height: after + 1}}
-	if req.Json != nil {
+	if after >= through {
+		return nil, nil
+	} else if req.Json != nil {
 		rest.Encoding = ferryv1.Encoding_ENCODING_JSON
 	}
 	errDone := errors.New("done")

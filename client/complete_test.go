@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/types/known/structpb"
@@ -79,6 +81,79 @@ func TestACompletionIsVoidOnlyIfNoneOfItsAttemptsTookEffectL3(t *testing.T) {
 		res, err := client.Through(n.Ctx, lossy).Complete(n.Ctx, test.own)
 		if err != nil || res.Void != (test.rival != nil) {
 			t.Errorf("%s is answered with %v: %v", name, res, err)
+		}
+	}
+}
+
+// failing is a link that loses the answer to each call's first completion. It counts listings, and answers none until
+// every completion has been repeated.
+type failing struct {
+	failover.Link
+	lost     sync.Map
+	repeats  sync.WaitGroup
+	listings atomic.Int64
+}
+
+func (l *failing) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
+	res, err := l.Link.Complete(ctx, req)
+	if err != nil {
+		return nil, err
+	} else if _, repeated := l.lost.LoadOrStore(req.Index, true); !repeated {
+		return nil, io.ErrUnexpectedEOF
+	}
+	l.repeats.Done()
+	return res, nil
+}
+
+func (l *failing) ListPending(
+	ctx context.Context, req *ferryv1.ListPendingRequest,
+) (*ferryv1.ListPendingResponse, error) {
+	l.repeats.Wait()
+	l.listings.Add(1)
+	return l.Link.ListPending(ctx, req)
+}
+
+func TestCompletionsThatLoseTheirAnswersTogetherDoNotEachListAllPendingCallsL3(t *testing.T) {
+	t.Parallel()
+	const calls = 40
+	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("bank", [2]string{"clerk", "worker"}))
+	var deferred atomic.Int64
+	serve(t, n, client.Worker{
+		Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+			return slices.Repeat([]client.Vote{{Defer: true}}, len(run.Offers)), nil
+		},
+		Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
+			deferred.Add(int64(len(decisions)))
+			return nil
+		},
+	})
+	sender, gateway := n.Client("port").NewSender(), n.Gateways("bank")[0]
+	for range calls {
+		_, err := sender.Send(n.Ctx, client.Call{From: "echo", To: "bank/clerk", Long: true})
+		n.Must(err)
+	}
+	n.Until("the calls are deferred", func() bool { return deferred.Load() == calls })
+	link, err := failover.Dial(gateway.Address, gateway.Key, n.Token("bank"))
+	n.Must(err)
+	defer link.Close()
+
+	// The second time, the calls have ended before the first attempt.
+	for round, most := range []int64{0, calls / 4} {
+		lossy := &failing{Link: link}
+		lossy.repeats.Add(calls)
+		c := client.Through(n.Ctx, failover.Link{GatewayServiceClient: lossy, Conn: link.Conn})
+		var completing sync.WaitGroup
+		for i := range uint64(calls) {
+			completing.Go(func() {
+				pair := &ferryv1.Pair{From: "port/echo", To: "bank/clerk"}
+				res, err := c.Complete(n.Ctx, &ferryv1.CompleteRequest{Pair: pair, Index: i + 1})
+				if err != nil || res.Void != (round == 1) {
+					t.Errorf("in round %d, call %d is answered with %v: %v", round, i+1, res, err)
+				}
+			})
+		}
+		if completing.Wait(); lossy.listings.Load() > most {
+			t.Errorf("round %d took %d listings", round, lossy.listings.Load())
 		}
 	}
 }

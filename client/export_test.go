@@ -16,5 +16,7 @@ func (c *Client) Idle(span, lost time.Duration) {
 
 // Through returns a client that has only these links, and sends no calls.
 func Through(ctx context.Context, links ...failover.Link) *Client {
-	return &Client{ctx: ctx, patience: time.Hour, gateways: failover.NewSet(links...)}
+	c := &Client{ctx: ctx, patience: time.Hour, gateways: failover.NewSet(links...)}
+	c.pending.turn = make(chan struct{}, 1)
+	return c
 }

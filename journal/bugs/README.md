@@ -165,6 +165,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
+- [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gone-leg-keeps-a-deal-open](gone-leg-keeps-a-deal-open.md): A leg that was gone kept its deal open for good.
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
