@@ -46,12 +46,16 @@ func (b *Block) saveProposals(waiting []proposal) {
 }
 
 // sign adds an admin's signature to a change, and makes the change if that is enough. The change may name the proposal
-// that it approves. Otherwise it approves one with the same bytes, or is a new one.
+// that it approves. Otherwise it approves one with the same bytes, or is a new one. The draft of the ledger's own record
+// waits, however many have signed it, until an admin brings it with the record's signature.
 func (b *Block) sign(signer registry.NamedKey, change registry.Change, field string) event.Result {
 	named := change.Approves
 	change.Approves = 0
 	entry, waiting := registry.LogEntry{Change: change.Encode()}, b.proposals()
-	at := slices.IndexFunc(waiting, func(p proposal) bool { return p.change == sha256.Sum256(entry.Change) })
+	at, ledger := findProposal(waiting, change), b.broker.config.Ledger
+	if draft, own := change.Draft(ledger); at < 0 && own && b.settings.mended() && change.SetMember.Verify() == nil {
+		at = findProposal(waiting, draft)
+	}
 	if named != 0 && (at < 0 || waiting[at].number != named) {
 		return refuse(event.NotFound, "no such change waits as number %d", named)
 	}
@@ -63,9 +67,10 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 			func(old registry.Signature) bool { return old.Key == signer.Key })
 		entry.Signatures = append(entry.Signatures, b.signatures(signer)...)
 	}
-	if _, enough := b.settings.Approvers(entry.SignedBy); !enough {
+	if _, enough := b.settings.Approvers(entry.SignedBy); !enough || b.settings.mended() && change.IsDraft(ledger) {
 		return b.await(&entry, waiting, signer.Key)
 	}
+	entry.Change = change.Encode()
 	b.voidFormer(&entry)
 	result := b.makeChange(change, field)
 	switch {
@@ -81,6 +86,11 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 		b.overtake(change)
 	}
 	return result
+}
+
+func findProposal(waiting []proposal, change registry.Change) int {
+	digest := sha256.Sum256(change.Encode())
+	return slices.IndexFunc(waiting, func(p proposal) bool { return p.change == digest })
 }
 
 // overtake follows a change that was made. It lapses those that wait with the same subject, and voids for good the

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -181,4 +182,26 @@ func TestR25AnExpiredTokenIsRefused(t *testing.T) {
 	// A gateway that names no tokens knows of no expiry either.
 	f.codes(f.a.Do(f.calls(0, "ok")...), event.Rejected)
 	f.codes(f.resultsOf(f.callsUnder("brief")), event.Revoked)
+}
+
+func TestG1TheDraftOfARecordIsMadeOnlyWithItsApprovalsAndThenItsSignature(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.twoOfThree(f.a)
+	signed := registry.Change{SetMember: recordOf("a", "a", 1, member.Active)}
+	draft, _ := signed.Draft("a")
+	number := f.signs("admin", draft, event.Proposed)
+	f.signs("admin", approving(number, signed), event.Proposed)
+	entries, _ := f.a.View().AdminLog(number, 1)
+	f.equal(bytes.Contains(entries[0], draft.Encode()), true)
+
+	f.signs("second", approving(number, draft), event.Proposed)
+	forged := registry.Change{SetMember: new(*signed.SetMember)}
+	forged.SetMember.Signature[0]++
+	f.signs("third", approving(number, forged), event.NotFound)
+	f.logged(f.a, number, "waiting[admin second]")
+	f.equal(f.a.View().Registry().Member("a") == nil, true)
+
+	f.signs("admin", approving(number, signed), event.Done)
+	f.logged(f.a, number, "made[admin second]")
+	f.equal(f.a.View().Registry().Member("a").Verify(), nil)
 }

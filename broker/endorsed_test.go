@@ -74,6 +74,23 @@ func TestEnoughEndorsersAdmitANewcomer(t *testing.T) {
 	c.equal(r.Relays[len(r.Relays)-1].Name, "new.later")
 }
 
+// R20: the ledger lacks a's latest record, as when it has not approved a's new key.
+func TestARecordThatTheLedgerLacksCostsOnlyItsOwnEndorsersWord(t *testing.T) {
+	c := newClub(t, broker.NewestRules)
+	c.admin(c.b, twoOf("a", "x", "y"))
+	c.publish("a", member.Active, c.endorsement())
+	for _, endorser := range []string{"x", "y"} {
+		c.equal(c.admitted() == nil, true)
+		record := recordOf(endorser, endorser, 9, member.Active)
+		record.Append(member.Appendix{
+			Endorsements: []member.Endorsement{c.endorsement()}, Seen: map[string]uint64{"a": c.number + 1},
+		})
+		record.Sign(brokertest.Key(endorser))
+		c.equal(c.b.Step(record.Encode()).Errors[0], nil)
+	}
+	c.equal(c.admitted() != nil, true)
+}
+
 func TestEndorsementsCountOnlyOnceTheAdminHasChosen(t *testing.T) {
 	for _, rules := range []uint32{broker.OldestRules, broker.NewestRules} {
 		c := newClub(t, rules)

@@ -31,6 +31,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [approved-commands-never-finish](approved-commands-never-finish.md): Approved commands never finished.
 - [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
+- [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
 - [archive-outage-stops-a-restarted-connector](archive-outage-stops-a-restarted-connector.md): An archive's outage stopped a connector that restarted.
 - [archive-reader-ignores-the-buckets-versions](archive-reader-ignores-the-buckets-versions.md): Some readers ignored the bucket's versions.
@@ -296,11 +297,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
+- [one-admin-spreads-an-unapproved-record](one-admin-spreads-an-unapproved-record.md): One admin could give peers a record that was never approved.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
 - [one-call-strands-receipts-on-a-nearly-full-disk](one-call-strands-receipts-on-a-nearly-full-disk.md): One call held up the receipts behind it on a nearly full disk.
 - [one-dead-connection-stops-a-copys-pairs](one-dead-connection-stops-a-copys-pairs.md): One dead connection stopped a copy's pairs.
+- [one-endorsers-new-key-holds-up-the-others](one-endorsers-new-key-holds-up-the-others.md): One endorser's new key held up the others' endorsements.
 - [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
@@ -386,6 +389,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
 - [repeated-member-add-revives-a-replaced-relay-key](repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](repeated-removals-fail.md): Repeating a removal failed.

@@ -4,6 +4,6 @@ An independent tester, a model, had one endorser withdraw, and another then endo
 
 The ledger took the second record first.
 
-An endorser's record now lists the numbers of the records that its ledger had. Under rules 6 its word waits for those of the other endorsers. A false number therefore delays only the liar's own word. A withdrawal that had not reached the second endorser still comes too late. The list costs about 20 bytes for each member that has published.
+An endorser's record now lists the numbers of the records that its ledger had. Under rules 6 its word does not count together with one from an earlier record. A withdrawal that had not reached the second endorser still comes too late. The list costs about 20 bytes for each member that has published.
 
 The story "withdrawal that comes late" in `broker/golden` fails without the fix.

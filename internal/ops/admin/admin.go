@@ -5,6 +5,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -18,10 +19,12 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/event"
@@ -113,6 +116,8 @@ func (a *Admin) Apply(ctx context.Context, edit func(*registry.Registry) (regist
 	change, err := a.derive(ctx, current, edit)
 	if err != nil || change == (registry.Change{}) {
 		return 0, err
+	} else if draft, ownRecord := change.Draft(a.Ledger.Name); ownRecord && takesDrafts(current) {
+		return a.enterOnceApproved(ctx, draft, change)
 	}
 	return a.Admin(ctx, change)
 }
@@ -146,13 +151,21 @@ func (a *Admin) Set(ctx context.Context, change registry.Change) (uint64, error)
 
 // Trust replaces a peer's trust root.
 func (a *Admin) Trust(ctx context.Context, trust registry.Trust) (uint64, error) {
-	return a.unless(ctx, "trust "+trust.Peer, registry.Change{Trust: &trust}, func() bool { return false })
+	// The peer's own rotation, or a thief's, replaces the root with no entry in the log.
+	command := Command{Name: "trust " + trust.Peer, stands: func(registry.Change, int64) (bool, error) {
+		own := directory.Of(a.network, a.Ledger).KeptIn(a.layout)
+		answers, err := directory.Exchange(ctx, own, nil, &memberv1.ExchangeRequest{Roots: true, DigestOnly: true})
+		return answers.Agree(func(answer *memberv1.ExchangeResponse) bool {
+			return bytes.Equal(answer.GetRoots()[trust.Peer], trust.Root.Encode())
+		}), err
+	}}
+	return a.unless(ctx, command, registry.Change{Trust: &trust}, func() bool { return false })
 }
 
 // Waive skips one outcome's handler (R6). The height is zero if the outcome was applied under an earlier waiver.
 func (a *Admin) Waive(ctx context.Context, w registry.Waiver) (uint64, error) {
-	name := fmt.Sprintf("waive %s %d", w.Peer, w.Index)
-	return a.unless(ctx, name, registry.Change{Waive: &w}, func() bool {
+	command := Command{Name: fmt.Sprintf("waive %s %d", w.Peer, w.Index)}
+	return a.unless(ctx, command, registry.Change{Waive: &w}, func() bool {
 		if w.Leg {
 			return false // A leg that has ended leaves no sign of its waiver.
 		}

@@ -2,17 +2,21 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // A late approval does what a fresh command would, or nothing. See journal/late-approvals.md.
 
-// Cosign signs the change that waits under a number. It does not wait for further approvals.
-func (a *Admin) Cosign(ctx context.Context, number uint64) error {
+// Cosign signs the change that waits under a number. It does not wait for further approvals. For an upgrade, without
+// is as in UpgradeRequest.
+func (a *Admin) Cosign(ctx context.Context, number uint64, without []string) error {
 	entry, err := a.Entry(ctx, number)
 	if err != nil || entry.Standing == registry.Made {
 		return err
@@ -39,10 +43,44 @@ func (a *Admin) Cosign(ctx context.Context, number uint64) error {
 			"propose it again if it is still wanted", a.Ledger.Name, number)
 	}
 	approval, err := a.approval(ctx, current, waiting)
-	if err == nil {
-		_, _, err = a.Sign(ctx, approval)
+	if err == nil && approval.Upgrade != nil {
+		err = a.checkUpgrade(ctx, current, *approval.Upgrade, without)
+	} else if err == nil && len(without) > 0 {
+		err = fmt.Errorf("change %d is no upgrade, so it leaves no node behind", number)
 	}
+	if err != nil {
+		return err
+	}
+	// A node that lacks an upgrade's versions would refuse the transaction.
+	client := a.Client
+	if len(without) > 0 {
+		if client, err = a.through(func(n ledger.Node) bool { return !slices.Contains(without, n.Name) }); err != nil {
+			return err
+		}
+		defer client.Close()
+	}
+	_, _, err = client.Sign(ctx, approval)
 	return err
+}
+
+// checkUpgrade repeats the checks of Upgrade or of CancelUpgrade. A change does not say which nodes its proposer chose
+// to leave behind, so each approver says so again.
+func (a *Admin) checkUpgrade(
+	ctx context.Context, current *registry.Registry, plan registry.Upgrade, without []string,
+) error {
+	if plan.Empty() {
+		if current.Upgrade == nil {
+			return hint.Next(errors.New("it is too late to call off the upgrade, which has taken effect"),
+				"nothing was signed, and the change will lapse")
+		}
+		return nil
+	}
+	reports, err := a.reportsWithout(current, a.Reports(ctx), without)
+	if err != nil {
+		return err
+	}
+	return hint.Next(checkReports(reports, plan.Versions),
+		"install the new build on those nodes, or leave them behind by approving with --without NODE")
 }
 
 // checkNotOvertaken does for what was made under rules 5 what later rules have the broker do.

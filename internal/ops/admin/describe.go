@@ -36,6 +36,9 @@ func Describe(entry registry.LogEntry, current *registry.Registry) string {
 		if entry.Standing == registry.Waiting {
 			before, after := factsOf(current.Member(record.Name)), factsOf(record)
 			parts = slices.Concat(parts, beyond("removes ", before, after), beyond("adds ", after, before))
+			if change.IsDraft(record.Name) && takesDrafts(current) && isApproved(current, entry) {
+				parts = append(parts, "is approved, and takes effect once its proposer's command signs the record")
+			}
 		}
 		return strings.Join(parts, "; ")
 	}

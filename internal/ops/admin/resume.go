@@ -16,6 +16,8 @@ type Command struct {
 	// Name says what it acts on. A machine keeps one note for each.
 	Name      string
 	Arguments string
+	// stands, if set, says whether a change that was made still has its effect. Some lose it with no admin's doing.
+	stands func(made registry.Change, nowMs int64) (bool, error)
 }
 
 // The names of the commands that make new keys.
@@ -48,7 +50,7 @@ func (a *Admin) Once(
 	note := a.layout.Unfinished(a.Ledger.Name, command.Name)
 	proposed, err := note.Read()
 	if proposed != nil && proposed.Arguments == command.Arguments {
-		done, err = a.resume(ctx, current, proposed, now.GetTimeUnixMs())
+		done, err = a.resume(ctx, command, current, proposed, now.GetTimeUnixMs())
 	}
 	if err != nil || done.Earlier {
 		return done, err
@@ -67,7 +69,7 @@ func (a *Admin) Once(
 
 // resume takes up a proposal that still waits, or that was made within a day and still stands.
 func (a *Admin) resume(
-	ctx context.Context, current *registry.Registry, proposed *netfile.Proposed, nowMs int64,
+	ctx context.Context, command Command, current *registry.Registry, proposed *netfile.Proposed, nowMs int64,
 ) (Done, error) {
 	acts, err := a.acts(ctx)
 	at := slices.IndexFunc(acts, func(own act) bool {
@@ -87,11 +89,15 @@ func (a *Admin) resume(
 	case own.Standing == registry.Made && nowMs-own.TimeMs < registry.ProposalLife.Milliseconds():
 		// A record shares its subject with a rotation, and leaves the validators as they are.
 		later := a.madeSince(acts, own.Height+1, own.change.Subject(a.Ledger.Name))
-		if !slices.ContainsFunc(later, func(other act) bool { return other.change.SetMember == nil }) {
+		stands := !slices.ContainsFunc(later, func(other act) bool { return other.change.SetMember == nil })
+		if stands && command.stands != nil {
+			stands, err = command.stands(own.change, nowMs)
+		}
+		if stands && err == nil {
 			return Done{own.change, own.Height, true}, nil
 		}
 	}
-	return Done{}, nil
+	return Done{}, err
 }
 
 // Finish says that all of a command's work is done.
@@ -100,8 +106,10 @@ func (c Command) Finish(layout netfile.Layout, ledger string) error {
 }
 
 // unless is Once for a command that has nothing more to do. It makes a change unless the ledger has it already.
-func (a *Admin) unless(ctx context.Context, name string, change registry.Change, already func() bool) (uint64, error) {
-	command := Command{name, string(change.Encode())}
+func (a *Admin) unless(
+	ctx context.Context, command Command, change registry.Change, already func() bool,
+) (uint64, error) {
+	command.Arguments = string(change.Encode())
 	done, err := a.Once(ctx, command, func(*registry.Registry) (registry.Change, error) {
 		if already() {
 			return registry.Change{}, nil

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -9,7 +10,10 @@ import (
 // SetToken is Once for a token, whose life may count from the time of the run. It returns the token as it stands.
 func (a *Admin) SetToken(
 	ctx context.Context, command Command, edit func(*registry.Registry) (registry.Token, error),
-) (token registry.Token, height uint64, _ error) {
+) (token registry.Token, _ Done, _ error) {
+	command.stands = func(made registry.Change, nowMs int64) (bool, error) {
+		return !made.SetToken.Expired(max(nowMs, time.Now().UnixMilli())), nil
+	}
 	done, err := a.Once(ctx, command, func(current *registry.Registry) (registry.Change, error) {
 		return a.derive(ctx, current, func(r *registry.Registry) (_ registry.Change, err error) {
 			token, err = edit(r)
@@ -19,5 +23,5 @@ func (a *Admin) SetToken(
 	if done.SetToken != nil {
 		token = *done.SetToken
 	}
-	return token, done.Height, err
+	return token, done, err
 }

@@ -1,15 +1,15 @@
 package cli_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -25,7 +25,7 @@ func loggedRecord(o *testnet.Operator, number string) *member.Record {
 }
 
 func TestG1AnApproverReadsARecordAndAReaderCannotSpreadIt(t *testing.T) {
-	port := soleMember(t)
+	port, _ := membersUnder(t, 5)
 	reader := colleague(port, "oncall", "reader")
 	approver, key := requireApprover(port), anyKey()
 	relay := propose(port, "admin relay add port.far --replace port.relay-0 --key "+key)
@@ -49,7 +49,7 @@ func TestG1AnApproverChecksTheNodesAgain(t *testing.T) {
 	port.Stop("port.node3")
 	approver.RunsOut("admin approve port "+slip+" --wait 8s", "would stop ledger port", "port.node3")
 	port.Start("port.node3")
-	approver.Expect("admin approve port "+slip, 0, "made")
+	approver.Expect("admin approve port "+slip, 0, "is approved")
 }
 
 func TestG1UnderRules5AnApproverRefusesWhatTheBrokerWouldMake(t *testing.T) {
@@ -123,10 +123,95 @@ func TestAnOrderThatWasEditedGetsNoSecondSignature(t *testing.T) {
 func TestG1OneAdminCannotSpreadARecordThatWaits(t *testing.T) {
 	port := soleMember(t)
 	approver := requireApprover(port)
-	record := loggedRecord(approver, propose(port, "member retire port"))
-	var wrong error
-	if record.Verify() == nil {
-		wrong = errors.New("the log shows an admin a record that any peer would take")
+	number := propose(port, "member retire port")
+	port.Expect("admin approve port "+number+" --withdraw", 0)
+	if loggedRecord(approver, number).Verify() == nil {
+		t.Error("the log shows an admin a record that any peer would take")
 	}
-	openbug.Shows(t, "One admin can give peers a record that was never approved", wrong)
+
+	// Whichever record comes next, the one that was approved is made first.
+	number = propose(port, "admin relay add port.far --key "+anyKey())
+	approver.Expect("admin approve port "+number, 0, "is approved")
+	next := propose(port, "admin relay add port.near --key "+anyKey())
+	port.Must(loggedRecord(approver, number).Verify())
+	if record := loggedRecord(approver, next); len(record.Relays) != 3 || record.Verify() == nil {
+		t.Errorf("the next draft is %+v", record)
+	}
+	port.Expect("admin approve port "+next+" --withdraw", 0)
+	last, err := strconv.Atoi(next)
+	port.Must(err)
+	approved(port, "admin relay remove port.far", strconv.Itoa(last+1), " --keys "+approver.Layout.Keys)
+}
+
+func TestG1AnApproverChecksAnUpgradeAgain(t *testing.T) {
+	port := (&stage{rules: 5}).foundAlone(t)
+	approver := requireApprover(port)
+	number := propose(port, "admin upgrade port")
+	port.Stop("port.node3")
+	approver.Expect("admin approve port "+number, 1, "port.node3 does not answer", "--without")
+	approver.Expect("admin approve port "+number+" --without port.node2,port.node3", 1, "would halt")
+	approver.Succeeds("admin approve port "+number+" --without port.node3", "made")
+}
+
+// The change is that of a command which saw the plan a moment before it took effect.
+func TestG1AnUpgradeThatHasTakenEffectIsNotCalledOff(t *testing.T) {
+	port := (&stage{rules: 5}).found(t)
+	port.Expect("admin upgrade port", 0)
+	approver, network := requireApprover(port), port.Network()
+	client, err := admin.Dial(network, port.Layout, network.Ledger("port"))
+	port.Must(err)
+	defer client.Close()
+	_, waiting, err := client.Sign(t.Context(), registry.Change{Upgrade: &registry.Upgrade{}})
+	port.Must(err)
+	approver.Expect(fmt.Sprint("admin approve port ", waiting.Number), 1, "too late")
+}
+
+func TestG1ARepeatReportsNoChangeThatHasSinceLostItsEffect(t *testing.T) {
+	port, bank := twoMembers(t)
+	approver := requireApprover(port)
+	trust := "admin peer trust port bank --validators " + validatorsOf(bank, "bank")
+	approver.Expect("admin approve port "+propose(port, trust), 0, "made")
+	bank.Expect("admin rotate bank", 0)
+	bank.Expect("call bank/echo port/echo", 0, "executed")
+	if propose(port, trust) == "" {
+		t.Error("the command says that port trusts validators which a rotation has since replaced")
+	}
+
+	const create = "admin token create port brief --services echo --expires 3s"
+	approver.Expect("admin approve port "+propose(port, create), 0, "made")
+	port.Eventually("query port/echo --token-file "+port.Layout.Token("port", "brief")+identity.PendingSuffix, "expired")
+	if propose(port, create) == "" {
+		t.Error("the command says that it has made a token which has expired")
+	}
+}
+
+func TestG1AReseatNeedsEnoughAdminsAndNoLaterRotation(t *testing.T) {
+	port := (&stage{rules: 6}).foundAlone(t, "--validators", "1")
+	approver, dir := requireApprover(port), t.TempDir()
+	order := func(name string) (file string) {
+		file = filepath.Join(dir, name)
+		port.Expect("admin reseat port "+file+" --validators "+port.OK("member", "key", "port.node0"), 0)
+		port.Expect("admin reseat port "+file, 0, "signatures: 1")
+		return file
+	}
+	restore := "restore port " + port.Layout.NodeData("port.node0") + " --order "
+	file := readFile(port, port.Layout.File)
+	stale := order("stale")
+	port.Must(os.WriteFile(port.Layout.File, []byte(file), 0o600))
+	seeThrough(port, approver, "admin rotate port")
+	approver.Expect("admin reseat port "+stale, 0, "signatures: 2")
+	port.Stop("port.gateway0", "port.node0")
+	file = readFile(port, port.Layout.File)
+	port.Must(os.WriteFile(port.Layout.File, []byte(readFile(port, approver.Layout.File)), 0o600))
+	port.Expect(restore+stale, 1, "those of this data are")
+	port.Must(os.WriteFile(port.Layout.File, []byte(file), 0o600))
+
+	fresh := order("fresh")
+	port.Expect(restore+fresh, 1, "1 of the ledger's admins have signed")
+	for range 2 {
+		approver.Expect("admin reseat port "+fresh, 0, "signatures: 2")
+	}
+	port.Expect(restore+fresh, 0, "Restored port")
+	port.Start()
+	approver.Eventually("admin log port", "admin, approver rotate to")
 }

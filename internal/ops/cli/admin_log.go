@@ -84,6 +84,7 @@ func (a *app) adminApproveCommand() *cobra.Command {
 		Args: Arguments(2, 2),
 	}
 	withdraw := cmd.Flags().Bool("withdraw", false, "take your own signature back from a change that still waits")
+	without := cmd.Flags().StringSlice("without", nil, "approve an upgrade though these `nodes` lack its versions")
 	// It takes no lock, since the command that proposed the change may hold it.
 	return a.readCommand(cmd, time.Minute, func(ctx context.Context, client *admin.Admin, args []string) error {
 		number, err := strconv.ParseUint(args[1], 10, 64)
@@ -93,7 +94,7 @@ func (a *app) adminApproveCommand() *cobra.Command {
 		case *withdraw:
 			_, err = client.Admin(ctx, registry.Change{Unsign: number})
 		default:
-			err = client.Cosign(ctx, number)
+			err = client.Cosign(ctx, number, *without)
 		}
 		if err != nil {
 			return err

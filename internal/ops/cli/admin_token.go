@@ -63,7 +63,7 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 				}
 				return token, err
 			}
-			token, height, err := client.SetToken(ctx, command, edit)
+			token, done, err := client.SetToken(ctx, command, edit)
 			hash := identity.TokenHash(token.Hash)
 			if err == nil && holdsToken(path+identity.PendingSuffix, hash) {
 				err = identity.Confirm(path)
@@ -73,7 +73,11 @@ func (a *app) tokenCreateCommand() *cobra.Command {
 			} else if holdsToken(path, hash) {
 				s.result.Details["token_file"] = path
 			}
-			return height, command.Finish(s.layout(), args[0])
+			if done.Earlier && token.ExpiresMs != 0 {
+				s.result.Details["note"] = "this command has finished what an earlier run proposed, so the token " +
+					"expires at " + time.UnixMilli(token.ExpiresMs).UTC().Format(time.RFC3339)
+			}
+			return done.Height, command.Finish(s.layout(), args[0])
 		})
 	})
 }

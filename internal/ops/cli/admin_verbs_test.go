@@ -6,23 +6,31 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // colleague gives a person a key for port, in a directory of their own with no process.
 func colleague(port *testnet.Operator, name, role string) *testnet.Operator {
 	port.Helper()
-	o := testnet.New(port.TB)
-	o.Must(os.WriteFile(o.Layout.File, []byte(readFile(port, port.Layout.File)), 0o600))
-	key, err := identity.CreateKey(o.Layout.AdminKey("port"))
+	return colleagueAt(port, "port", name, role)
+}
+
+func colleagueAt(first *testnet.Operator, ledger, name, role string) *testnet.Operator {
+	first.Helper()
+	o := testnet.New(first.TB)
+	o.Must(os.WriteFile(o.Layout.File, []byte(readFile(first, first.Layout.File)), 0o600))
+	key, err := identity.CreateKey(o.Layout.AdminKey(ledger))
 	o.Must(err)
-	port.Expect(fmt.Sprintf("admin key add port %s %s --role %s", name, key, role), 0)
+	first.Expect(fmt.Sprintf("admin key add %s %s %s --role %s", ledger, name, key, role), 0)
 	return o
 }
 
@@ -34,13 +42,27 @@ func shareRecordKey(port, with *testnet.Operator) {
 // requireApprover has port's changes need two admins, and returns the second.
 func requireApprover(port *testnet.Operator) *testnet.Operator {
 	port.Helper()
-	approver := colleague(port, "approver", "admin")
-	colleague(port, "spare", "admin")
-	port.Expect("admin key require port 2", 0)
+	return requireApproverAt(port, "port")
+}
+
+func requireApproverAt(first *testnet.Operator, ledger string) *testnet.Operator {
+	first.Helper()
+	approver := colleagueAt(first, ledger, "approver", "admin")
+	colleagueAt(first, ledger, "spare", "admin")
+	first.Expect("admin key require "+ledger+" 2", 0)
 	return approver
 }
 
-var awaited = regexp.MustCompile(`^Waiting for .ferry admin approve port (\d+)`)
+// approval is the command with which a colleague signs a change of their ledger.
+func approval(colleague *testnet.Operator, number string) string {
+	return fmt.Sprintf("admin approve %s %s", admin.Held(colleague.Network(), colleague.Layout)[0].Name, number)
+}
+
+var (
+	awaited = regexp.MustCompile(`^Waiting for .ferry admin approve \S+ (\d+)`)
+	// granted matches a change that needs no further approval.
+	granted = regexp.MustCompile(`\smade\s|is approved, and takes effect`)
+)
 
 // propose kills a command once it waits for an approval, and returns the change's number. That is "" if the command
 // succeeds without one.
@@ -71,7 +93,9 @@ func seeThrough(o, approver *testnet.Operator, line string) (approvals int) {
 		if again := propose(o, line); again != number || approvals == 3 {
 			o.Fatalf("ferry %s: after %d approvals it proposes %s, and then %q", line, approvals, number, again)
 		}
-		approver.Expect("admin approve port "+number, 0, "made")
+		if said := approver.OK(strings.Fields(approval(approver, number))...); !granted.MatchString(said) {
+			o.Fatalf("ferry %s: its approval says:\n%s", line, said)
+		}
 		approvals++
 	}
 	return approvals
@@ -93,7 +117,7 @@ type verb struct {
 	rival   string
 }
 
-func verbs(port, bank *testnet.Operator) []verb {
+func commonVerbs(port, bank *testnet.Operator) []verb {
 	trust, door := "admin peer trust port bank --validators ", spareAddress(port)
 	return []verb{
 		{"admin service add port/desk echo", 1, "admin service add port/desk echo --callers *"},
@@ -132,42 +156,176 @@ func verbs(port, bank *testnet.Operator) []verb {
 	}
 }
 
-// G1, O5: a second admin runs each verb from a directory of their own.
+// A stage is a running ledger, on which a second admin runs verbs from a directory of their own.
+type stage struct {
+	*testnet.Operator
+	// approver is nil if one admin is enough.
+	approver *testnet.Operator
+	rules    uint32
+	approves bool
+}
+
+// open follows the set-up of a ledger by its first admin.
+func (s *stage) open(first *testnet.Operator, ledger string) {
+	s.Operator = colleagueAt(first, ledger, "second", "admin")
+	if netfile.Has(first.Layout.RecordKey(ledger)) {
+		shareRecordKey(first, s.Operator)
+	}
+	if s.approves {
+		s.approver = requireApproverAt(first, ledger)
+	}
+}
+
+// play runs each verb to its end, and again.
+func (s *stage) play(verbs ...verb) {
+	s.Helper()
+	for _, v := range verbs {
+		if s.approver == nil {
+			s.Expect(v.line, 0, "final at height")
+			s.Expect(v.line, 0)
+			continue
+		}
+		stale, file := "", readFile(s.Operator, s.Layout.File)
+		if v.rival != "" {
+			stale = propose(s.Operator, v.rival)
+		}
+		if propose(s.Operator, v.line); readFile(s.Operator, s.Layout.File) != file {
+			s.Errorf("ferry %s changed the network file before any approval", v.line)
+		}
+		if got := seeThrough(s.Operator, s.approver, v.line); got != v.changes {
+			s.Errorf("ferry %s took %d approvals, want %d", v.line, got, v.changes)
+		}
+		if v.rival != "" {
+			s.approver.Expect(approval(s.approver, stale), 1,
+				map[uint32]string{5: "was signed before change", 6: "is lapsed"}[s.rules])
+		}
+	}
+}
+
+// found starts the ledgers port and customs under the stage's rules. The flags go to `init`.
+func (s *stage) found(t *testing.T, flags ...string) *testnet.Operator {
+	t.Parallel()
+	o := testnet.New(t)
+	t.Cleanup(o.LogOnFailure)
+	o.OK(slices.Concat([]string{"init", "--relays", "1"}, testnet.Quick, flags)...)
+	network := o.Network()
+	for i := range network.Ledgers {
+		network.Ledgers[i].Rules = s.rules
+	}
+	o.Must(network.Write(o.Layout.File))
+	o.Start()
+	return o
+}
+
+// foundAlone starts port as a CometBFT ledger with a record.
+func (s *stage) foundAlone(t *testing.T, flags ...string) *testnet.Operator {
+	t.Parallel()
+	o := testnet.New(t)
+	t.Cleanup(o.LogOnFailure)
+	file := initMember(o, "port", append(flags, "--engine", "comet", "--relays", "0")...)
+	part, err := netfile.Load(file)
+	o.Must(err)
+	part.Ledgers[0].Rules = s.rules
+	o.Must(part.Write(file))
+	o.OK("member", "assemble", file)
+	o.Start()
+	awaitNodes(o)
+	return o
+}
+
+var scenes = map[string]func(*testing.T, *stage){
+	"common": func(t *testing.T, s *stage) {
+		port, bank := membersUnder(t, s.rules)
+		s.open(port, "port")
+		s.Must(os.Symlink(port.Layout.ValidatorKeys("port"), s.Layout.ValidatorKeys("port")))
+		s.play(commonVerbs(port, bank)...)
+	},
+	"nodes": func(t *testing.T, s *stage) {
+		port := s.foundAlone(t)
+		s.open(port, "port")
+		add := func(node, key string) string {
+			return fmt.Sprintf("admin node add port %s %s --consensus %s --key %s", node, spareAddress(port),
+				spareAddress(port), key)
+		}
+		var made struct{ Key string }
+		port.Decode(port.OK("member", "key", "port.node4", "--node", "--json"), &made)
+		replacement := add("port.node4", made.Key)
+		s.play(
+			verb{"admin pace port --block-ms 90 --at 9999999", 1, "admin pace port --block-ms 80"},
+			verb{"admin pace port --cancel", 1, "admin pace port --block-ms 70 --at 9999998"},
+			verb{"admin pace port --block-steps 30000", 1, ""},
+			verb{add("port.node5", anyKey()), 1, add("port.node5", anyKey())},
+			verb{"admin node move port port.node5 " + spareAddress(port), 1, "admin node remove port port.node5"},
+			verb{"admin node remove port port.node5", 1, ""},
+			verb{replacement, 1, ""})
+		port.Eventually("admin show port", "port.node4")
+		port.Start("port.node4")
+		s.play(verb{replacement + " --replace port.node3", 2, ""})
+	},
+	"newcomers": func(t *testing.T, s *stage) {
+		port, bank := membersUnder(t, s.rules)
+		s.open(port, "port")
+		customs, approve := joined(t, "customs", rollOf(port))
+		customs.Start()
+		s.play(verb{approve, 2, ""})
+		rekeyed := approveIn(bank.OK("member", "publish", "bank", "--new-key")) + " --replace-key"
+		s.play(verb{rekeyed, 1, "member drop bank"})
+	},
+	"peers": func(t *testing.T, s *stage) {
+		port := s.found(t)
+		port.Expect("call port/echo customs/echo", 0, "executed")
+		port.Stop("relay-0") // The rotation's segment then waits, to be resealed.
+		port.Expect("admin rotate port", 0)
+		port.Expect("member add "+initMember(testnet.New(t), "mint", "--relays", "0")+" --ledger customs", 0)
+		s.open(port, "port")
+		s.play(verb{"admin peer reseal port customs", 1, ""})
+		s.play(verb{"admin peer add mint --ledger port", 1, ""})
+	},
+	"waivers": func(t *testing.T, s *stage) {
+		port := s.found(t, "--ledgers", "port,customs,bank", "--service", "port/books=broken")
+		s.open(port, "port")
+		port.Expect("call port/books customs/echo --key back --detach", 0)
+		port.Eventually("trace back --from port", "the books are closed")
+		s.play(verb{"admin waive port/books customs/echo 1", 1, ""})
+		port.Eventually("trace back --from port", "handler waived")
+	},
+	"thaw": func(t *testing.T, s *stage) {
+		o := s.found(t)
+		s.open(o, "customs")
+		o.Freeze("k")
+		o.Stop("relay-0")
+		s.play(verb{"admin thaw customs port", 1, ""})
+	},
+	"settlement": func(t *testing.T, s *stage) {
+		port, bank := membersUnder(t, s.rules)
+		s.open(port, "port")
+		port.Expect("call port/echo bank/echo", 0, "executed")
+		bank.Stop("bank.node0", "bank.gateway0", "bank.relay-0")
+		port.Expect("call port/echo bank/echo --key open --detach", 0)
+		s.play(verb{"admin peer suspend port bank", 1, ""})
+		file := filepath.Join(t.TempDir(), "settlement.json")
+		s.Expect("admin settlement draft port bank "+file, 0, "1 open call")
+		bank.Expect("admin settlement sign bank "+file+" --no-archive --roll-back-rest", 0)
+		s.play(verb{"admin settlement apply port " + file, 1, ""})
+		port.Eventually("trace open --from port", "settled")
+	},
+	"upgrade": func(t *testing.T, s *stage) {
+		s.rules = 5
+		s.open(s.found(t), "port")
+		s.play(
+			verb{"admin upgrade port --at 9999999", 1, "admin upgrade port --at 9999998"},
+			verb{"admin upgrade port --cancel", 1, ""},
+			verb{"admin upgrade port", 1, ""})
+		s.Eventually("admin show port", "rules 6")
+	},
+}
+
+// G1, O5. A stuck ledger collects no approvals, so `skip` and `reseat` have tests of their own.
 func TestEveryVerbFinishesOnceAndOutdatesItsRival(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		rules     uint32
-		approvals bool
-	}{{5, true}, {6, true}, {6, false}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			port, bank := membersUnder(t, c.rules)
-			o := colleague(port, "second", "admin")
-			shareRecordKey(port, o)
-			o.Must(os.Symlink(port.Layout.ValidatorKeys("port"), o.Layout.ValidatorKeys("port")))
-			if !c.approvals {
-				for _, v := range verbs(port, bank) {
-					o.Expect(v.line, 0, "final at height")
-					o.Expect(v.line, 0)
-				}
-				return
-			}
-			approver := requireApprover(port)
-			for _, v := range verbs(port, bank) {
-				stale, file := "", readFile(o, o.Layout.File)
-				if v.rival != "" {
-					stale = propose(o, v.rival)
-				}
-				if propose(o, v.line); readFile(o, o.Layout.File) != file {
-					t.Errorf("ferry %s changed the network file before any approval", v.line)
-				}
-				if got := seeThrough(o, approver, v.line); got != v.changes {
-					t.Errorf("ferry %s took %d approvals, want %d", v.line, got, v.changes)
-				}
-				if v.rival != "" {
-					approver.Expect("admin approve port "+stale, 1,
-						map[uint32]string{5: "was signed before change", 6: "is lapsed"}[c.rules])
-				}
-			}
-		})
+	for name, scene := range scenes {
+		for _, s := range []stage{{rules: 5, approves: true}, {rules: 6, approves: true}, {rules: 6}} {
+			t.Run(fmt.Sprint(name, " ", s.rules, " ", s.approves), func(t *testing.T) { scene(t, &s) })
+		}
 	}
 }

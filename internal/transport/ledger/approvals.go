@@ -56,22 +56,32 @@ func (c *Client) Admin(ctx context.Context, change registry.Change) (uint64, err
 	if unapproved == nil {
 		return height, err
 	}
-	if tell, wanted := ctx.Value(tellKey{}).(func(*UnapprovedError)); wanted {
-		tell(unapproved)
-	}
-	for wake.Sleep(ctx, lookForApprovalEvery) {
+	entry, err := c.AwaitApprovals(ctx, unapproved, func(registry.LogEntry) bool { return false })
+	return entry.Height, err
+}
+
+// AwaitApprovals returns a change's entry once it is made, or waits with signatures that suffice. It fails as Admin does.
+func (c *Client) AwaitApprovals(
+	ctx context.Context, unapproved *UnapprovedError, suffice func(registry.LogEntry) bool,
+) (none registry.LogEntry, _ error) {
+	tell, untold := ctx.Value(tellKey{}).(func(*UnapprovedError))
+	for more := true; more; more = wake.Sleep(ctx, lookForApprovalEvery) {
 		entries, _, err := c.AdminLog(ctx, unapproved.Number, 1)
 		switch {
 		case Refusal(err):
-			return 0, err // The change may have replaced this very key.
-		case len(entries) == 0 || entries[0].Standing == registry.Waiting:
-		case entries[0].Standing == registry.Made:
-			return entries[0].Height, nil
-		default:
-			return 0, &RefusedError{
+			return none, err // The change may have replaced this very key.
+		case len(entries) == 0:
+		case entries[0].Standing == registry.Made, entries[0].Standing == registry.Waiting && suffice(entries[0]):
+			return entries[0], nil
+		case entries[0].Standing != registry.Waiting:
+			return none, &RefusedError{
 				c.config.Name, event.Conflict, fmt.Sprintf("change %d is %s", unapproved.Number, entries[0].Standing),
 			}
 		}
+		if untold {
+			tell(unapproved)
+			untold = false
+		}
 	}
-	return 0, unapproved
+	return none, unapproved
 }

@@ -67,14 +67,19 @@ func (r *Registry) Unheeded(endorser string, frozen func(peer string) bool) stri
 // Endorsed lists the newcomers on whom enough endorsers agree, each with the latest of its records that they have.
 func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed []member.Endorsement) {
 	var names []string
-	given := map[string][]member.Endorsement{}
+	given := map[string][]word{}
 	for _, endorser := range r.Endorsers.Members {
-		if r.Unheeded(endorser, frozen) != "" || r.isBehind(endorser, frozen) {
+		if r.Unheeded(endorser, frozen) != "" {
 			continue
 		}
-		for _, e := range r.Member(endorser).Appendix().Endorsements {
+		record := r.Member(endorser)
+		appendix := record.Appendix()
+		if r.InForce().Rules < MendedRules {
+			appendix.Seen = nil
+		}
+		for _, e := range appendix.Endorsements {
 			if name := e.Record.Name; e.Stands(nowMs) && r.Peer(name) == nil {
-				names, given[name] = append(names, name), append(given[name], e)
+				names, given[name] = append(names, name), append(given[name], word{e, record, appendix.Seen})
 			}
 		}
 	}
@@ -87,28 +92,43 @@ func (r *Registry) Endorsed(nowMs int64, frozen func(peer string) bool) (agreed 
 	return agreed
 }
 
-// isBehind reports whether an endorser has seen a later record of another than this ledger has. That one may withdraw
-// an endorsement, which then never stood together with this endorser's.
-func (r *Registry) isBehind(endorser string, frozen func(peer string) bool) bool {
-	seen := r.Member(endorser).Appendix().Seen
-	return r.InForce().Rules >= MendedRules && slices.ContainsFunc(r.Endorsers.Members, func(other string) bool {
-		return r.Unheeded(other, frozen) == "" && r.Member(other).Number < seen[other] &&
-			len(r.Member(other).Appendix().Endorsements) > 0
-	})
+// A word is an endorsement with the record that has it, and the numbers of the records that its endorser had seen.
+type word struct {
+	member.Endorsement
+	in   *member.Record
+	seen map[string]uint64
+}
+
+// outdates reports whether this endorser had seen a later record of the other. That one may have withdrawn the other
+// word, which then never stood together with this one.
+func (w word) outdates(other word) bool { return other.in.Number < w.seen[other.in.Name] }
+
+// together counts words of which none outdates another. It leaves out either all that outdate one, or all that are
+// outdated. So neither a record that this ledger lacks, nor a false number, costs more than that endorser's own word.
+func together(words []word) int {
+	var notAhead, notBehind int
+	for _, w := range words {
+		if !slices.ContainsFunc(words, w.outdates) {
+			notAhead++
+		}
+		if !slices.ContainsFunc(words, func(other word) bool { return other.outdates(w) }) {
+			notBehind++
+		}
+	}
+	return max(notAhead, notBehind)
 }
 
 // agreement finds none if two different parties each have enough endorsements under one name.
-func agreement(given []member.Endorsement, need int) (best member.Endorsement, found bool) {
-	for _, e := range given {
-		backers := 0
-		for _, other := range given {
+func agreement(given []word, need int) (best member.Endorsement, found bool) {
+	for _, w := range given {
+		e := w.Endorsement
+		backers := slices.DeleteFunc(slices.Clone(given), func(other word) bool {
 			// Only endorsers vouch for a first record, which has no signature.
-			if sameParty(e, other) && (e.Record.Number > 0 || slices.Equal(e.Record.Encode(), other.Record.Encode())) {
-				backers++
-			}
-		}
+			return !sameParty(e, other.Endorsement) ||
+				e.Record.Number == 0 && !slices.Equal(e.Record.Encode(), other.Record.Encode())
+		})
 		switch {
-		case backers < need:
+		case len(backers) < need || together(backers) < need:
 		case found && !sameParty(e, best):
 			return member.Endorsement{}, false
 		case (!found || e.Record.Number > best.Record.Number) && (e.Record.Number == 0 || e.Record.Verify() == nil):

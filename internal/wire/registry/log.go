@@ -96,3 +96,20 @@ func (e LogEntry) WithoutUnmadeRecord() *LogEntry {
 	}
 	return &e
 }
+
+// Draft returns a change that enters a ledger's own record, with that record's signature left blank. From MendedRules
+// on, admins approve that, and the signature comes last. It reports false for any other change.
+func (c Change) Draft(ledger string) (_ Change, ownRecord bool) {
+	if c.SetMember == nil || c.SetMember.Name != ledger || c.SetMember.Number == 0 {
+		return c, false
+	}
+	c.SetMember = new(*c.SetMember)
+	clear(c.SetMember.Signature[:])
+	return c, true
+}
+
+// IsDraft reports whether a change is its own Draft.
+func (c Change) IsDraft(ledger string) bool {
+	draft, ownRecord := c.Draft(ledger)
+	return ownRecord && draft.SetMember.Signature == c.SetMember.Signature
+}

@@ -1,0 +1,61 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// Peers take a signed record from anyone. So no signature of the ledger's own record leaves this machine before the
+// admins have approved its draft. See journal/bugs/one-admin-spreads-an-unapproved-record.md.
+
+func takesDrafts(r *registry.Registry) bool {
+	return r.Need() > 1 && r.InForce().Rules >= registry.MendedRules
+}
+
+// enterOnceApproved proposes a draft, and brings the signed record once that has its approvals.
+func (a *Admin) enterOnceApproved(ctx context.Context, draft, signed registry.Change) (uint64, error) {
+	height, unapproved, err := a.Sign(ctx, draft)
+	for unapproved != nil {
+		var entry registry.LogEntry
+		entry, err = a.AwaitApprovals(ctx, unapproved, func(entry registry.LogEntry) bool {
+			current, err := a.Current(ctx)
+			return err == nil && isApproved(current, entry)
+		})
+		if err != nil || entry.Standing == registry.Made {
+			return entry.Height, err
+		}
+		signed.Approves = entry.Number
+		height, unapproved, err = a.Sign(ctx, signed)
+	}
+	return height, err
+}
+
+func isApproved(current *registry.Registry, entry registry.LogEntry) bool {
+	_, enough := current.Approvers(entry.SignedBy)
+	return enough
+}
+
+// FinishDraft enters a record that this admin has proposed under a key, and that has been approved since. A repeat of
+// its command might draft another, as when an endorsement would now end later. The height is zero if there is none.
+func (a *Admin) FinishDraft(ctx context.Context, key ed25519.PrivateKey) (uint64, error) {
+	current, err := a.Current(ctx)
+	if err != nil || !takesDrafts(current) {
+		return 0, err
+	}
+	acts, err := a.acts(ctx)
+	for _, own := range acts {
+		if own.Standing != registry.Waiting || !own.change.IsDraft(a.Ledger.Name) || !isApproved(current, own.LogEntry) ||
+			own.change.SetMember.Key != identity.Public(key) || !own.SignedBy(registry.Key(identity.Public(a.Key()))) {
+			continue
+		}
+		// One that no longer passes the checks lapses with the record that this run makes.
+		if signed, err := a.approval(ctx, current, own); err == nil {
+			signed.SetMember.Sign(key)
+			return a.Admin(ctx, signed)
+		}
+	}
+	return 0, err
+}
