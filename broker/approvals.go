@@ -46,8 +46,8 @@ func (b *Block) saveProposals(waiting []proposal) {
 }
 
 // sign adds an admin's signature to a change, and makes the change if that is enough. The change may name the proposal
-// that it approves. Otherwise it approves one with the same bytes, or is a new one. The draft of the ledger's own record
-// waits, however many have signed it, until an admin brings it with the record's signature.
+// that it approves. Otherwise it approves one with the same bytes, or is a new one. The draft of the ledger's own
+// record waits, however many have signed it, until an admin brings it with the record's signature.
 func (b *Block) sign(signer registry.NamedKey, change registry.Change, field string) event.Result {
 	named := change.Approves
 	change.Approves = 0

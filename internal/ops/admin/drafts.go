@@ -47,8 +47,9 @@ func (a *Admin) FinishDraft(ctx context.Context, key ed25519.PrivateKey) (uint64
 	}
 	acts, err := a.acts(ctx)
 	for _, own := range acts {
-		if own.Standing != registry.Waiting || !own.change.IsDraft(a.Ledger.Name) || !isApproved(current, own.LogEntry) ||
-			own.change.SetMember.Key != identity.Public(key) || !own.SignedBy(registry.Key(identity.Public(a.Key()))) {
+		if own.Standing != registry.Waiting || !own.change.IsDraft(a.Ledger.Name) ||
+			!isApproved(current, own.LogEntry) || own.change.SetMember.Key != identity.Public(key) ||
+			!own.SignedBy(registry.Key(identity.Public(a.Key()))) {
 			continue
 		}
 		// One that no longer passes the checks lapses with the record that this run makes.

@@ -179,7 +179,8 @@ func TestG1ARepeatReportsNoChangeThatHasSinceLostItsEffect(t *testing.T) {
 
 	const create = "admin token create port brief --services echo --expires 3s"
 	approver.Expect("admin approve port "+propose(port, create), 0, "made")
-	port.Eventually("query port/echo --token-file "+port.Layout.Token("port", "brief")+identity.PendingSuffix, "expired")
+	token := port.Layout.Token("port", "brief") + identity.PendingSuffix
+	port.Eventually("query port/echo --token-file "+token, "expired")
 	if propose(port, create) == "" {
 		t.Error("the command says that it has made a token which has expired")
 	}

@@ -60,7 +60,7 @@ func (c *Client) Admin(ctx context.Context, change registry.Change) (uint64, err
 	return entry.Height, err
 }
 
-// AwaitApprovals returns a change's entry once it is made, or waits with signatures that suffice. It fails as Admin does.
+// AwaitApprovals returns an entry once it is made, or waits with signatures that suffice. It fails like Admin.
 func (c *Client) AwaitApprovals(
 	ctx context.Context, unapproved *UnapprovedError, suffice func(registry.LogEntry) bool,
 ) (none registry.LogEntry, _ error) {
