@@ -33,6 +33,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
 - [approved-commands-never-finish](approved-commands-never-finish.md): Approved commands never finished.
 - [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
+- [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
 - [archive-outage-stops-a-restarted-connector](archive-outage-stops-a-restarted-connector.md): An archive's outage stopped a connector that restarted.
 - [archive-reader-ignores-the-buckets-versions](archive-reader-ignores-the-buckets-versions.md): Some readers ignored the bucket's versions.
@@ -177,6 +178,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
+- [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
 - [gone-leg-keeps-a-deal-open](gone-leg-keeps-a-deal-open.md): A leg that was gone kept its deal open for good.
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
@@ -305,11 +307,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
+- [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
+- [one-admin-spreads-an-unapproved-record](one-admin-spreads-an-unapproved-record.md): One admin could give peers a record that was never approved.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
 - [one-call-strands-receipts-on-a-nearly-full-disk](one-call-strands-receipts-on-a-nearly-full-disk.md): One call held up the receipts behind it on a nearly full disk.
 - [one-dead-connection-stops-a-copys-pairs](one-dead-connection-stops-a-copys-pairs.md): One dead connection stopped a copy's pairs.
+- [one-endorsers-new-key-holds-up-the-others](one-endorsers-new-key-holds-up-the-others.md): One endorser's new key held up the others' endorsements.
 - [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
 - [one-full-node-supplies-the-root](one-full-node-supplies-the-root.md): `ferry cosmos root` believed the first adapter's full node.
 - [one-ledgers-announcement-stops-all-routes](one-ledgers-announcement-stops-all-routes.md): One node's bad announcement stopped every route of its relays.
@@ -398,6 +403,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
 - [repeated-member-add-revives-a-replaced-relay-key](repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](repeated-removals-fail.md): Repeating a removal failed.
@@ -449,6 +455,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-by-the-dba-locks-the-connector-out](restored-by-the-dba-locks-the-connector-out.md): An upgrade by the superuser locked the connector out.
 - [restored-callers-call-is-never-offered](restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
 - [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
+- [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
 - [resumed-peer-is-never-asked](resumed-peer-is-never-asked.md): A peer that had been suspended was not asked whether it takes deals.
@@ -464,6 +471,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
+- [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
@@ -558,6 +566,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
+- [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
@@ -597,6 +606,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
+- [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
 - [webhook-trouble-outlasts-its-call](webhook-trouble-outlasts-its-call.md): An offer's trouble outlasted its call.
 - [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.
