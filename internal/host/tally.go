@@ -35,7 +35,9 @@ type lastSearch struct {
 }
 
 // ageMs is how long ago the block was cut. A ledger that rests makes none, so what waits grows old by the node's clock.
-func (p *Publication) ageMs() int64 { return max(0, time.Now().UnixMilli()-p.block.GetCutUnixUs()/1000) }
+func (p *Publication) ageMs() int64 {
+	return max(0, time.Now().UnixMilli()-p.block.GetCutUnixUs()/1000)
+}
 
 func (s tallyService) Recent(ctx context.Context, _ *tallyv1.RecentRequest) (*tallyv1.RecentResponse, error) {
 	if err := s.Authorize(ctx, Member|Reader); err != nil {
