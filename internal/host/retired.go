@@ -22,10 +22,11 @@ var ErrRetiredKeyLeft = errors.New("it still has a retired validator key")
 // stored the rotation's attestation, so no former key need ever sign again. A node that is catching up deletes nothing,
 // since a later block may seat the same key again.
 func (h *Host) retireForEver(ctx context.Context) {
+	var failure error
 	for done := uint64(0); ; {
-		// No event tells that an operator has deleted a key.
+		// No event tells that an operator has deleted a key, or that a rotation's block has been fetched.
 		var again <-chan time.Time
-		if h.retiredLeft.Load() != nil {
+		if failure != nil {
 			done, again = 0, time.After(wake.NextBeat())
 		}
 		select {
@@ -50,10 +51,13 @@ func (h *Host) retireForEver(ctx context.Context) {
 		if errors.Is(err, ErrRetiredKeyLeft) {
 			left = &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_RETIRED_KEY, Detail: err.Error()}
 		}
-		if reported := h.retiredLeft.Swap(left); err != nil && reported == nil {
+		if reported := h.retiredLeft.Swap(left); left != nil && reported == nil {
 			h.config.Logger.Error("cannot delete retired validator keys, which can still forge old blocks: delete "+
 				"them by hand", "error", err)
+		} else if err != nil && failure == nil {
+			h.config.Logger.Warn("cannot yet tell that every retired validator key is deleted", "error", err)
 		}
+		failure = err
 	}
 }
 

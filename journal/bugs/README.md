@@ -82,6 +82,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
 - [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.
+- [contracttest-clocks-drift-apart](contracttest-clocks-drift-apart.md): The ledgers' clocks drifted apart in contracttest.
 - [copy-denies-a-call-with-a-dated-key](copy-denies-a-call-with-a-dated-key.md): `proof --from` denied a call that the copy listed.
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
@@ -199,6 +200,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [idle-ledger-believes-a-brief-clock-jump](idle-ledger-believes-a-brief-clock-jump.md): An idle simulated ledger believed a brief jump of its clock.
 - [idle-ledger-never-takes-its-upgrade](idle-ledger-never-takes-its-upgrade.md): An idle simulated ledger never took its upgrade.
 - [info-time-falls-back-after-outage](info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
+- [inspection-reminds-too-early](inspection-reminds-too-early.md): The inspection example reminded too early.
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
 - [invented-callers-starve-a-worker](invented-callers-starve-a-worker.md): A peer took all of a worker's turns by inventing callers.
 - [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
@@ -255,6 +257,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lying-spare-keeps-an-emptied-validator-out](lying-spare-keeps-an-emptied-validator-out.md): A spare's claim kept an emptied validator out.
 - [made-key-reorders-a-sender-before-rules-4](made-key-reorders-a-sender-before-rules-4.md): A key that the client made could break a Sender's order before rules 4.
 - [maintenance-page-passes-for-the-bucket](maintenance-page-passes-for-the-bucket.md): A proxy's page passed for an upload.
+- [manual-lets-a-rehearsal-reach-peers](manual-lets-a-rehearsal-reach-peers.md): The manual let a rehearsal reach the peers.
 - [many-relays-exhaust-a-node-together](many-relays-exhaust-a-node-together.md): Many faulty relays together exhausted a node's memory.
 - [many-slow-send-floods](many-slow-send-floods.md): Floods through many slow Send handlers crowded out a quiet one.
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
@@ -263,6 +266,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [member-publishes-in-every-block](member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
+- [mistakes-break-json-and-exit-codes](mistakes-break-json-and-exit-codes.md): Some mistakes on the command line broke the rules for scripts.
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
 - [mistyped-service-stops-the-apps-inserts](mistyped-service-stops-the-apps-inserts.md): A mistyped service stopped the app's inserts.
@@ -270,6 +274,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
 - [move-passes-over-bad-objects](move-passes-over-bad-objects.md): A move took a truncated object for a copy.
+- [moved-call-has-part-of-its-stall-limit](moved-call-has-part-of-its-stall-limit.md): A slow call that moves to another copy has only the rest of its stall limit.
 - [moved-call-keeps-only-the-rest-of-its-stall-limit](moved-call-keeps-only-the-rest-of-its-stall-limit.md): A call that moves to another copy has only the rest of its stall limit.
 - [moved-data-is-not-durable](moved-data-is-not-durable.md): A node built on files that had not reached its disk.
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
@@ -323,6 +328,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
@@ -345,11 +351,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peers-result-breaks-pg-dump](peers-result-breaks-pg-dump.md): A peer's JSON broke backups, and its errors halted the connector.
 - [peers-rotations-slow-every-block](peers-rotations-slow-every-block.md): One peer's rotations slowed every block.
 - [peers-small-transactions-shut-out-every-app](peers-small-transactions-shut-out-every-app.md): One peer's small transactions shut out every app and the admin.
+- [pending-calls-delay-timers](pending-calls-delay-timers.md): Many pending calls that ended together delayed their service's timers and deals.
 - [pending-prints-no-json-object](pending-prints-no-json-object.md): `ferry pending --json` printed a list.
 - [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.
+- [proposer-passes-by-the-ration-of-records](proposer-passes-by-the-ration-of-records.md): A proposer could pass by the ration on members' records.
 - [pruning-spoils-the-latest-checkpoint](pruning-spoils-the-latest-checkpoint.md): Validators deleted copies that a restore insisted on.
 - [publication-stops-the-install](publication-stops-the-install.md): A publication of all tables stopped the install.
 - [publishing-after-the-upgrade-changes-a-fingerprint](publishing-after-the-upgrade-changes-a-fingerprint.md): A first record changed a member's fingerprint.
@@ -411,6 +419,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
 - [reseat-overlooks-a-restarted-nodes-block](reseat-overlooks-a-restarted-nodes-block.md): `restore` overlooked a running node's last block.
+- [reseat-passes-over-the-gateways-block](reseat-passes-over-the-gateways-block.md): A reseat passed over a block that only the gateway had seen.
 - [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
 - [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
@@ -422,8 +431,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-is-swamped-by-its-streams](restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
 - [restarted-relay-loses-a-ledger-with-new-nodes](restarted-relay-loses-a-ledger-with-new-nodes.md): A restarted relay lost a ledger whose nodes had been replaced.
 - [restarts-keep-checkpoints-from-ever-running](restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
+- [restore-as-root-closes-the-data-directory](restore-as-root-closes-the-data-directory.md): A restore as root on a new machine locked the node out.
+- [restore-believes-a-kept-off-site-setting](restore-believes-a-kept-off-site-setting.md): A restore believed a kept `off_site` setting.
 - [restore-drops-a-block-with-one-copy](restore-drops-a-block-with-one-copy.md): `restore` dropped a last block of which one copy was left.
 - [restore-fills-a-gap-from-one-copy](restore-fills-a-gap-from-one-copy.md): `restore` filled a gap from one copy at a time.
+- [restore-from-a-backup-passes-a-lone-copy](restore-from-a-backup-passes-a-lone-copy.md): A restore from a backup passed over a lone copy of the next block.
 - [restore-halts-on-a-precommitted-block](restore-halts-on-a-precommitted-block.md): A restored ledger waits for a block that a quorum had precommitted.
 - [restore-heeds-a-disowned-block](restore-heeds-a-disowned-block.md): `restore` heeded a block that a vouch had disowned.
 - [restore-ignores-the-trace](restore-ignores-the-trace.md): `ferry restore` took data that was older than its machine remembered.
@@ -448,6 +460,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
 - [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
+- [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
@@ -471,6 +484,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
+- [second-settlement-needs-a-guess](second-settlement-needs-a-guess.md): After one settlement, the others needed `--roll-back-rest`.
 - [sender-drops-a-calls-own-after](sender-drops-a-calls-own-after.md): A Sender dropped a call's own `After`.
 - [sender-overruns-intake-rate](sender-overruns-intake-rate.md): A source sealed twelve times the intake rate.
 - [sender-reorders-a-deals-later-legs](sender-reorders-a-deals-later-legs.md): A Sender let calls overtake a deal's later legs.
@@ -478,6 +492,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settled-deal-never-gets-its-outcome](settled-deal-never-gets-its-outcome.md): A settlement with no copy aborted a deal that the gone ledger had committed.
 - [settled-member-returns-and-executes-refunded-calls](settled-member-returns-and-executes-refunded-calls.md): A ledger that had been settled with ran again.
 - [settlement-cannot-read-an-older-archive](settlement-cannot-read-an-older-archive.md): An archive from before rules 5 passed for an empty one.
+- [settlement-heeds-an-abandoned-backup](settlement-heeds-an-abandoned-backup.md): A settlement took verdicts from an abandoned history.
 - [settlement-is-read-otherwise-than-applied](settlement-is-read-otherwise-than-applied.md): A settlement's file could read otherwise than it acted.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
@@ -487,6 +502,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
+- [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
 - [silent-keepers-leave-blocks-unwitnessed](silent-keepers-leave-blocks-unwitnessed.md): Silent keepers left blocks unwitnessed.
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
@@ -518,6 +534,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
+- [sqlite-copies-cannot-start-together](sqlite-copies-cannot-start-together.md): Two copies of the SQLite example could not start together.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
 - [stale-index-hides-calls-after-a-rewind](stale-index-hides-calls-after-a-rewind.md): An adapter's index hid new calls after its chain went back.
 - [standby-connection-skips-a-row](standby-connection-skips-a-row.md): A connection to a standby skipped a row.
@@ -541,9 +558,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
+- [tests-pass-without-their-tools](tests-pass-without-their-tools.md): Tests passed in CI by skipping when their tool was missing.
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
 - [thaw-needs-the-archive](thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
 - [thawed-peer-holds-the-mempools-lock](thawed-peer-holds-the-mempools-lock.md): A thawed peer's refused deliveries held the mempool's lock, and stayed in memory.
+- [third-ledger-holds-up-outcomes](third-ledger-holds-up-outcomes.md): A third ledger can hold up a pair's outcomes.
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.

@@ -91,16 +91,9 @@ func (n *Network) Create(path string) error {
 	return n.Write(path)
 }
 
-// writePublic keeps the mode and owner of a file that it replaces, and any symbolic link to it.
 func writePublic(path string, content []byte) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
 	if err := identity.MakeDirs(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	if err := replace(path, content); err != nil {
-		return err
-	}
-	return identity.SyncDir(filepath.Dir(path))
+	return Save(path, content, publicMode)
 }

@@ -2,7 +2,10 @@
 
 package netfile
 
-import "errors"
+import (
+	"errors"
+	"io/fs"
+)
 
 // Only apps are built for other systems, and they only read the network file.
-func replace(string, []byte) error { return errors.ErrUnsupported }
+func replaceAs(string, []byte, fs.FileMode) error { return errors.ErrUnsupported }

@@ -3,6 +3,7 @@
 package netfile
 
 import (
+	"io/fs"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
@@ -10,11 +11,11 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 )
 
-// replace gives the new file the mode of the old, and its owner and group as far as this user may. If there
-// is no old, those are the directory's.
-func replace(path string, content []byte) error {
+// replaceAs gives the new file the mode of the old, and its owner and group as far as this user may. If there
+// is no old, it has the given mode, and the directory's owner and group.
+func replaceAs(path string, content []byte, mode fs.FileMode) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)),
-		renameio.WithStaticPermissions(0o644), renameio.WithExistingPermissions())
+		renameio.WithStaticPermissions(mode), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
 	}

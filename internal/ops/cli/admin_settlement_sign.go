@@ -97,14 +97,19 @@ func (a *app) heedCopies(
 		s.Calls[i].Attested = false // Only a copy can say so.
 	}
 	s.Committed, doubt = nil, errors.New("no copy of it was read")
+	var lineages []process.Lineage
 	for i, copied := range copies {
-		if err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
+		err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
+			lineages = append(lineages, stored.Lineage)
 			own := stored.CheckLatest(cmd.Context(), s.Ledger, route.Hash(s.Heard))
 			if i == 0 || own == nil || errors.Is(doubt, process.ErrStale) {
 				doubt = own
 			}
 			return s.Heed(stored.Unacked(s.Ledger, s.Pairs()))
-		}); err != nil {
+		})
+		if abandoned := process.CheckKept(lineages...); abandoned != nil {
+			return nil, abandoned
+		} else if err != nil {
 			return nil, hint.Next(err,
 				"nothing is signed: correct the file, or add --no-archive if the archive is lost")
 		}

@@ -34,6 +34,9 @@ func (a *app) readStored(
 		if s.Doubt != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The ledger may not have ended there: %v.\n", s.Doubt)
 		}
+		if err := process.CheckKept(s.Lineage); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Its outcomes may not hold: %v.\n", err)
+		}
 		return use(s)
 	})
 }

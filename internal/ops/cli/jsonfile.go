@@ -10,6 +10,7 @@ import (
 	strict "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/network/textfile"
 )
 
@@ -41,5 +42,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(encoded, '\n'), 0o600)
+	return netfile.Save(path, append(encoded, '\n'), 0o600)
 }

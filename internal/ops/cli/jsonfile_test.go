@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,5 +30,34 @@ func TestASlipInAnEditedFileIsRefusedWithItsLine(t *testing.T) {
 		if err := read(executed + slip); err == nil || !strings.Contains(err.Error(), "edited.json:3: ") {
 			t.Errorf("%s gave %v", slip, err)
 		}
+	}
+}
+
+// A write in place would leave the editor's work cut short after a crash, or on a full disk.
+func TestAnEditedFileIsReplacedWholeAndItsLinkStays(t *testing.T) {
+	dir := t.TempDir()
+	path, link, former := filepath.Join(dir, "edited.json"), filepath.Join(dir, "link"), filepath.Join(dir, "former")
+	err := errors.Join(writeJSON(path, "edited"), os.Symlink(path, link), os.Link(path, former),
+		writeJSON(link, "signed"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{path: "signed", former: "edited"} {
+		var got string
+		if err := readJSON(name, &got); err != nil || got != want {
+			t.Errorf("%s has %q, %v; want %q", name, got, err, want)
+		}
+	}
+}
+
+func TestAPipeThatIsNamedAsAFileIsWrittenTo(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	err = errors.Join(writeJSON(fmt.Sprint("/dev/fd/", writer.Fd()), 1), writer.Close())
+	if got, _ := io.ReadAll(reader); err != nil || string(got) != "1\n" {
+		t.Errorf("the pipe has %q, %v", got, err)
 	}
 }

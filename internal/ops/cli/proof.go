@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/wire/event"
@@ -84,7 +84,7 @@ func (a *app) export(cmd *cobra.Command, what, path string, content []byte) erro
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", content)
 		return err
 	}
-	if err := os.WriteFile(path, content, 0o600); err != nil {
+	if err := netfile.Save(path, content, 0o600); err != nil {
 		return err
 	}
 	return Print(cmd, map[string]string{what: path}, func(w io.Writer) {

@@ -71,6 +71,9 @@ func Restore(
 	if err != nil {
 		return nil, err
 	}
+	if err := identity.MakeDirs(config.Layout.Data, 0o700); err != nil {
+		return nil, err
+	}
 	for _, p := range local {
 		defer func() {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))

@@ -8,10 +8,13 @@ import (
 	"os"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/gateway"
 	"tidewater.example/ferry/internal/host/recall"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -28,7 +31,8 @@ type Stored struct {
 	*broker.View
 	Height uint64
 	// Doubt, if set, says why the archive may lack the last blocks.
-	Doubt error
+	Doubt   error
+	Lineage Lineage
 
 	name string
 	// question has no asker if no node's key is on this machine.
@@ -59,7 +63,8 @@ func ReadStored(
 	if err != nil {
 		return err
 	}
-	if archived {
+	if s.Lineage.from = from; archived {
+		s.Lineage.from = "the archive"
 		if noKey != nil {
 			return noKey
 		}
@@ -79,6 +84,14 @@ func ReadStored(
 	if s.question.data, err = comet.EndOf(cfg); err != nil || s.question.data.Height == 0 {
 		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
 			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
+	}
+	s.Lineage.end, s.Lineage.known = s.question.data.Place, s.question.data.Generation
+	for _, node := range local {
+		own, err := generation.Read(vfs.Default, node.Layout.NodeState(node.Name))
+		if err != nil {
+			return err
+		}
+		s.Lineage.known = generation.Latest(s.Lineage.known, own)
 	}
 	if s.blocks, err = openBlocks(from); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -40,6 +41,9 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger, named Gen
 	done := new(Recovered)
 	local, err := localNodes(config, network, l, &done.Nodes)
 	if err != nil {
+		return nil, err
+	}
+	if err := identity.MakeDirs(config.Layout.Data, 0o700); err != nil {
 		return nil, err
 	}
 	nodes, traces := make([]comet.Stopped, len(local)), make([][]string, len(local))
