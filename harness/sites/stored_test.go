@@ -51,7 +51,9 @@ func TestRootLeavesNoFileOfItsOwnWhenItRestoresOnANewMachine(t *testing.T) {
 	t.Parallel()
 	w, _ := inDirectory(t, true)
 	w.Succeeds("call port/echo bank/echo --key first", "executed")
-	w.Until("there is a checkpoint", func() bool { return w.Metric("port.node0", "ferry_offsite_checkpoint_height") > 0 })
+	w.Until("there is a checkpoint", func() bool {
+		return w.Metric("port.node0", "ferry_offsite_checkpoint_height") > 0
+	})
 	w.destroy(false)
 	machine := testnet.New(t)
 	w.Must(os.MkdirAll(filepath.Dir(machine.Layout.ProcessKeys("port.node0")), 0o700))

@@ -26,8 +26,8 @@ func CheckKept(copies ...Lineage) error {
 		if !c.isKeptBy(latest) {
 			return hint.Next(fmt.Errorf("%s may be of an abandoned history: it ends at block %d of generation %s, and "+
 				"the ledger was recovered to generation %s", c.from, c.end.Height, c.end.Generation, latest),
-				"leave that copy out; only if the recovery was a rehearsal or a mistake, leave out its copies instead, "+
-					"and move aside the `generation` beside each watermark here")
+				"leave that copy out; only if the recovery was a rehearsal or a mistake, leave out its copies "+
+					"instead, and move aside the `generation` beside each watermark here")
 		}
 	}
 	return nil
