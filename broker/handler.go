@@ -101,8 +101,16 @@ func (h *handlerContext) isAside() bool { return h.aside.Handler != "" }
 func (h *handlerContext) inBrokerDo(work func()) {
 	before := h.inBroker
 	h.inBroker = true
+	h.tellReading(before)
 	work()
+	h.tellReading(before)
 	h.inBroker = before
+}
+
+func (h *handlerContext) tellReading(nested bool) {
+	if watcher := h.block.broker.watcher; watcher != nil && !nested {
+		watcher.Reading()
+	}
 }
 
 // lend copies bytes for one run. The original is what gets sealed, retried and proven, and a handler
@@ -204,7 +212,10 @@ func (h *handlerContext) Get(key string) []byte {
 	if at, found := h.lastWrite(key); found {
 		return bytes.Clone(h.writes[at].value)
 	}
-	return h.block.appValue(&h.inBroker, h.service, key)
+	h.tellReading(h.inBroker)
+	value := h.block.appValue(&h.inBroker, h.service, key)
+	h.tellReading(h.inBroker)
+	return value
 }
 
 // fewWrites are quicker to search than to index.

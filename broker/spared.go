@@ -6,11 +6,11 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// Spares reports whether the handler that would decide a call can no longer run for it, once a block's clock has shown
-// a time. The call is then decided, expired, cancelled or from a caller that is barred.
+// Spares reports whether a handler can no longer run for a call, once a block's clock has shown a time.
 func (v *View) Spares(call skip.Call, clockMs int64) bool {
-	if call.Handler != "Execute" && call.Handler != "Prepare" {
-		return false
+	if call.Handler == "Send" || call.Handler == "Propose" {
+		known := v.keyed(new(idOf(call.Service(), call.Key)), call.Service(), call.Key)
+		return known.saved()
 	}
 	p, err := v.find(&ferryv1.Pair{
 		From: call.Pair.From.String(), To: call.Pair.To.String(), Lane: uint32(call.Pair.Lane),
@@ -18,6 +18,17 @@ func (v *View) Spares(call skip.Call, clockMs int64) bool {
 	if err != nil || call.Index > p.received {
 		return false
 	}
-	return call.Index <= p.done || v.barred(p) || clockMs > v.inbox(p, call.Index).DeadlineMs ||
-		v.remark(p, call.Index).doom == contract.Cancelled
+	switch call.Handler {
+	case "Execute", "Prepare":
+		return call.Index <= p.done || v.barred(p) || clockMs > v.inbox(p, call.Index).DeadlineMs ||
+			v.remark(p, call.Index).doom == contract.Cancelled
+	case "Callback", "Rollback":
+		late, _ := v.pendingCall(p, call.Index)
+		return late.waived || v.remark(p, call.Index).waived ||
+			v.callStatus(p, call.Index).GetStage() == ferryv1.Stage_STAGE_SETTLED
+	case "Abandon", "Commit", "Abort":
+		d, pending := v.deferred(p, call.Index)
+		return call.Index <= p.done && (!pending || d.isLeg() && v.leg(d.deal).waived)
+	}
+	return false
 }

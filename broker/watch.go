@@ -47,6 +47,8 @@ type Watcher interface {
 	Started(Run)
 	// Panicked comes while the handler's stack is still there to be read.
 	Panicked(cause any)
+	// Reading comes before and after each stretch of a run in which the broker may wait for the state.
+	Reading()
 	Ended()
 }
 

@@ -12,7 +12,7 @@ One call whose handler looped or overflowed its stack stopped every pair of its 
 A model that reviewed the bugs proposed this. When a run in an undecided block has had 10 s on a core or asleep, the node starts afresh, and the next process treats that as a crash in the run.
 The call is then a **suspect**. The node proposes no run of its kind of work, and votes against a block that reaches it. A block that a quorum backs still runs. An app's calls cannot wait, so a rested `Send` or `Invoke` refuses them as backpressure.
 
-A suspect is forgotten when an order to skip it is in force, when a decided block has skipped or run it, or when its `Execute` or `Prepare` can no longer run. The last covers its deadline, a cancel and a caller that is removed.
+A suspect is forgotten when an order to skip it is in force, when a decided block has skipped or run it, or when the state shows that its handler can no longer run. The last covers a deadline, a cancel, a caller that is removed, a waiver and a completion.
 The operator's orderly restart, or another program, releases all suspects. A handler that needs 12 s could then still never end, so a released call gets two minutes, once.
 
 An order used to be refused if its block was signed, but a resting ledger signs on. So a node takes such an order for its own suspect. The height that it names moves in strides of 1,024 blocks, which keeps the order in reach and the nodes in agreement.

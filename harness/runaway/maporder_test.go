@@ -1,11 +1,13 @@
 package runaway_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // jumble ranges over a map that has too many orders for two validators to meet the same one.
@@ -47,4 +49,17 @@ func TestAHandlerThatRangesOverAMapIsNamedAndTheLedgerResumes(t *testing.T) {
 	o.Eventually("trace behind", "executed")
 	o.Eventually("trace culprit", "executed", "listed")
 	o.Expect("call port/echo customs/desk jumble", 0, "executed", "index 4")
+}
+
+func TestAHandlerThatRangesOverAMapHoldsUpOnlyItsService(t *testing.T) {
+	o := running(t, "comet")
+	send(o, "jumble")
+	for _, node := range nodes(o) {
+		until(o, "its log", func() string { return logOf(o, node) }, "differ in the handlers of service desk")
+	}
+	var wrong error
+	if _, stderr, code := o.Try("call", "port/echo", "customs/echo", "x", "--wait", "5s"); code != 0 {
+		wrong = fmt.Errorf("a call to another service: %s", stderr)
+	}
+	openbug.Shows(t, "A contract that is not deterministic halts its ledger", wrong)
 }

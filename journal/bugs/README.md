@@ -114,6 +114,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-table-goes-unnoticed](deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [deployed-services-are-open-to-every-member](deployed-services-are-open-to-every-member.md): Services on real hosts were open to every member.
 - [disk-error-says-delete-last-signed](disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
+- [disk-stall-rests-a-sound-service](disk-stall-rests-a-sound-service.md): A stall of the disk rested a sound service for good.
 - [distant-gateway-never-ends-a-listing](distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](diverged-validators-all-say-delete.md): Every validator advised deleting its data.
 - [doctor-blames-a-worker-after-a-large-call](doctor-blames-a-worker-after-a-large-call.md): `doctor` blamed a sound worker after a large call.
@@ -408,6 +409,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
 - [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
+- [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.
 - [restart-with-one-down-silences-ledger](restart-with-one-down-silences-ledger.md): A node that had answered with a gap waited again after each restart.

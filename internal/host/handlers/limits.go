@@ -17,6 +17,9 @@ const (
 	// A limit on Send refuses calls, so it needs slow runs that take half of their share in one block. Less may be
 	// a busy machine. One run may be a pause, so it gives this part of the proof at most.
 	provingRuns = 8
+	// Once so many unproved Sends have each had two long runs and no other, one such run proves each in that block.
+	// A quick handler's first run may be long, but not the second runs of several.
+	provingCrowd = 4
 	// A block overruns if a service's limit would let it take this many of the slow services' shares.
 	overrunShares = 4
 	// mostPooledServices have pooled limits that fit a proposal, beside its orders.
@@ -33,8 +36,10 @@ type timing struct {
 	latest, long runs
 	// proof is the time that the long ones count for toward a limit on Send.
 	proof time.Duration
-	// doubted keeps the work from counting as slow.
-	doubted bool
+	// proving counts the last runs in a row of that block which gave all of it that one can.
+	proving uint64
+	// doubted keeps the work from counting as slow, and unproved is what it was when that block began.
+	doubted, unproved bool
 }
 
 type runs struct {
@@ -82,6 +87,7 @@ func (h *Watcher) timingOfRun() *timing {
 	h.timed = t
 	if t.height != h.run.Height {
 		t.doubted = work.Send && !t.slow()
+		t.unproved, t.proving = t.doubted, 0
 		// A Send with only a few calls in each block proves itself over several, if nearly all its runs are long.
 		if allLong := 2*t.long.count > t.latest.count && t.latest.each() >= h.provingPart(work); !allLong {
 			t.proof = 0
@@ -111,13 +117,41 @@ func (h *Watcher) charge(took time.Duration) {
 		t.long, t.proof = t.long.and(took), t.proof+min(took, part)
 		t.doubted = t.doubted && t.proof < provingRuns*part
 	}
+	if t.proving++; took < h.provingPart(t.work) {
+		t.proving = 0
+	}
 	if h.height != h.run.Height {
 		h.height, h.slowQueued, h.slowSends = h.run.Height, 0, 0
 		h.overdrawn = false
 	}
+	if t.doubted && h.hasOnlyLongRuns(t) {
+		h.proveCrowd()
+	}
 	if t.slow() {
 		h.overdrawn = h.overdrawn || t.work.Send && h.slowSends >= h.shareOf(t.work)
 		*h.slowTime(t.work) += took
+	}
+}
+
+// hasOnlyLongRuns reports whether each run of a Send in the latest block has given all the proof that one can. The
+// first need not have, since a handler's first wait passes for a pause.
+func (h *Watcher) hasOnlyLongRuns(t *timing) bool {
+	return t.work.Send && t.height == h.height && t.proving > 0 && t.proving+1 >= t.latest.count
+}
+
+// proveCrowd lets Sends that begin together share their proof, which would otherwise take provingRuns of each.
+func (h *Watcher) proveCrowd() {
+	var long []*timing
+	crowd := 0
+	for _, t := range h.timings {
+		if t.unproved && h.hasOnlyLongRuns(t) {
+			if long = append(long, t); t.proving > 1 {
+				crowd++
+			}
+		}
+	}
+	for _, t := range long {
+		t.doubted = t.doubted && crowd < provingCrowd
 	}
 }
 

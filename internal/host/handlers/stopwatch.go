@@ -3,6 +3,7 @@ package handlers
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,8 +29,11 @@ type stopwatch struct {
 	readAt, cpu, lookCPU time.Duration
 	// interruptions is the thread's count at readAt.
 	interruptions int64
-	// kept is how long the looks have found the run ready to go on, and kept from a core.
+	// kept is how long the looks have found the run kept from a core, or waiting for the state.
 	kept time.Duration
+	// reads is odd while the broker may be waiting for the state, and lookReads is what it was at the last look.
+	reads     atomic.Uint64
+	lookReads uint64
 }
 
 // start holds the goroutine to its thread until stop.
@@ -41,14 +45,20 @@ func (s *stopwatch) start() {
 		s.thread = thisThread()
 		s.readAt, s.cpu, s.interruptions = s.started, s.thread.cpuTime(), interruptions()
 	}
-	s.lookCPU = s.cpu
+	s.lookCPU, s.lookReads = s.cpu, 0
+	if s.reads.Load() != 0 {
+		s.reads.Store(0)
+	}
 }
+
+// stalled reports whether one read of the state has lasted since the last look.
+func (s *stopwatch) stalled() bool { return s.lookReads%2 == 1 && s.reads.Load() == s.lookReads }
 
 // look is for another goroutine, once in each lookEvery.
 func (s *stopwatch) look() {
 	before := s.lookCPU
 	s.lookCPU = s.thread.cpuTime()
-	if s.thread.runnable() || goroutinesWait() {
+	if s.lookReads = s.reads.Load(); s.lookReads%2 == 1 || s.thread.heldUp() || goroutinesWait() {
 		s.kept += max(0, lookEvery-(s.lookCPU-before))
 	}
 }

@@ -29,8 +29,9 @@ func interruptions() int64 {
 	return int64(usage.Nivcsw)                     //nolint:unconvert // It has 32 bits on some machines.
 }
 
-// runnable reports whether the thread is on a core or waiting for one, and not asleep.
-func (t thread) runnable() bool {
+// heldUp reports whether the thread is on a core, or waits for one or for a disk, as when its memory is swapped out.
+func (t thread) heldUp() bool {
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/stat", t)) // unless it is known to be, it is not
-	return bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" R"))
+	state := stat[bytes.LastIndexByte(stat, ')')+1:]
+	return bytes.HasPrefix(state, []byte(" R")) || bytes.HasPrefix(state, []byte(" D"))
 }

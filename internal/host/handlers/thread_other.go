@@ -13,6 +13,6 @@ func thisThread() thread { return thread{} }
 
 func (thread) cpuTime() time.Duration { return time.Since(processStart) }
 
-func (thread) runnable() bool { return false }
+func (thread) heldUp() bool { return false }
 
 func interruptions() int64 { return 0 }

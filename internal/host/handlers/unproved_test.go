@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/broker"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestManySendsThatProveSlowAtOnceCostAFewBlocks(t *testing.T) {
@@ -19,9 +18,22 @@ func TestManySendsThatProveSlowAtOnceCostAFewBlocks(t *testing.T) {
 			took += each
 		}
 	}
-	var wrong error
 	if took > few {
-		wrong = fmt.Errorf("a block of a second takes %v", took)
+		t.Errorf("a block of a second takes %v", took)
 	}
-	openbug.Shows(t, "Many slow Send handlers that begin together hold up their ledger once", wrong)
+}
+
+func TestManyQuickSendsWhoseFirstRunsAreLongAreNotRefused(t *testing.T) {
+	const services = 40
+	h := newTimed(t)
+	for call := range 40 * services {
+		service, each, height := fmt.Sprint(call%services), time.Microsecond, uint64(1+call/(20*services))
+		if call < services {
+			each = 40 * time.Millisecond
+		}
+		if h.allow(height, broker.Work{Service: service, Send: true}) == broker.Spent {
+			t.Fatalf("call %d is refused", call)
+		}
+		h.ran(height, service, "Send", 1, each)
+	}
 }

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,4 +23,39 @@ func TestTheWatchdogRestsAfterABlockAndWakesForTheNext(t *testing.T) {
 			t.Errorf("of a run that hung and returned, the process was told %q", told)
 		}
 	})
+}
+
+// R23
+func TestOnlyAHandlersOwnTimeMakesItASuspect(t *testing.T) {
+	const long = 2 * restAfter
+	for name, c := range map[string]struct {
+		reading, between time.Duration
+		stuck, rested    bool
+	}{
+		"a disk that hangs":       {reading: long},
+		"a slow disk":             {reading: lookEvery * 7 / 10, stuck: true},
+		"a loop that reads a bit": {between: lookEvery * 7 / 10, stuck: true, rested: true},
+	} {
+		h, run := watched(t)
+		synctest.Test(t, func(t *testing.T) {
+			var stuck, rested atomic.Bool
+			h.process = Stuck{
+				Dir: t.TempDir(), Tell: func(string) { stuck.Store(true) },
+				Restart: func(string) { rested.Store(true) },
+			}
+			h.orders.latest = h.latest
+			h.Attempting(new(Attempt))
+			run("one", func() {
+				for began := time.Now(); time.Since(began) < long || c.rested && !rested.Load(); {
+					h.Reading()
+					time.Sleep(c.reading)
+					h.Reading()
+					time.Sleep(c.between)
+				}
+			})
+			if h.Attempting(nil); stuck.Load() != c.stuck || rested.Load() != c.rested {
+				t.Errorf("with %s, stuck is %v and rested is %v", name, stuck.Load(), rested.Load())
+			}
+		})
+	}
 }

@@ -139,6 +139,9 @@ func (h *Watcher) Panicked(cause any) {
 	}
 }
 
+// Reading implements broker.Watcher.
+func (h *Watcher) Reading() { h.watch.reads.Add(1) }
+
 // Ended implements broker.Watcher.
 func (h *Watcher) Ended() {
 	h.mu.Lock()
@@ -181,6 +184,11 @@ func (h *Watcher) look() {
 		h.watchdog = nil
 		return
 	}
+	// A disk that hangs is no reason to name a handler as stuck, or to leave it.
+	if h.looks >= warnAfterLooks && h.watch.stalled() {
+		h.watchdog.Reset(lookEvery)
+		return
+	}
 	h.looks++
 	h.watch.look()
 	switch h.looks {
@@ -193,6 +201,9 @@ func (h *Watcher) look() {
 		h.process.Tell(h.run.String())
 	}
 	if h.looks >= stuckAfterLooks && h.process.Restart != nil && h.worthLeaving() {
+		if !h.parked && !h.seenLong() {
+			h.eraseNote() // The machine has held it up, so it is no suspect.
+		}
 		h.process.Restart(h.run.String())
 		return
 	}

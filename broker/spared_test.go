@@ -1,0 +1,62 @@
+package broker_test
+
+import (
+	"testing"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/skip"
+)
+
+func (f *fixture) spares(l *brokertest.Ledger, call skip.Call, want bool) {
+	f.Helper()
+	if got := l.View().Spares(call, 0); got != want {
+		f.Fatalf("whether %v is spared is %v", call, got)
+	}
+}
+
+func TestR23TheHandlersOfASourceAreSparedOnceTheyHaveRunOrAreWaived(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.failing = true
+	send, callback := orderFor("Send", 0, "k1").Call, orderFor("Callback", 1, "").Call
+	rollback := orderFor("Rollback", 2, "").Call
+	f.spares(f.a, send, false)
+	f.a.Do(f.calls(0, "ok", "refuse")...)
+	f.spares(f.a, send, true)
+	f.roundTrip()
+	f.spares(f.a, callback, false)
+	f.admin(f.a, registry.Change{Waive: &registry.Waiver{From: "app", Peer: "b", To: "app", Index: 1}})
+	f.spares(f.a, callback, true)
+	f.spares(f.a, rollback, false)
+	f.admin(f.a, registry.Change{Waive: &registry.Waiver{From: "app", Peer: "b", To: "app", Index: 2}})
+	f.spares(f.a, rollback, true)
+}
+
+func TestR23TheHandlersOfALongCallAreSparedOnceItHasEnded(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.failing = true
+	abandon, callback := orderFor("Abandon", 1, "").Call, orderFor("Callback", 1, "").Call
+	f.a.Do(f.long(1)...)
+	f.roundTrip()
+	f.spares(f.b, abandon, false)
+	f.b.Do(f.invocation("end 1"))
+	f.spares(f.b, abandon, true)
+	f.roundTrip()
+	f.spares(f.a, callback, false)
+	f.failing = false
+	f.roundTrip()
+	f.spares(f.a, callback, true)
+}
+
+func TestR23ACommitIsSparedOnceItIsWaived(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	f.failing = true
+	f.source.Do(f.deal("x", "x"))
+	f.rounds(8, f.all...)
+	leg := f.legs[0]
+	commit := skip.Call{Handler: "Commit", Index: 1, Pair: contract.Pair{From: appOf("s"), To: appOf(leg.Name)}}
+	f.spares(leg, commit, false)
+	f.admin(leg, waiverOfFirst(true))
+	f.spares(leg, commit, true)
+}
