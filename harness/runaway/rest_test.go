@@ -53,6 +53,18 @@ func TestARestOutlastsAKill(t *testing.T) {
 	o.Eventually("doctor", "stuck handler: customs", culprit)
 }
 
+// R23
+func TestARestBeginsWhileTheOtherMembersAreAway(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator) {
+		o.Expect("call customs/echo port/echo x", 0, "executed")
+		for _, node := range o.Network().Ledger("port").Nodes {
+			o.Group.Process(node.Name).Kill()
+		}
+		o.RunsOut("call customs/desk port/echo hang-first --detach --wait 2s")
+		o.Expect("call customs/echo port/echo x --detach --wait 80s", 0, "saved")
+	})
+}
+
 // R23. The app has given up, so no block ever meets its call again.
 func TestTheAdminEndsTheRestOfASendThatNobodyRepeats(t *testing.T) {
 	onEachEngine(t, func(o *testnet.Operator) {

@@ -1,6 +1,7 @@
 package sites_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"io/fs"
@@ -282,4 +283,29 @@ func TestARestoreReadsWhatWasDeleted(t *testing.T) {
 	w.Start()
 	f.moves(1)
 	f.check()
+}
+
+// The validators wait to copy a block when they are restarted, so no copy has the attestation of the one before.
+func TestGoingOnWithoutTheArchiveLeavesItWhole(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	f := w.flow("port", "bank", 1)
+	w.Until("a checkpoint is behind", func() bool {
+		checkpoint := uint64(w.Metric("port.node0", "ferry_offsite_checkpoint_height"))
+		return checkpoint > 0 && w.height() > checkpoint+20
+	})
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Eventually("doctor", "to copy block")
+	offSite, err := os.ReadFile(w.Layout.File)
+	w.Must(err)
+	w.Must(os.WriteFile(w.Layout.File, bytes.ReplaceAll(offSite, []byte("off_site = true\n"), nil), 0o600))
+	for _, node := range w.Network.Ledger("port").Nodes {
+		w.Revive(node.Name)
+	}
+	w.Eventually("call port/echo bank/echo --key meanwhile", "executed")
+	f.stop()
+	// No further block is made, which would bring a checkpoint that spans the gap.
+	w.Stop("relay-0", "relay-1")
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("calls port/echo --from archive", "meanwhile")
 }

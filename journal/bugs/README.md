@@ -409,6 +409,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
 - [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
+- [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
 - [restart-spends-the-vouch-of-a-restored-node](restart-spends-the-vouch-of-a-restored-node.md): A restored node that restarted lost its vouch.

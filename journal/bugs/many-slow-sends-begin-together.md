@@ -8,6 +8,7 @@ I tried letting them share the proof: after eight long runs of unproved services
 That was worse than a delay that comes once.
 
 What tells the two apart is the second run. Once four unproved services have each had two long runs and no other in a block, one long run does for each of the rest. Forty then have 44 runs first if their calls are mixed, and 68 if each service's come together. Handlers that sleep have one more each, since a first wait passes for a pause.
+On CometBFT a block's limits are fixed before it runs, and four new cuts found only a few services each. So a block that is cut again for a slow `Send` gives three runs to each that has never run.
 A quick service whose only run so far was long is limited with them, until its average falls. Its refusals are backpressure.
 
 `TestManySendsThatProveSlowAtOnceCostAFewBlocks` shows it, and `TestManyQuickSendsWhoseFirstRunsAreLongAreNotRefused` guards against the first attempt.

@@ -20,6 +20,9 @@ const (
 	// Once so many unproved Sends have each had two long runs and no other, one such run proves each in that block.
 	// A quick handler's first run may be long, but not the second runs of several.
 	provingCrowd = 4
+	// A block that is cut again for a slow Send gives crowdRuns to each Send that has never run, in case they are such
+	// a crowd. There are too few cuts to find them one by one.
+	crowdRuns = 3
 	// A block overruns if a service's limit would let it take this many of the slow services' shares.
 	overrunShares = 4
 	// mostPooledServices have pooled limits that fit a proposal, beside its orders.
@@ -233,6 +236,8 @@ func (h *Watcher) limits(r *registry.Registry, height uint64) []broker.Limit {
 		case neverSlow(&service) || h.share == 0:
 		case t == nil && !work.Send:
 			most[i] = limit(trialRuns, broker.Untimed, trialRuns)
+		case t == nil && h.sendsOverran > height:
+			most[i] = limit(crowdRuns, broker.Untimed, uint64(crowdRuns*len(services)))
 		case t != nil && t.slow():
 			inShare := h.inShare(t)
 			runs, pool := max(1, inShare/max(1, busy)), broker.SlowQueued
@@ -303,6 +308,9 @@ func (h *Watcher) overrun(
 		each := max(t.recent.each(), long.took/time.Duration(t.recent.count+1))
 		if most == 0 || most > uint64(overrunShares*h.share/max(1, each)) {
 			t.recent, t.doubted, names = long, false, append(names, work.Service)
+			if work.Send {
+				h.sendsOverran = height
+			}
 		}
 	}
 	return names

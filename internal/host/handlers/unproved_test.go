@@ -37,3 +37,14 @@ func TestManyQuickSendsWhoseFirstRunsAreLongAreNotRefused(t *testing.T) {
 		h.ran(height, service, "Send", 1, each)
 	}
 }
+
+func TestABlockThatIsCutAgainForASlowSendLimitsThoseThatHaveNeverRun(t *testing.T) {
+	h := newTimed(t)
+	const sendOfTwo = 5
+	h.ran(1, "one", "Send", 2*provingRuns, 100*time.Millisecond)
+	h.blames(1, nil, "one")
+	if again, next := h.limits(timedServices, 0), h.limits(timedServices, 1); again[sendOfTwo].Runs != crowdRuns ||
+		next[sendOfTwo] != (broker.Limit{}) {
+		t.Errorf("its limits are %v, and those of the next block %v", again, next)
+	}
+}

@@ -50,6 +50,8 @@ type Watcher struct {
 	// overdrawn says that a Send has run in it after their share was spent.
 	overdrawn bool
 	turns     sendTurns
+	// sendsOverran is the last block that was cut again for a slow Send.
+	sendsOverran uint64
 
 	// attempt is nil unless the block in hand is undecided.
 	attempt *Attempt

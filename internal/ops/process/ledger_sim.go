@@ -34,7 +34,7 @@ func runSim(ctx context.Context, p *process, past history.Config) error {
 		Validators:     func() ([]ed25519.PrivateKey, error) { return loadKeys(p.Layout.ValidatorKeys(l.Name)) },
 		Retire:         p.deleteRetired,
 		Key:            p.PrivateKey, Listener: p.Listener,
-		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.Ready(true) }, Stuck: p.Stuck,
+		Logger: p.Logger, Metrics: p.Metrics, Ready: func() { p.serving(true) }, Stuck: p.Stuck,
 		Waiting: func(reason string) {
 			p.Waiting(reason)
 			// The launcher must not wait for a peer, which may be on another machine. /readyz does.

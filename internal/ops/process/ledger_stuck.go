@@ -38,6 +38,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 		}
 		report.Close()
 	}()
+	takeUpLife(p)
 	var stuck atomic.Value
 	changed, restart, tell := make(chan struct{}, 1), make(chan string, 1), p.Stuck.Tell
 	p.Stuck = host.Stuck{
@@ -62,7 +63,7 @@ func abandonIfStuck(ctx context.Context, p *process, node func() error) error {
 			if ctx.Err() == nil {
 				p.Logger.Warn("starting afresh, to be rid of a handler", "handler", run)
 				fmt.Fprint(report, stackHeading, handlers.BlockFrame)
-				return hint.Next(fmt.Errorf("start afresh: %w", syscall.Exec(program, os.Args, os.Environ())),
+				return hint.Next(fmt.Errorf("start afresh: %w", syscall.Exec(program, os.Args, passOnLife(p))),
 					"start the node again")
 			}
 		}

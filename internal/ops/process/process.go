@@ -14,6 +14,7 @@ import (
 	"runtime/pprof"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,8 @@ type process struct {
 	// Ready must be called with true once the process serves: the launcher waits for that. Later calls
 	// change the answer of /readyz.
 	Ready func(ready bool)
+	// served is set once a node has been Ready on its data, and not only for its launcher.
+	served *atomic.Bool
 	// Launched ends the launcher's wait for a process that is not ready, and may not be for long.
 	Launched func()
 	// Waiting has /readyz say why the process is not ready.
@@ -100,7 +103,7 @@ type process struct {
 // Run runs the process of a role and name until ctx ends. A ledger's name will do if it has only one such process.
 func Run(ctx context.Context, role netfile.Role, name string, config Config) (err error) {
 	wake.SlowMonitor()
-	p := &process{Config: config, Latest: new(latest)}
+	p := &process{Config: config, Latest: new(latest), served: new(atomic.Bool)}
 	// The stamp is taken before the file is read, so no change can fall between.
 	stamp := netfile.Stamp(p.Layout.File)
 	if p.Network, err = p.LoadNetwork(); err != nil {
