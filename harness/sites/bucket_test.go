@@ -285,9 +285,8 @@ func TestARestoreReadsWhatWasDeleted(t *testing.T) {
 	f.check()
 }
 
-// The validators wait to copy a block when they are restarted, so no copy has the attestation of the one before.
-func TestGoingOnWithoutTheArchiveLeavesItWhole(t *testing.T) {
-	t.Parallel()
+// loseArchiveUnderLoad moves it away once a restore would need many blocks after its checkpoint.
+func loseArchiveUnderLoad(t *testing.T) (*world, string, *flow) {
 	w, archive := inDirectory(t, true)
 	f := w.flow("port", "bank", 1)
 	w.Until("a checkpoint is behind", func() bool {
@@ -295,6 +294,13 @@ func TestGoingOnWithoutTheArchiveLeavesItWhole(t *testing.T) {
 		return checkpoint > 0 && w.height() > checkpoint+20
 	})
 	w.Must(os.Rename(archive, archive+".away"))
+	return w, archive, f
+}
+
+// The validators wait to copy a block when they are restarted, so no copy has the attestation of the one before.
+func TestGoingOnWithoutTheArchiveLeavesItWhole(t *testing.T) {
+	t.Parallel()
+	w, archive, f := loseArchiveUnderLoad(t)
 	w.Eventually("doctor", "to copy block")
 	offSite, err := os.ReadFile(w.Layout.File)
 	w.Must(err)
@@ -308,4 +314,27 @@ func TestGoingOnWithoutTheArchiveLeavesItWhole(t *testing.T) {
 	w.Stop("relay-0", "relay-1")
 	w.Must(os.Rename(archive+".away", archive))
 	w.Eventually("calls port/echo --from archive", "meanwhile")
+}
+
+// The read stores the block that was only decided, while the attestation of the one before is lost.
+func TestReadingNodesAfterAPowerCutLeavesTheArchiveWhole(t *testing.T) {
+	t.Parallel()
+	w, archive, f := loseArchiveUnderLoad(t)
+	w.Until("a block is decided", func() bool {
+		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
+		return bytes.Contains(log, []byte("cannot copy a block")) || bytes.Contains(log, []byte("cannot write a"))
+	})
+	w.kill(w.processes("port"))
+	w.Must(os.Rename(archive+".away", archive))
+	for _, node := range w.Network.Ledger("port").Nodes {
+		history := filepath.Join(w.Layout.NodeData(node.Name), "ledger", "history")
+		info, err := os.Stat(history)
+		w.Must(err)
+		w.Must(os.Truncate(history, info.Size()-1))
+		w.Try("calls", "port/echo", "--from", w.Layout.NodeData(node.Name))
+	}
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key afterwards", "executed")
+	f.stop()
+	w.Eventually("calls port/echo --from archive", "afterwards")
 }

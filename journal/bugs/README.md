@@ -33,6 +33,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [approver-cannot-read-a-change-of-machines](approver-cannot-read-a-change-of-machines.md): An approver could not read a change of machines.
 - [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
+- [archive-lacks-one-blocks-attestation](archive-lacks-one-blocks-attestation.md): The archive lacked one block's attestation, and restored nothing.
 - [archive-outage-stops-a-restarted-connector](archive-outage-stops-a-restarted-connector.md): An archive's outage stopped a connector that restarted.
 - [archive-reader-ignores-the-buckets-versions](archive-reader-ignores-the-buckets-versions.md): Some readers ignored the bucket's versions.
 - [archive-refuses-true-data](archive-refuses-true-data.md): A false history kept the true data from starting.

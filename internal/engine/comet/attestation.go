@@ -54,8 +54,8 @@ type unattested struct {
 	barred bool
 	// withheld says that the node may not sign it until it is secured, which is to have a copy in the archive.
 	withheld, secured bool
-	// published, if set, follows its attestation.
-	published func()
+	// published, if set, follows its attestation. So does then, which is for the next block.
+	published, then func()
 }
 
 func newUnattested(record *ledgerv1.Block, root route.TrustRoot) *unattested {

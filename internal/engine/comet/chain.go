@@ -204,6 +204,9 @@ func (c *chain) publish() error {
 		if block.published != nil {
 			block.published()
 		}
+		if block.then != nil {
+			block.then()
+		}
 		if c.started {
 			publication, err := c.host.Prepare(host.Final{
 				Block: block.record, Segments: block.segments, State: c.disk.store.Tip(),
