@@ -324,7 +324,7 @@ func TestReadingNodesAfterAPowerCutLeavesTheArchiveWhole(t *testing.T) {
 		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
 		return bytes.Contains(log, []byte("cannot copy a block")) || bytes.Contains(log, []byte("cannot write a"))
 	})
-	w.kill(w.processes("port"))
+	w.kill(w.portProcesses())
 	w.Must(os.Rename(archive+".away", archive))
 	for _, node := range w.Network.Ledger("port").Nodes {
 		history := filepath.Join(w.Layout.NodeData(node.Name), "ledger", "history")
