@@ -3,10 +3,12 @@ package comet
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -97,16 +99,49 @@ func (n *node) keepResumed() error {
 	if seat, seated := n.seatOffSite(n.chain.epoch.Root); seated {
 		n.offSite.keeper.Seated(seat)
 	}
-	for _, block := range n.chain.unattested {
-		if seat, seated := n.seatOffSite(block.root); seated {
-			logged, err := n.disk.store.Changes(block.header.Height, 1, 1)
-			if err != nil {
-				return err
-			}
-			n.keepOffSite(seat, block, offsite.Block{Record: logged[0].Record, Writes: [][]byte{logged[0].Writes}})
+	n.keepLastAttested()
+	for i, block := range n.chain.unattested {
+		seat, seated := n.seatOffSite(block.root)
+		if !seated {
+			continue
+		}
+		logged, err := n.disk.store.Changes(block.header.Height, 1, 1)
+		if err != nil {
+			return err
+		}
+		noted := offsite.Block{Record: logged[0].Record, Writes: [][]byte{logged[0].Writes}}
+		keep := func() { n.keepOffSite(seat, block, n.withAttestationBefore(noted)) }
+		if i > 0 && block.withheld {
+			n.chain.unattested[i-1].then = keep
+		} else {
+			keep()
 		}
 	}
 	return nil
+}
+
+// keepLastAttested is for a node that may have had off-site blocks until now. Those leave each block's attestation to
+// the next one's copies, which will not have it.
+func (n *node) keepLastAttested() {
+	height := n.disk.store.Attested()
+	if seat, seated := n.seatOffSite(n.chain.epoch.Root); seated && !n.cfg.History.OffSite &&
+		height > n.cfg.generation.Height {
+		if record, _ := n.disk.store.Block(height); record != nil { // A node that has copied its state may lack it.
+			n.offSite.keeper.Copy(seat, offsite.Block{Record: record})
+		}
+	}
+}
+
+// withAttestationBefore completes the note of a block that was stored before the one before it was attested. Its copy
+// may be the only place for that attestation, and may replace one that had it.
+func (n *node) withAttestationBefore(noted offsite.Block) offsite.Block {
+	note := noted.Record.GetAttestation()
+	if before, _ := n.disk.store.Block(noted.Record.GetHeight() - 1); before != nil && catchup.IsNote(note) {
+		if _, previous := catchup.SplitNote(note); len(previous) == 0 {
+			noted.Record.Attestation = slices.Concat(note, before.GetAttestation())
+		}
+	}
+	return noted
 }
 
 // keepOffSite copies a block to the archive: before the node signs it if it is withheld, and else once it is attested.

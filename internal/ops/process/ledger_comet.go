@@ -36,7 +36,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Origin = light.OriginOf(p.Network.Name, l).KeptIn(p.Layout)
 	cfg.Listener, cfg.ConsensusListener = p.Listener, consensus
 	cfg.AllowFaults, cfg.Logger, cfg.Metrics = p.AllowFaults, p.Logger, p.Metrics
-	cfg.Answering, cfg.Waiting, cfg.Stuck = p.Ready, p.Waiting, p.Stuck
+	cfg.Answering, cfg.Waiting, cfg.Stuck = p.serving, p.Waiting, p.Stuck
 	// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 	cfg.Listening = func() { p.Ready(true); p.Ready(false) }
 	return comet.Run(ctx, cfg)
