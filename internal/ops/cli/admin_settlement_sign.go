@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
@@ -19,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -144,9 +144,7 @@ func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger,
 	}
 	answers, _ := directory.AskEach(ctx, l.Nodes, nil, func(ctx context.Context, link *directory.Link) (*bool, error) {
 		_, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Held: directory.Held(network)})
-		// A node's own refusal has no cause on this machine.
-		refusal, is := errors.AsType[*connect.Error](err)
-		if refused := is && refusal.IsRemote() && errors.Unwrap(refusal) == nil; err != nil && !refused {
+		if err != nil && !errors.Is(err, mux.ErrAnswered) {
 			return nil, err
 		}
 		return new(true), nil
