@@ -50,6 +50,8 @@ type Watcher struct {
 	// overdrawn says that a Send has run in it after their share was spent.
 	overdrawn bool
 	turns     sendTurns
+	// sendsOverran is the last block that was cut again for a slow Send.
+	sendsOverran uint64
 
 	// attempt is nil unless the block in hand is undecided.
 	attempt *Attempt
@@ -139,6 +141,9 @@ func (h *Watcher) Panicked(cause any) {
 	}
 }
 
+// Reading implements broker.Watcher.
+func (h *Watcher) Reading() { h.watch.reads.Add(1) }
+
 // Ended implements broker.Watcher.
 func (h *Watcher) Ended() {
 	h.mu.Lock()
@@ -181,6 +186,11 @@ func (h *Watcher) look() {
 		h.watchdog = nil
 		return
 	}
+	// A disk that hangs is no reason to name a handler as stuck, or to leave it.
+	if h.looks >= warnAfterLooks && h.watch.stalled() {
+		h.watchdog.Reset(lookEvery)
+		return
+	}
 	h.looks++
 	h.watch.look()
 	switch h.looks {
@@ -193,6 +203,9 @@ func (h *Watcher) look() {
 		h.process.Tell(h.run.String())
 	}
 	if h.looks >= stuckAfterLooks && h.process.Restart != nil && h.worthLeaving() {
+		if !h.parked && !h.seenLong() {
+			h.eraseNote() // The machine has held it up, so it is no suspect.
+		}
 		h.process.Restart(h.run.String())
 		return
 	}
