@@ -11,6 +11,7 @@ import (
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 )
@@ -48,8 +49,7 @@ func (f *follower) swap(ctx context.Context, with contact, homeless bool) {
 	if err != nil {
 		f.Logger.Debug("cannot swap members' records", "ledger", with.ledger, "error", err)
 		f.contact = nil
-		// A failure of the link has a cause, and the node's own answer has none.
-		if connect.CodeOf(err) == connect.CodeUnavailable && errors.Unwrap(err) == nil {
+		if connect.CodeOf(err) == connect.CodeUnavailable && errors.Is(err, mux.ErrAnswered) {
 			f.tellWaiting(ctx, with.ledger)
 		}
 		return
