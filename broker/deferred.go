@@ -67,6 +67,11 @@ func (s *state) deferred(p *pair, index uint64) (d deferred, found bool) {
 	return d, true
 }
 
+func (s *state) isDeferred(p *pair, index uint64) bool {
+	_, found := s.deferred(p, index)
+	return found
+}
+
 func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
 	out := codec.AppendUints(b.value[:0], d.number, uint64(d.deadlineMs), d.appointment.second, d.appointment.position)
 	var flags byte

@@ -319,6 +319,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			m.condemn(contract.Cancelled, p)
 			b.setRemark(p, message.index, m)
 		} else {
+			r.tookEnding = r.tookEnding || b.settings.mended() && b.isDeferred(p, message.index)
 			b.cancelDeferred(p, message.index)
 		}
 		return

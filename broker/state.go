@@ -62,7 +62,8 @@ type peerRoutes struct {
 	landed  landing
 	// heard says that a delivery was taken.
 	heard bool
-	// tookEnding calls for an ack at once. No receipt will show the peer that its ending has arrived.
+	// tookEnding calls for an ack at once. No receipt will show the peer that its ending, or its cancel of a pending
+	// call, has arrived.
 	tookEnding bool
 }
 

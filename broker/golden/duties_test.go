@@ -168,6 +168,14 @@ func cancelOfAnOverdueCall(w *world) {
 	}
 }
 
+func cancelThatIsRefused(w *world) {
+	s, cancel := abandoning(w, time.Minute, errors.New("shipped"))
+	s.do(s.a, cancel)
+	s.rounds(3)
+	s.is(routeOf(s.b, s.a).Deferred, 1)
+	s.mends(s.a.View().Owed("b").Pressing > 0, true, false)
+}
+
 func abandonSkippedAtACancel(w *world) {
 	s, cancel := abandoning(w, time.Minute, nil)
 	orderSkip(s.b, "Abandon")

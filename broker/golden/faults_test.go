@@ -24,6 +24,7 @@ var faults = map[string]story{
 	"abandon is not ready":        {play: abandonIsNotReady},
 	"cancel of an overdue call":   {play: cancelOfAnOverdueCall},
 	"abandon skipped at a cancel": {play: abandonSkippedAtACancel},
+	"cancel that is refused":      {play: cancelThatIsRefused},
 	"commits given up":            {play: commitsGivenUp},
 
 	"callbacks make long calls":      {callbacksMakeLongCalls, smallWindows},
