@@ -11,6 +11,7 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -43,6 +44,10 @@ type Chain interface {
 	// State returns the broker's state after an executed block. The adapter asks only for recent ones.
 	State(ctx context.Context, height uint64) (State, error)
 }
+
+// ErrRewound is for Await, once the ledger has given up a block that Await had reported. It ends the adapter, since all
+// that it remembers is of the former history.
+var ErrRewound = errors.New("the chain has gone on from an earlier block, so the adapter must be started again")
 
 // A Payer is a Chain whose transactions cost fees.
 type Payer interface {

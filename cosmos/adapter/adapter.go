@@ -60,6 +60,8 @@ type Chain struct {
 	// last is nil from lostAt, when the adapter started or last failed to read the node, until there is a later block.
 	last   *tip
 	lostAt time.Time
+	// reported is the ledger's height at the latest tip, even once that is lost.
+	reported uint64
 	// state is the one that last proves.
 	state     *state
 	account   *link.Account

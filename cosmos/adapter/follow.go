@@ -128,6 +128,11 @@ func (c *Chain) advance(next *tip) error {
 	if c.last == nil && !next.Header.Time.After(c.lostAt) {
 		return errNoNewBlock
 	}
+	// A node that is only behind has no header as new as this one. An idle ledger gives no other sign.
+	if next.height() < c.reported {
+		return fmt.Errorf("block %d is gone: %w", c.reported, chain.ErrRewound)
+	}
+	c.reported = next.height()
 	if c.last == nil || c.last.Head != next.Head {
 		c.state = &state{chain: c}
 	}

@@ -1,6 +1,12 @@
 package adapter_test
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater.example/ferry/chain"
+)
 
 // R22. The same validator runs the chain again from its genesis, under the same ID.
 func TestAnAdapterRefusesAChainThatLacksABlockThatItHasProven(t *testing.T) {
@@ -18,4 +24,22 @@ func TestAnAdapterRefusesAChainThatLacksABlockThatItHasProven(t *testing.T) {
 	awaitRefusal(t, open(t, beside), reason)
 	reach(t, open(t, patient(config)), proven+10)
 	awaitRefusal(t, open(t, beside), reason)
+}
+
+// The operator has given up the later blocks, of which `ferry cosmos trust` deletes the record.
+func TestARunningAdapterEndsOnceItsLedgerIsShorter(t *testing.T) {
+	t.Parallel()
+	config := quickChain(t, 1)[0]
+	config.StateDir = t.TempDir()
+	beside := patient(config)
+	stop, opened := run(t, config), open(t, beside)
+	reach(t, opened, 30)
+	stop()
+	awaitRefusal(t, opened, "")
+
+	must(t, os.Remove(filepath.Join(beside.StateDir, "cosmos-head")))
+	config.KeysDir, config.DataDir, config.StateDir = t.TempDir(), t.TempDir(), t.TempDir()
+	config.EmptyBlocks = false
+	run(t, config)
+	awaitRefusal(t, opened, chain.ErrRewound.Error())
 }

@@ -109,7 +109,7 @@ func (a *adapter) keepFollowing(ctx context.Context) error {
 		}
 		a.host.Unload()
 		a.Answering(false)
-		if errors.Is(err, errRewound) {
+		if errors.Is(err, chain.ErrRewound) {
 			return err
 		}
 		if ctx.Err() == nil && time.Since(a.warned) >= warnEvery {

@@ -1,14 +1,10 @@
 package adapter
 
 import (
-	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/chain"
 )
-
-// errRewound ends the adapter, since all that its host remembers is of the former history.
-var errRewound = errors.New("the chain has gone on from an earlier block, so the adapter must be started again")
 
 func attestedOf(block *chain.Block) chain.Attested {
 	commitment := chain.Commitment(block.GetStatements())
@@ -27,7 +23,7 @@ func (f *follower) checkShown() error {
 	}
 	has, shown := attestedOf(block), attestedOf(f.shown)
 	if has.TimeMs > shown.TimeMs || has.Height == shown.Height && has != shown {
-		return fmt.Errorf("block %d is gone: %w", shown.Height, errRewound)
+		return fmt.Errorf("block %d is gone: %w", shown.Height, chain.ErrRewound)
 	}
 	return nil
 }
