@@ -11,6 +11,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
+- [adapter-never-leaves-a-rewound-idle-chain](adapter-never-leaves-a-rewound-idle-chain.md): An adapter never left an idle chain that had gone back.
 - [adapters-follow-a-chain-that-went-back](adapters-follow-a-chain-that-went-back.md): Adapters followed a Cosmos chain that had gone back under the same ID.
 - [adapters-report-rules-that-their-chain-lacks](adapters-report-rules-that-their-chain-lacks.md): Adapters reported rules that their chain lacked.
 - [added-adapter-cannot-be-given-a-root](added-adapter-cannot-be-given-a-root.md): `ferry cosmos trust` did not run on an added adapter's machine.
@@ -373,6 +374,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-as-root-locks-a-node-out](read-as-root-locks-a-node-out.md): A read as root locked a node out of its data.
 - [read-gives-up-while-nodes-restart](read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [reading-a-simulated-archive-panics](reading-a-simulated-archive-panics.md): `--from archive` panicked for a simulated ledger.
+- [reads-of-a-millisecond-blame-the-contract](reads-of-a-millisecond-blame-the-contract.md): Reads of a millisecond were blamed on the Query handler.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.

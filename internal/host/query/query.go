@@ -26,9 +26,9 @@ const (
 	lookEvery = 100 * time.Millisecond
 	// A run of a Query handler is left behind after queryLooks. Looks are counted, so a pause is not a hang.
 	queryLooks = 10
-	// A state is slow if it gives fewer than briskReads between two looks. A run may wait for that during slowLooks
-	// more, which is longer than a gateway waits, so that no app is refused for good on that account.
-	briskReads = 50
+	// A state is slow if it gives fewer than briskReads between two looks, as any chain's node does. A run may wait for
+	// that during slowLooks more, which is longer than a gateway waits, so that no app is refused for good for it.
+	briskReads = 1000
 	slowLooks  = 35
 	// queriesAtOnce bounds each service's runs, and so the cores that endless ones can take.
 	queriesAtOnce = 2

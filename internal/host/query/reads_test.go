@@ -70,6 +70,14 @@ func TestManySlowReadsAreNotBlamedOnTheQueryHandler(t *testing.T) {
 	}
 }
 
+func TestReadsOfAMillisecondAreNotBlamedOnTheQueryHandler(t *testing.T) {
+	t.Parallel()
+	// On a starved machine the reads may outlast a gateway's wait, and the state is then blamed.
+	if err := queryWithReads(t, 1500, time.Millisecond); err != nil && !strings.Contains(err.Error(), "node's state") {
+		t.Error(err)
+	}
+}
+
 func TestAQueryThatReadsOnAndOnIsRefusedHoweverSlowItsReads(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
