@@ -12,17 +12,29 @@ const lastRelease = "3cac4e4d5fbedfeeee0a68695aa2ebb8817f0580"
 
 // BuildLastRelease compiles the program in one of that release's folders from the repository's history.
 func BuildLastRelease(t testing.TB, folder string) (binary string) {
-	run := func(command ...string) string {
-		output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
-		if err != nil {
-			t.Fatalf("%q: %v\n%s", command, err, output)
-		}
-		return strings.TrimSpace(string(output))
-	}
-	dir := t.TempDir()
-	source, binary := filepath.Join(dir, "source.tar"), filepath.Join(dir, "ferry")
-	run("git", "-C", run("git", "rev-parse", "--show-toplevel"), "archive", "--output", source, lastRelease)
-	run("tar", "--extract", "--directory", dir, "--file", source)
-	run("go", "-C", filepath.Join(dir, folder), "build", "-o", binary, ".")
+	return Build(t, filepath.Join(LastRelease(t), folder))
+}
+
+// LastRelease returns a new directory with that release's source.
+func LastRelease(t testing.TB) (dir string) {
+	dir = t.TempDir()
+	source := filepath.Join(dir, "source.tar")
+	run(t, "git", "-C", run(t, "git", "rev-parse", "--show-toplevel"), "archive", "--output", source, lastRelease)
+	run(t, "tar", "--extract", "--directory", dir, "--file", source)
+	return dir
+}
+
+// Build compiles the program in a directory.
+func Build(t testing.TB, dir string) (binary string) {
+	binary = filepath.Join(t.TempDir(), "ferry")
+	run(t, "go", "-C", dir, "build", "-o", binary, ".")
 	return binary
+}
+
+func run(t testing.TB, command ...string) string {
+	output, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%q: %v\n%s", command, err, output)
+	}
+	return strings.TrimSpace(string(output))
 }
