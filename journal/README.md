@@ -30,6 +30,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
 - [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
 - [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
+- [fourth-release-code](fourth-release-code.md): what was deleted with the fourth release, what had to stay, and storms beside the fifth.
 - [route-features](route-features.md): how a ledger learns which messages a peer reads.
 - [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.

@@ -68,7 +68,6 @@ func (c *call) mislead(answer proto.Message) {
 		answer.MaxBatchOps, answer.MaxTransactionBytes, answer.AgeMs = 1, 256, farOff.Milliseconds()
 	case *ledgerv1.CarryResponse:
 		postpone(answer.CutsInUs)
-		answer.Sweep = true
 		for _, head := range answer.Heads {
 			head.BusyMs = uint32(farOff.Milliseconds())
 		}

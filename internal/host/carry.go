@@ -35,8 +35,6 @@ type carry struct {
 	dozes bool
 	// claimed is the name that the relay has given, if any.
 	claimed string
-	// unprompt is set for a relay of the last release.
-	unprompt func()
 }
 
 // Carry writes, and leaves receiving to a goroutine: only the handler's return can interrupt a Receive.
@@ -85,7 +83,7 @@ func (s service) Carry(ctx context.Context, link ledgerv1connect.LedgerServiceCa
 
 func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (err error) {
 	defer c.catchUnreadable(&err)
-	for first := true; c.stream.ctx.Err() == nil; first = false {
+	for c.stream.ctx.Err() == nil {
 		if c.outbox.Congested() {
 			select {
 			case <-c.outbox.Drained:
@@ -99,9 +97,6 @@ func (c *carry) receive(link ledgerv1connect.LedgerServiceCarryServerStream) (er
 		}
 		if err != nil {
 			return refusalOf(err)
-		}
-		if first && !request.GetAttends() {
-			c.unprompt = c.prompter.Join(c.stream.key, c.outbox)
 		}
 		if err := c.handle(request); err != nil {
 			return err
@@ -189,9 +184,6 @@ func (h *Host) watchIncoming(box *outbox.Box, watch *ledgerv1.Watch) {
 }
 
 func (c *carry) unwatch() {
-	if c.unprompt != nil {
-		c.unprompt()
-	}
 	c.parking.dismiss(c.outbox)
 	for peer := range c.outgoing {
 		c.feed.watch(c.outbox, &ledgerv1.Watch{Peer: peer})

@@ -132,7 +132,6 @@ type Host struct {
 	intake     intake
 	streams    streams
 	parking    parking
-	prompter   outbox.Prompter
 	handlers   *handlers.Watcher
 	queries    *query.Runner
 	budget     budget
@@ -182,7 +181,6 @@ func New(config Config) (*Host, error) {
 		},
 		streams:   streams{open: map[*stream]struct{}{}},
 		parking:   parking{enlisted: wake.NewSignal(), dozers: map[*outbox.Box]func(bool){}},
-		prompter:  outbox.Prompter{Replicated: config.Gossip != nil},
 		senders:   senders{byPeer: map[string]*envelope.Sender{}},
 		announcer: announcer{boxes: map[*outbox.Box]struct{}{}},
 	}

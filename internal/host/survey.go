@@ -7,15 +7,11 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host/mempool"
-	"tidewater.example/ferry/internal/transport/rpcserver"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-func (s service) Survey(ctx context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
-	caller, _ := rpcserver.Caller(ctx)
+func (s service) Survey(_ context.Context, request *ledgerv1.SurveyRequest) (*ledgerv1.SurveyResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.SurveyResponse, error) {
-		s.prompter.Surveyed(registry.Key(caller), len(r.roles.registry.Peers)+1, len(r.roles.relays))
 		response := &ledgerv1.SurveyResponse{Height: r.height}
 		if request.GetBrief() {
 			response.Brief = s.brief(r.Publication)

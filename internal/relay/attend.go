@@ -5,9 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
-	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	musterv1 "tidewater.example/ferry/api/ferry/muster/v1"
 	"tidewater.example/ferry/api/ferry/muster/v1/musterv1connect"
 	"tidewater.example/ferry/internal/transport/ration"
@@ -16,7 +13,7 @@ import (
 )
 
 const (
-	// summonsBytes has room for the names of a thousand peers, or for a survey of them.
+	// summonsBytes has room for the names of a thousand peers.
 	summonsBytes = 128 << 10
 	// A node's summonses are read at one in summonsEvery after a burst, and more slowly if they name many peers. So a
 	// faulty node cannot keep the relay busy.
@@ -39,10 +36,7 @@ func (p *post) attend(index int) {
 	defer client.Close()
 	for wait := firstRedial; ; wait = min(2*wait, lastRedial) {
 		began := time.Now()
-		err := p.answerSummonses(musterv1connect.NewMusterServiceClient(client.Client), tell)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			p.surveyInstead(ledgerv1connect.NewLedgerServiceClient(client.Client), tell)
-		}
+		p.answerSummonses(musterv1connect.NewMusterServiceClient(client.Client), tell)
 		if tell(word{}); time.Since(began) > lastRedial {
 			wait = firstRedial
 		}
@@ -53,12 +47,12 @@ func (p *post) attend(index int) {
 }
 
 // answerSummonses runs one stream to its end.
-func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell func(word)) error {
+func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell func(word)) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	stream, err := node.Attend(ctx)
 	if err != nil {
-		return err
+		return
 	}
 	defer func() { _ = stream.Close() }()
 	var (
@@ -73,7 +67,7 @@ func (p *post) answerSummonses(node musterv1connect.MusterServiceClient, tell fu
 		_ = stream.Send(&answer) // Receive has the reason.
 		summons, err := stream.Receive()
 		if err != nil {
-			return err
+			return
 		}
 		price := summonsEvery + overdueEvery*time.Duration(len(summons.GetOverdue()))
 		wake.Sleep(ctx, pace.Charge(p.relay.now(), price)-summonsBurst)

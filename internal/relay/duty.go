@@ -7,7 +7,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/relay/decide"
-	"tidewater.example/ferry/internal/relay/rank"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -95,9 +94,9 @@ func (t *track) closeIfIdle(now time.Duration) {
 	t.retire()
 }
 
-// check has the relay look at a route. If its answers are overdue, a node in use may be hiding a head or claiming a
+// check has the relay look at a route whose answers are overdue. A node in use may be hiding a head or claiming a
 // delivery, which only an audit shows.
-func (r *relay) check(w way, overdue bool) {
+func (r *relay) check(w way) {
 	r.open(w, func(t *track, now time.Duration) {
 		if now < t.mayCheckAt {
 			return
@@ -105,8 +104,7 @@ func (r *relay) check(w way, overdue bool) {
 		t.mayCheckAt = now + checkEvery
 		r.metrics.checks.Inc()
 		t.core.Summoned(now)
-		suspects := overdue || r.view.Load().roster.Len() <= rank.Team
-		if suspects && (t.carrying || rand.IntN(auditOdds) == 0) && t.auditable() && t.told.unevenAt == 0 {
+		if (t.carrying || rand.IntN(auditOdds) == 0) && t.auditable() && t.told.unevenAt == 0 {
 			t.source.auditIfRested(now)
 			t.destination.auditIfRested(now)
 		}

@@ -60,7 +60,7 @@ func newLink(r *relay, name string, nodes []ledger.Node) (*link, error) {
 	l.duty.rank, l.duty.level = max(r.view.Load().rank(name, r.config.Name), decide.Watchers), map[string]mark{}
 	client, err := ledger.Dial(ledger.Config{
 		Name: name, Nodes: nodes, Key: r.config.Key, Ping: ping, OnDemand: true, Logger: r.config.Logger,
-		Network: r.config.Network, Outsider: true,
+		Network: r.config.Network,
 		// A slow read is seldom sent to a second node: that would add to a busy machine or a full link.
 		Patience: fetchSilence,
 		// Probes on all of a wide fleet's links would be as many packets as its deliveries.

@@ -370,9 +370,6 @@ func (l *mockLedger) readRoute(
 func (l *mockLedger) ReadTails(
 	ctx context.Context, request *ledgerv1.ReadTailsRequest, link ledgerv1connect.LedgerServiceReadTailsServerStream,
 ) error {
-	if l.net.released {
-		return l.UnimplementedLedgerServiceHandler.ReadTails(ctx, request, link)
-	}
 	for _, tail := range request.GetRoutes() {
 		response, err := l.readRoute(ctx, tail)
 		if err == nil {

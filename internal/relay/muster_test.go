@@ -213,15 +213,6 @@ func TestR16ACallerSummonsRelaysForItsReceipts(t *testing.T) {
 	n.send("b", "a")
 }
 
-func TestR16ASurvivorServesLedgersOfTheLastRelease(t *testing.T) {
-	n := newNetwork(t, 5000)
-	n.released = true
-	for _, name := range ledgerNames(30) {
-		n.addLedger(t, name)
-	}
-	n.visitedBy("relay-0")
-}
-
 func TestR19ANewKeyReachesLedgersThatHaveSentNothing(t *testing.T) {
 	n := newNetwork(t, 5000, ledgerNames(12)...)
 	n.staff(1)

@@ -33,8 +33,6 @@ type network struct {
 	roster    []string
 	// nodes is how many each new ledger gets.
 	nodes int
-	// released makes new nodes those of the last release, which summon nobody.
-	released bool
 
 	mu      sync.Mutex
 	ledgers map[string]*mockLedger

@@ -71,9 +71,7 @@ func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServi
 	})
 	ledgerv1connect.RegisterLedgerServiceHandler(server, handler)
 	node := new(mockNode)
-	if !l.net.released {
-		musterv1connect.RegisterMusterServiceHandler(server, l.addMuster(t, node))
-	}
+	musterv1connect.RegisterMusterServiceHandler(server, l.addMuster(t, node))
 	ctx := context.WithValue(t.Context(), nodeKey{}, node)
 	l.net.running.Go(func() {
 		if err := rpcserver.Serve(ctx, listener, server,
@@ -84,9 +82,9 @@ func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServi
 }
 
 // newReplicatedNetwork has the ledgers a and b, of four nodes each, and one relay that has carried a segment.
-func newReplicatedNetwork(t *testing.T, released bool) *network {
+func newReplicatedNetwork(t *testing.T) *network {
 	n := newNetwork(t, 1)
-	n.nodes, n.released = 4, released
+	n.nodes = 4
 	n.addLedger(t, "a")
 	n.addLedger(t, "b")
 	n.start("relay-0")
@@ -119,24 +117,22 @@ func TestARelayLeavesABadNode(t *testing.T) {
 			lie: ofCursors(func(c *ledgerv1.Cursor) { c.TrustRoot = []byte("false") }),
 		}},
 	} {
-		for _, released := range []bool{false, true} {
-			t.Run(fmt.Sprint(c.name, ", released ", released), func(t *testing.T) {
-				n := newReplicatedNetwork(t, released)
-				n.do(func() {
-					for s := range n.ledgers[c.ledger].streams {
-						*s.node = c.fault
-					}
-				})
-				// The answer to the first may be what misleads the relay.
-				n.send("a", "b")
-				n.send("a", "b")
+		t.Run(c.name, func(t *testing.T) {
+			n := newReplicatedNetwork(t)
+			n.do(func() {
+				for s := range n.ledgers[c.ledger].streams {
+					*s.node = c.fault
+				}
 			})
-		}
+			// The answer to the first may be what misleads the relay.
+			n.send("a", "b")
+			n.send("a", "b")
+		})
 	}
 }
 
 func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
-	n := newReplicatedNetwork(t, false)
+	n := newReplicatedNetwork(t)
 	askedAfter := func(span time.Duration) (asked int) {
 		time.Sleep(span)
 		n.do(func() {
@@ -161,7 +157,7 @@ func TestARelayDoesNotPollHealthyNodes(t *testing.T) {
 
 // After a failure the relay asks for the cursor before it delivers, so here it has no delivery to be ignored.
 func TestARelayLeavesANodeThatIgnoresItsWatch(t *testing.T) {
-	n := newReplicatedNetwork(t, false)
+	n := newReplicatedNetwork(t)
 	n.do(func() {
 		for s := range n.ledgers["b"].streams {
 			s.node.lie = func(r *ledgerv1.CarryResponse) { r.Cursors = nil }

@@ -44,8 +44,6 @@ type post struct {
 type word struct {
 	*musterv1.AttendResponse
 	node musterv1connect.MusterServiceClient
-	// surveyed says that the relay has made it up, for a node that sends none.
-	surveyed bool
 }
 
 // post returns the post at a ledger of the topology. The caller owes it a review.
@@ -71,9 +69,9 @@ func (p *post) review() {
 		return
 	}
 	now, acting := p.relay.now(), p.rank
-	var reached, surveyed bool
+	var reached bool
 	for _, said := range p.said {
-		reached, surveyed = reached || said.AttendResponse != nil, surveyed || said.surveyed
+		reached = reached || said.AttendResponse != nil
 		if said.GetShortHanded() {
 			p.hurry(now)
 		}
@@ -100,7 +98,7 @@ func (p *post) review() {
 	}
 	p.noteReach(now, reached)
 	failing := !reached && len(p.said) == len(p.nodes)
-	p.act(acting, acting < decide.Watchers || p.standing && (failing || surveyed))
+	p.act(acting, acting < decide.Watchers || p.standing && failing)
 }
 
 // act has the relay take a rank on the ledger's routes.
@@ -142,8 +140,8 @@ func (p *post) hear(node int, said word) {
 	p.said[node] = said
 	r.seek(said.GetLost())
 	for _, peer := range said.GetOverdue() {
-		r.check(way{p.name, peer}, !said.surveyed)
-		r.check(way{peer, p.name}, !said.surveyed)
+		r.check(way{p.name, peer})
+		r.check(way{peer, p.name})
 	}
 	if p.review(); p.link == nil {
 		return

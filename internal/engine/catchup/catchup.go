@@ -55,9 +55,9 @@ type Config struct {
 	Key             ed25519.PrivateKey
 	// Peers are the nodes that are pinned now, less this one.
 	Peers *live.Value[[]Peer]
-	// Trust knows the validators in office. Proofs returns those of a node's validator keys that this one has.
+	// Trust knows the validators in office. Proofs returns those of this node's validator keys.
 	Trust     *light.Client
-	Proofs    func(holder identity.PublicKey) [][]byte
+	Proofs    func() [][]byte
 	Verifiers *route.Verifiers
 	// GenesisRoot attests the first block.
 	GenesisRoot route.TrustRoot

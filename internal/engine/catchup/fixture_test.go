@@ -183,15 +183,13 @@ func newLedger(t testing.TB, c *chain, size int) []*member {
 		m.origin = light.Origin{Network: "net", Ledger: "bank", Roots: []route.TrustRoot{c.root(0)}}
 		members, peers, listeners = append(members, m), append(peers, m.peer), append(listeners, listener)
 	}
-	proofs := func(holder identity.PublicKey) (proofs [][]byte) {
-		at := slices.IndexFunc(peers, func(p Peer) bool { return p.Key == holder })
-		for _, key := range *members[at].keys.Load() {
-			proofs = append(proofs, identity.ProvePossession(key, holder))
-		}
-		return proofs
-	}
 	for i, m := range members {
-		m.config.Proofs = proofs
+		m.config.Proofs = func() (proofs [][]byte) {
+			for _, key := range *m.keys.Load() {
+				proofs = append(proofs, identity.ProvePossession(key, peers[i].Key))
+			}
+			return proofs
+		}
 		m.config.Peers = live.Of(slices.Delete(slices.Clone(peers), i, i+1))
 		m.serve(listeners[i])
 		t.Cleanup(func() { m.stop() })

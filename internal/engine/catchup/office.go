@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -28,6 +27,6 @@ func (o office) Office(_ context.Context, request *lightv1.OfficeRequest) (_ *li
 	earlier, _ := slices.BinarySearch(settings.Rotations, attested+1)
 	settings.Rotations = settings.Rotations[:earlier]
 	answer := o.prover.Answer(request, attested, &settings, o.rotation)
-	answer.Proofs = o.config.Proofs(identity.Public(o.config.Key))
+	answer.Proofs = o.config.Proofs()
 	return answer, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 )
@@ -42,9 +43,17 @@ func (s *session) sources() []light.Source {
 	sources := []light.Source{{Node: own, Ask: office{s.Node}.Office}}
 	for _, peer := range s.all {
 		node := light.Node{Name: peer.name, Key: peer.key}
-		sources = append(sources, light.Source{Node: node, Ask: s.askOffice(peer)})
+		sources = append(sources, light.Source{Node: node, Ask: askOffice(peer)})
 	}
 	return sources
+}
+
+func askOffice(peer *link) light.Ask {
+	return func(ctx context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+		return ask(ctx, peer, func(ctx context.Context, peer *link) (*lightv1.OfficeResponse, error) {
+			return peer.office.Office(ctx, request)
+		})
+	}
 }
 
 // seat finds the witnesses of an attempt.

@@ -196,20 +196,3 @@ func TestRetiredKeysSupplyNoFalseState(t *testing.T) {
 		t.Errorf("a node that slept through the rotation gives %v", err)
 	}
 }
-
-func TestANodeFindsTheRotationThatItMissedAmongPeersOfTheLastRelease(t *testing.T) {
-	for _, own := range []uint64{0, rotationHeight - 1} {
-		c := newChain()
-		nodes := withSparesOff(t, c, 4, 3)
-		advance(own, nodes[0])
-		advance(150, nodes[1:3]...)
-		for i, peer := range nodes[1:3] {
-			peer.registers = func(services *connect.Server) {
-				catchupv1connect.RegisterCatchUpServiceHandler(services, service{peer.Node})
-			}
-			peer.hold(c.validators[1][1+i])
-		}
-		nodes[0].catchUp(150)
-		nodes[0].check(150)
-	}
-}

@@ -3,7 +3,6 @@ package comet
 import (
 	"time"
 
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -64,10 +63,4 @@ func (n *node) keepAnchor() error {
 	}
 }
 
-// proofsOf returns those of a node's validator keys, as this node last had them.
-func (n *node) proofsOf(holder identity.PublicKey) [][]byte {
-	if holder == identity.Public(n.cfg.Key) {
-		return *n.ownProofs.Load()
-	}
-	return n.cfg.keptProofsOf(holder)
-}
+func (n *node) proofs() [][]byte { return *n.ownProofs.Load() }

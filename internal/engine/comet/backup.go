@@ -11,7 +11,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
-	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/transport/live"
@@ -90,7 +89,7 @@ func withCopier(cfg *Config, use func(*store.Store, *catchup.Node) error) (err e
 	copier, err := catchup.New(catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: blocks, Key: cfg.Key, Peers: live.Of(peers),
 		Trust:  light.New(light.Config{Origin: cfg.Origin, Verifiers: cfg.Verifiers, Logger: cfg.Logger}),
-		Proofs: func(identity.PublicKey) [][]byte { return nil }, Verifiers: cfg.Verifiers,
+		Proofs: func() [][]byte { return nil }, Verifiers: cfg.Verifiers,
 		GenesisRoot: cfg.Genesis.Root, Generation: cfg.generation, Logger: cfg.Logger,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return ledger.View(state).Registry() },
 	})

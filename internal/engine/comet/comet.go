@@ -82,8 +82,8 @@ type Config struct {
 	Verifiers    *route.Verifiers
 	// Interval, BlockSteps and BlockBytes hold until the admin sets a registry.Pace.
 	// Slots come Phase after each multiple of Interval on the Unix clock. If Phase is nil it follows from the ledger's
-	// place among its peers, or under rules 4 is OldPhase.
-	Interval, OldPhase     time.Duration
+	// place among its peers.
+	Interval               time.Duration
 	Phase                  *time.Duration
 	BlockSteps, BlockBytes int
 	EmptyBlocks            bool

@@ -214,7 +214,7 @@ func (n *node) openCatchup() (err error) {
 	cfg := n.cfg
 	config := catchup.Config{
 		Network: cfg.Network, Ledger: cfg.Ledger, Store: n.disk.store.Store, Key: cfg.Key, Verifiers: cfg.Verifiers,
-		GenesisRoot: cfg.Genesis.Root, Trust: n.anchoring.trust, Proofs: n.proofsOf,
+		GenesisRoot: cfg.Genesis.Root, Trust: n.anchoring.trust, Proofs: n.proofs,
 		RegistryOf: func(state kv.Reader) *registry.Registry { return n.chain.executor.broker.View(state).Registry() },
 		Kept:       n.host.Kept, Vouched: n.host.Vouched, Dated: n.host.VouchedTime, Logger: cfg.Logger,
 		Past: n.host.History(), Effects: n.chain.effects.at,

@@ -31,8 +31,8 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// oldFiles hold the recent blocks and CometBFT's log under rules 4, as the fourth release reads them. Each is
-// overwritten in place.
+// oldFiles hold the recent blocks and CometBFT's log under rules 4, up to the block that lifts the ledger. Until
+// then an earlier release must be able to go on from them. Each is overwritten in place.
 type oldFiles struct {
 	disk   vfs.FS
 	dir    string

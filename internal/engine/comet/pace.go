@@ -38,12 +38,9 @@ func (c *Config) foundingPace() registry.Pace {
 
 // pacerFor gives the budget of a block with this interval and these rules.
 func (c *Config) pacerFor(interval time.Duration, rules uint32, peers []registry.Peer) decide.Pacer {
-	pacer := decide.Pacer{Interval: interval, Phase: c.OldPhase}
-	if rules >= budgetRules {
-		pacer.Phase = Phase(c.placeAmong(peers), interval)
-		if !c.EmptyBlocks {
-			pacer.Saves = decide.SavedSlots
-		}
+	pacer := decide.Pacer{Interval: interval, Phase: Phase(c.placeAmong(peers), interval)}
+	if rules >= budgetRules && !c.EmptyBlocks {
+		pacer.Saves = decide.SavedSlots
 	}
 	if c.Phase != nil {
 		pacer.Phase = *c.Phase

@@ -41,18 +41,12 @@ func TestClockGoesByItsPeersOnlyWhenEnoughDisagree(t *testing.T) {
 	}
 }
 
-// A file that was fetched can list other ledgers than its siblings' files do.
-func TestNodesAgreeOnThePhaseWhateverTheirFilesList(t *testing.T) {
+func TestThePhaseFollowsFromTheLedgersPeers(t *testing.T) {
 	root := route.TrustRoot{Kind: attest.Kind}
 	peers := []registry.Peer{{Name: "agent", Root: root}, {Name: "quay", Root: root}}
-	for _, listed := range []time.Duration{0, 250 * ms} {
-		cfg := Config{Ledger: "port", OldPhase: listed}
-		if got := cfg.pacerFor(time.Second, budgetRules, peers).Phase; got != 500*ms {
-			t.Errorf("a node whose file gives %v cuts at %v", listed, got)
-		}
-		if old := cfg.pacerFor(time.Second, budgetRules-1, peers); old.Phase != listed || old.Saves != 0 {
-			t.Errorf("beside nodes of the last release it has the pace %+v", old)
-		}
+	cfg := Config{Ledger: "port"}
+	if got := cfg.pacerFor(time.Second, budgetRules, peers).Phase; got != 500*ms {
+		t.Errorf("it cuts at %v", got)
 	}
 }
 

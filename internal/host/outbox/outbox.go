@@ -28,7 +28,6 @@ type Box struct {
 	bodyBytes    int
 	cursors      []*ledgerv1.Cursor
 	echo         uint64
-	sweep        bool
 	announcement []byte
 	// keptHeads and keptCursors are what the last thinning left, so that the next waits for as many more.
 	keptHeads, keptCursors int
@@ -117,12 +116,6 @@ func (b *Box) SetAnnouncement(announcement []byte) {
 	b.announcement = announcement
 }
 
-func (b *Box) prompt() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.sweep = true
-}
-
 // Congested tells the stream's reader to wait for Drained, which is what bounds the answers.
 func (b *Box) Congested() bool {
 	b.mu.Lock()
@@ -141,7 +134,7 @@ func (b *Box) WakeIfFilled() {
 
 // idle needs the lock.
 func (b *Box) idle() bool {
-	return len(b.heads)+len(b.cursors) == 0 && b.echo == 0 && !b.sweep && b.announcement == nil
+	return len(b.heads)+len(b.cursors) == 0 && b.echo == 0 && b.announcement == nil
 }
 
 // Next takes one response, or nil, and the number of bodies that were lost before it.
@@ -153,7 +146,6 @@ func (b *Box) Next() (response *ledgerv1.CarryResponse, shed int) {
 	}
 	response, shed, b.shed = new(ledgerv1.CarryResponse), b.shed, 0
 	response.Announcement, b.announcement = b.announcement, nil
-	response.Sweep, b.sweep = b.sweep, false
 	var size int
 	response.Heads, b.heads, size = split(b.heads, (*ledgerv1.Head).GetDelivery)
 	response.Cursors, b.cursors, _ = split(b.cursors, (*ledgerv1.Cursor).GetTrustRoot)

@@ -167,7 +167,7 @@ func (c *Client) canvass(ctx context.Context, sources []Source) (words []*Word, 
 			return words, failures
 		}
 		next, upheld, err := c.weigh(v, words)
-		v.proved = next.proved // No proof is checked twice.
+		v.set = next.set // No proof is checked twice.
 		// A reader that has been in touch, and hears nothing new, does not wait for a node that may be hung.
 		usual := next.anchor.Root.Equal(v.anchor.Root) && time.Since(c.patientAt) < ReviewEvery
 		if enough := upheld >= next.set.Quorum(); err != nil || enough && usual {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,12 +54,7 @@ type view struct {
 	unusable error
 	// leased is when the set was in office.
 	leased time.Time
-	// set is proved, with a seat for each unproved node unless allProve.
-	set, proved Set
-	unproved    []string
-	allProve    bool
-	// listed counts the reader's nodes, and matters only beside unproved ones.
-	listed int
+	set    Set
 	// keys has the key that each name is expected under, if the reader has said.
 	keys map[string]identity.PublicKey
 }
@@ -75,7 +69,7 @@ func New(config Config) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{config: config, turn: make(chan struct{}, 1)}
 	v := view{set: Named(config.Names...)}
-	if v.listed = v.set.size; !c.isNamed() {
+	if !c.isNamed() {
 		v.anchor, v.unusable = config.Origin.Anchor()
 		v, c.stored = v.seat(), v.anchor
 	}
@@ -180,10 +174,8 @@ func (c *Client) Level(root route.TrustRoot) error {
 func (c *Client) Expect(node Node) {
 	c.update(func(v view) view {
 		if former, known := v.keys[node.Name]; known && former != node.Key {
-			v.proved.seats = maps.Clone(v.proved.seats)
-			delete(v.proved.seats, node.Name)
-			v.unproved = slices.DeleteFunc(slices.Clone(v.unproved),
-				func(name string) bool { return name == node.Name })
+			v.set.seats = maps.Clone(v.set.seats)
+			delete(v.set.seats, node.Name)
 		}
 		v.keys = maps.Collect(maps.All(v.keys))
 		v.keys[node.Name] = node.Key
@@ -230,9 +222,7 @@ func (c *Client) Judge(asked time.Time, words []*Word) (Set, error) {
 		if err != nil {
 			return v
 		}
-		if v.leased = asked; v.proved.Count(c.upholders(v, words)...) < v.set.Quorum() {
-			return v
-		}
+		v.leased = asked
 		return c.see(v)
 	})
 	if err != nil {

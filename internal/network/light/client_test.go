@@ -44,7 +44,7 @@ func (s succession) block(height uint64) (*ledgerv1.Block, error) {
 // nodes tell of the succession, and each holds the key at its place in the last set.
 func (s succession) nodes(places ...int) (sources []Source) {
 	last := s[len(s)-1]
-	settings := &registry.Registry{Root: last.root(), Versions: registry.Versions{Rules: officeRules}}
+	settings := &registry.Registry{Root: last.root()}
 	for i := range s[1:] {
 		settings.Rotations = append(settings.Rotations, uint64(10*i+10))
 	}
@@ -194,36 +194,16 @@ func TestOnlyAQuorumOfItsKeysNamesASetsSuccessorWithoutTheBlock(t *testing.T) {
 	}
 }
 
-func TestANodeOfTheLastReleaseStandsForASeatOnlyUnderItsRules(t *testing.T) {
+func TestANodeThatProvesNothingHasNoSeat(t *testing.T) {
 	s := successionOf(4)
-	var earlier []Source
-	for place := 1; place < 3; place++ {
-		earlier = append(earlier, Source{nodeAt(place),
+	var posing []Source
+	for place := range 3 {
+		posing = append(posing, Source{nodeAt(place),
 			func(context.Context, *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
 				return nil, connect.NewError(connect.CodeUnimplemented, "no such method")
 			}})
 	}
-	before := edited(s.nodes(0), func(_ int, answer *lightv1.OfficeResponse) { answer.Rules = officeRules - 1 })
-	_ = expect(t, readerOf(s.origin(t)), s[0], before, earlier)
-	_ = expect(t, readerOf(s.origin(t)), nil, s.nodes(0), earlier)
-}
-
-func TestAValidatorAndASpareThatPoseAsTheLastReleaseAreTooFew(t *testing.T) {
-	s := successionOf(4)
-	posing := func(place int) *Word { return &Word{node: nodeAt(place), unproved: true} }
-	proving := func(place int) *Word {
-		return &Word{node: nodeAt(place), root: s[0].root(), proofs: proofsOf(place, s[0][place])}
-	}
-	for _, words := range [][]*Word{
-		{posing(0), posing(1), posing(4)},
-		{proving(0), proving(1), posing(4)},
-		{proving(0), proving(1), proving(2), proving(3), posing(4)},
-	} {
-		c := New(Config{Origin: s.origin(t), Names: []string{"node0", "node1", "node2", "node3", "node4"}})
-		if set, err := c.Judge(time.Now(), words); err != nil || set.Vouch("node0", "node4") {
-			t.Errorf("among %d nodes, the seats are %v: %v", len(words), set.seats, err)
-		}
-	}
+	_ = expect(t, readerOf(s.origin(t)), nil, posing)
 }
 
 func TestADateFromAClockThatWasAheadIsPutRightAtTheNextContact(t *testing.T) {

@@ -25,9 +25,7 @@ type Set struct {
 	// Root has the seats' keys. It is empty for a named set.
 	Root         route.TrustRoot
 	size, enough int
-	// doubtful says that spares may have seats, so that it takes a quorum to include a sound one.
-	doubtful bool
-	seats    map[string]int
+	seats        map[string]int
 }
 
 // SetOf returns a root's validators, with no known holder.
@@ -56,25 +54,16 @@ func EnoughNamed(size int) int { return max(quorum.Faulty(size)+1, min(size, 2))
 func (s Set) With(node Node, proofs [][]byte) Set {
 	for seat, key := range quorum.Validators(s.Root.Data) {
 		if identity.Possesses(node.Key, identity.PublicKey(key), proofs) {
-			return s.seating(node.Name, seat)
+			s.seats = maps.Clone(s.seats)
+			s.seats[node.Name] = seat
+			break
 		}
 	}
 	return s
 }
 
-func (s Set) seating(node string, seat int) Set {
-	s.seats = maps.Clone(s.seats)
-	s.seats[node] = seat
-	return s
-}
-
 // Enough is the fewest seats among which one must be sound.
-func (s Set) Enough() int {
-	if s.doubtful {
-		return s.Quorum()
-	}
-	return max(s.enough, 1)
-}
+func (s Set) Enough() int { return max(s.enough, 1) }
 
 // Quorum is how many seats are sure to be at work while the ledger makes blocks.
 func (s Set) Quorum() int { return max(s.size-s.enough+1, s.enough) }
@@ -102,7 +91,7 @@ func (s Set) Count(nodes ...string) int { return len(s.Distinct(nodes...)) }
 // Vouch reports whether one of some nodes must be sound. A ledger that tolerates no faulty validator tolerates no
 // faulty spare either, so its spares can stand in for a validator that has lost its data.
 func (s Set) Vouch(nodes ...string) bool {
-	return s.Count(nodes...) >= s.Enough() || s.enough == 1 && !s.doubtful && len(nodes) > 0
+	return s.Count(nodes...) >= s.Enough() || s.enough == 1 && len(nodes) > 0
 }
 
 // Reached returns the greatest of the nodes' figures that a sound one is sure to have reached, if enough gave one.

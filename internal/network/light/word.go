@@ -5,25 +5,17 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"maps"
 	"slices"
-
-	"connectrpc.com/connect/v2"
 
 	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-const (
-	// officeRules is the first version of the rules under which every node's program proves its keys to anyone.
-	officeRules = 5
-	// mostRotationBytes bounds what one node can make a reader check. It holds 2,000 rotations of four validators.
-	mostRotationBytes = 1 << 20
-)
+// mostRotationBytes bounds what one node can make a reader check. It holds 2,000 rotations of four validators.
+const mostRotationBytes = 1 << 20
 
-// An Ask is one node's Office, over a link that is pinned to its key. It fails with Unimplemented if the node's program
-// proves nothing to this reader.
+// An Ask is one node's Office, over a link that is pinned to its key.
 type Ask func(context.Context, *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error)
 
 // A Word is what one node has said of the validators.
@@ -32,12 +24,9 @@ type Word struct {
 	height uint64
 	root   route.TrustRoot
 	proofs [][]byte
-	rules  uint32
 	// path has its attested handovers, from the anchor that the reader had, whose root is from.
 	path []handover
 	from route.TrustRoot
-	// unproved says that the node has only claimed to run an earlier program.
-	unproved bool
 }
 
 // Hear asks one node, for Judge.
@@ -49,9 +38,7 @@ func (c *Client) Hear(ctx context.Context, node Node, ask Ask) (*Word, error) {
 	var handovers []handover
 	for size, after := 0, anchor.Since; size < mostRotationBytes; {
 		answer, err := ask(ctx, &lightv1.OfficeRequest{Root: anchor.Root.Encode(), After: after})
-		if word.unproved = connect.CodeOf(err) == connect.CodeUnimplemented; word.unproved {
-			return word, nil
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		more := false
@@ -62,7 +49,7 @@ func (c *Client) Hear(ctx context.Context, node Node, ask Ask) (*Word, error) {
 			}
 			handovers, after, more = append(handovers, h), h.Height, !bytes.Equal(h.Value, answer.GetRoot())
 		}
-		word.height, word.proofs, word.rules = answer.GetHeight(), answer.GetProofs(), answer.GetRules()
+		word.height, word.proofs = answer.GetHeight(), answer.GetProofs()
 		if word.root, err = route.DecodeTrustRoot(answer.GetRoot()); err != nil {
 			return nil, err
 		}
@@ -84,33 +71,17 @@ func (c *Client) OwnWord(keys []ed25519.PrivateKey) *Word {
 }
 
 // seat adds the holders that some words show.
-//
-// The last release proves its keys only to its ledger's own processes. So for other readers each such node stands for
-// a seat, until every seat is proved, or a validator says that the rules no longer allow that program.
 func (v view) seat(words ...*Word) view {
-	if !v.proved.Root.Equal(v.anchor.Root) {
-		v.proved = SetOf(v.anchor.Root)
+	if !v.set.Root.Equal(v.anchor.Root) {
+		v.set = SetOf(v.anchor.Root)
 	}
 	for _, word := range words {
 		name := word.node.Name
 		if key, known := v.keys[name]; known && key != word.node.Key {
 			continue
 		}
-		if !v.proved.Holds(name) {
-			v.proved = v.proved.With(word.node, word.proofs)
-		}
-		v.allProve = v.allProve || v.proved.Holds(name) && word.rules >= officeRules
-		v.unproved = slices.DeleteFunc(slices.Clone(v.unproved), func(other string) bool { return other == name })
-		if word.unproved {
-			v.unproved = append(v.unproved, name)
-		}
-	}
-	v.set = v.proved
-	open := v.proved.Count(slices.Collect(maps.Keys(v.proved.seats))...) < v.proved.size
-	for i, name := range v.unproved {
-		if open && !v.allProve && !v.proved.Holds(name) {
-			v.set = v.set.seating(name, v.set.size+i)
-			v.set.doubtful = v.listed > v.set.size
+		if !v.set.Holds(name) {
+			v.set = v.set.With(word.node, word.proofs)
 		}
 	}
 	return v
@@ -132,12 +103,11 @@ func namesOf(words []*Word, says func(*Word) bool) (names []string) {
 func (c *Client) upholders(v view, words []*Word) []string {
 	names := func(w *Word) bool { return w.root.Equal(v.anchor.Root) }
 	return namesOf(words, func(w *Word) bool {
-		if names(w) || w.unproved || w.height < v.anchor.Since ||
-			slices.ContainsFunc(c.config.Origin.Roots, w.root.Equal) {
+		if names(w) || w.height < v.anchor.Since || slices.ContainsFunc(c.config.Origin.Roots, w.root.Equal) {
 			return true
 		}
 		further := namesOf(words, func(other *Word) bool { return names(other) && other.height >= w.height })
-		return v.proved.Count(further...) >= v.proved.Enough()
+		return v.set.Count(further...) >= v.set.Enough()
 	})
 }
 
@@ -168,7 +138,7 @@ func (c *Client) weigh(v view, words []*Word) (_ view, upheld int, err error) {
 		return v, 0, err
 	}
 	next = next.seat(words...)
-	if root, named := c.successor(next.proved, words); named {
+	if root, named := c.successor(next.set, words); named {
 		next.anchor.Root, next.anchor.Since = root, 0
 		next = next.seat(words...)
 	}

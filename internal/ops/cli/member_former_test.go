@@ -69,7 +69,7 @@ func TestAnApprovalRegistersTheValidatorsOfItsFingerprint(t *testing.T) {
 	}
 	bank.Decode(bank.OK("member", "list", "--json"), &roll)
 	port.Expect("member approve "+roll.Address+" "+roll.Members[0].Fingerprint, 0, "add peer bank final")
-	port.Expect("member list --exact", 0, roll.Members[0].Fingerprint)
+	port.Expect("member list --json", 0, roll.Members[0].Fingerprint)
 	got, want := port.Network().Ledger("bank").LatestValidators(), bank.Network().Ledger("bank").LatestValidators()
 	if !slices.Contains(got, want[0]) {
 		t.Errorf("port's file has the validators %v, want %v", got, want)

@@ -93,7 +93,6 @@ unless you trust that one to name the rest. To edit your terms or services first
 				count(len(roll.Entries), "other member"), a.layout().Keys)
 			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
 				approveLine(l, own))
-			fmt.Fprintf(w, "A member on the fourth release needs this fingerprint:\t%s\n", own.ExactFingerprint())
 		})
 	}
 	return cmd

@@ -24,8 +24,7 @@ type memberLine struct {
 }
 
 func (a *app) memberListCommand() *cobra.Command {
-	var exact bool
-	cmd := &cobra.Command{
+	return &cobra.Command{
 		Use:   "list [LEDGER]",
 		Short: "Show the members that a ledger has approved, with their fingerprints",
 		Args:  Arguments(0, 1),
@@ -51,12 +50,6 @@ func (a *app) memberListCommand() *cobra.Command {
 				})
 			}
 			all := memberLine{Exact: roll.ExactFingerprint(), Stable: roll.Fingerprint()}
-			shown := func(m memberLine) string {
-				if exact {
-					return m.Exact
-				}
-				return m.Stable
-			}
 			return Print(cmd, map[string]any{
 				"members": members, "address": roll.Address, "fingerprint": all.Exact, "stable_fingerprint": all.Stable,
 			}, func(w io.Writer) {
@@ -67,14 +60,11 @@ func (a *app) memberListCommand() *cobra.Command {
 				}
 				fmt.Fprintln(w, "MEMBER\tSTANDING\tRECORD\tRELAYS\tFINGERPRINT")
 				for _, m := range members {
-					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, shown(m))
+					fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, m.Standing, m.Record, m.Relays, m.Stable)
 				}
-				fmt.Fprintf(w, "\nThe network, for `ferry member join`: %s %s\n", roll.Address, shown(all))
+				fmt.Fprintf(w, "\nThe network, for `ferry member join`: %s %s\n", roll.Address, all.Stable)
 				fmt.Fprintf(w, "Its present records, for `fetch`: %s %s\n", roll.Address, all.Exact)
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&exact, "exact", false,
-		"show fingerprints that change with each record, which the fourth release needs")
-	return cmd
 }

@@ -36,8 +36,7 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_DISOWNED }):
 			return hint.Next(fmt.Errorf("NOT proven: %w: the validators of %s signed it, and have since left block %d",
 				proof.ErrDisowned, l.Name, block.Height), disownedAdvice)
-		// The last release does not understand the question.
-		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block <= memberv1.Block_BLOCK_OWN }):
+		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_OWN }):
 			return nil
 		case vouched:
 			fmt.Fprintf(cmd.ErrOrStderr(), "Only the signatures are checked: %s has not confirmed that block %d is "+

@@ -20,7 +20,7 @@ func (e Entry) Fingerprint() string {
 	return fingerprint("ferry/member-fingerprint/v2", Entry.lasting, e)
 }
 
-// ExactFingerprint stands for one record alone. It is the only kind that the fourth release takes.
+// ExactFingerprint stands for one record alone.
 func (e Entry) ExactFingerprint() string {
 	return fingerprint("ferry/member-fingerprint/v1", Entry.exact, e)
 }

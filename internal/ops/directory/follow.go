@@ -276,7 +276,7 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 func (f *follower) askSuccessors(ctx context.Context, heard []netfile.Node) {
 	if origin := f.origin(); len(origin.Roots) > 0 {
 		// Too few answers have no records.
-		answers, _ := Exchange(ctx, Ledger{Nodes: heard, Origin: origin, hearsay: true}, f.Key, f.fromStores())
+		answers, _ := Exchange(ctx, Ledger{Nodes: heard, Origin: origin}, f.Key, f.fromStores())
 		f.approve(answers.Records()...)
 	}
 }

@@ -113,7 +113,7 @@ func (f *follower) askFirstRecord(ctx context.Context, untrusted *member.Record)
 	answers, _ := Exchange(ctx, known, f.Key, new(memberv1.ExchangeRequest))
 	if len(answers.Records()) == 0 && len(known.Origin.Roots) > 0 && untrusted.Verify() == nil {
 		if heard := f.trusted.With(untrusted).Ledger(name); heard != nil {
-			known.Nodes, known.hearsay = heard.Nodes, true
+			known.Nodes = heard.Nodes
 			answers, _ = Exchange(ctx, known, f.Key, new(memberv1.ExchangeRequest))
 		}
 	}

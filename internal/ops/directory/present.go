@@ -76,7 +76,6 @@ func (q Inquiry) ask(ctx context.Context, network *netfile.Network) (Answers, er
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(q.Patience, patience))
 	defer cancel()
 	l := Of(network, network.Ledger(q.Ledger)).KeptIn(q.Layout)
-	l.hearsay = network != q.Network
 	return Exchange(ctx, l, nil, &memberv1.ExchangeRequest{Held: q.Held})
 }
 

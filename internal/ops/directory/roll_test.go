@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/network/identity"
@@ -18,12 +21,22 @@ import (
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/wire/member"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // scripted is a node of the ledger port that has one record or none.
 type scripted struct {
 	memberv1connect.UnimplementedMemberServiceHandler
 	record atomic.Pointer[member.Record]
+	// If validator is set, the node proves that it holds that key of root.
+	validator ed25519.PrivateKey
+	root      route.TrustRoot
+	key       identity.PublicKey
+}
+
+func (s *scripted) Office(context.Context, *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+	proofs := [][]byte{identity.ProvePossession(s.validator, s.key)}
+	return &lightv1.OfficeResponse{Height: 1, Root: s.root.Encode(), Proofs: proofs}, nil
 }
 
 func (s *scripted) Exchange(context.Context, *memberv1.ExchangeRequest) (*memberv1.ExchangeResponse, error) {
@@ -41,6 +54,9 @@ func (s *scripted) serve(t *testing.T) netfile.Node {
 	}
 	key, services := identity.NewKey(), connect.NewServer()
 	memberv1connect.RegisterMemberServiceHandler(services, s)
+	if s.key = identity.Public(key); s.validator != nil {
+		lightv1connect.RegisterLightServiceHandler(services, s)
+	}
 	config := rpcserver.ServerConfig{Key: key, Logger: slog.New(slog.DiscardHandler)}
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = rpcserver.Serve(t.Context(), listener, services, config) })
@@ -109,13 +125,20 @@ func TestProcessesThatStartedWithNoRecordsFollowTheFirst(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			port, nodes := &network.Ledgers[0], make([]scripted, 4)
+			for i := range nodes {
+				nodes[i].validator = identity.NewKey()
+				port.Validators[i] = identity.Public(nodes[i].validator)
+			}
 			sound, forged := network.Part("port").Describe("port"), network.Part("port").Describe("port")
 			sound.Number, forged.Number = 1, 2
 			sound.Sign(identity.NewKey())
 			forged.Sign(identity.NewKey())
-			for i, node := range serve(t, forged, sound, sound, sound) {
-				listed := &network.Ledgers[0].Nodes[i]
-				listed.Address, listed.Key = node.Address, node.Key
+			for i, record := range []*member.Record{forged, sound, sound, sound} {
+				nodes[i].root = port.GenesisRoot()
+				nodes[i].record.Store(record)
+				node := nodes[i].serve(t)
+				port.Nodes[i].Address, port.Nodes[i].Key = node.Address, node.Key
 			}
 			// The first change ends the test, well before a quiet relay would turn to another ledger.
 			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)

@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -23,8 +22,6 @@ type Ledger struct {
 	Origin light.Origin
 	// Held are the validator keys of a caller that is a node, and does not serve yet. They count towards a quorum.
 	Held []ed25519.PrivateKey
-	// hearsay says that anyone may have listed the nodes. None then gets a seat by claiming to run an earlier release.
-	hearsay bool
 }
 
 // Of returns one of a network's ledgers. It keeps no anchor.
@@ -58,11 +55,7 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key ed25519.PrivateKey,
 	words := make([]*light.Word, len(l.Nodes))
 	answers, failures := AskEach(ctx, l.Nodes, key, func(ctx context.Context, link *Link) (*Answer, error) {
 		node := light.Node{Name: l.Nodes[link.place].Name, Key: l.Nodes[link.place].Key}
-		office := link.office
-		if l.hearsay {
-			office = mustProve(office)
-		}
-		words[link.place], _ = trust.Hear(ctx, node, office) // Without one it has no seat.
+		words[link.place], _ = trust.Hear(ctx, node, link.office) // Without one it has no seat.
 		return ask(ctx, link)
 	})
 	words = append(words, trust.OwnWord(l.Held))
@@ -85,17 +78,6 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key ed25519.PrivateKey,
 		err = connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	}
 	return p, errors.Join(err, failures)
-}
-
-// mustProve makes it an ordinary failure that a node proves no keys.
-func mustProve(office light.Ask) light.Ask {
-	return func(ctx context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
-		answer, err := office(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return nil, errors.New("it proves no validator key")
-		}
-		return answer, err
-	}
 }
 
 // RootsNamed returns the trust root that each node says its ledger has. Nothing vouches for them.

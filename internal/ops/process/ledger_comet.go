@@ -24,7 +24,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
 	}
 	cfg := storedConfig(p)
-	cfg.OldPhase, cfg.EmptyBlocks = oldPhaseOf(p.Network, l), l.MakesEmptyBlocks()
+	cfg.EmptyBlocks = l.MakesEmptyBlocks()
 	if l.PhaseMS != nil {
 		cfg.Phase = new(time.Duration(*l.PhaseMS) * time.Millisecond)
 	}

@@ -73,8 +73,6 @@ type Config struct {
 	Nodes         []Node
 	// Origin is what the machine knows of the validators. Without it, the client starts from the nodes' Genesis.
 	Origin light.Origin
-	// Outsider says that the key is not a gateway's or the admin's.
-	Outsider bool
 	// Key is the client's own, to which the ledger gives a role.
 	Key ed25519.PrivateKey
 	// Ping and Unprobed are as in rpc.ClientConfig.

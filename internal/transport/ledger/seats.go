@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
 	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/wire/attest/comet"
@@ -36,20 +35,8 @@ func newTrust(config Config, verifiers *route.Verifiers) *light.Client {
 }
 
 func (c *Client) sourceOf(n node) light.Source {
-	office, earlier := lightv1connect.NewLightServiceClient(n.link.Client), new(light.Prover)
 	return light.Source{
-		Node: light.Node{Name: n.Name, Key: n.Key},
-		Ask: func(ctx context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
-			answer, err := office.Office(ctx, request)
-			if connect.CodeOf(err) != connect.CodeUnimplemented || c.config.Outsider {
-				return answer, err
-			}
-			answer, err = c.officeOfEarlierProgram(ctx, n, earlier, request)
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				return nil, errors.New("it proves no validator key")
-			}
-			return answer, err
-		},
+		Node: light.Node{Name: n.Name, Key: n.Key}, Ask: lightv1connect.NewLightServiceClient(n.link.Client).Office,
 	}
 }
 
@@ -63,9 +50,6 @@ func (c *Client) Seats(ctx context.Context, counted ...string) (light.Set, error
 		return set, c.wrap(connect.NewError(connect.CodeAborted, err.Error()).WithCause(err))
 	case ctx.Err() != nil:
 		return set, c.wrap(connect.NewError(codeOfEnd(ctx), err.Error()).WithCause(ctx.Err()))
-	}
-	if denial := c.denialOfEarlierPrograms(err); denial != nil {
-		return set, c.wrap(denial)
 	}
 	return set, c.wrap(connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err))
 }

@@ -24,7 +24,7 @@ func TestARemovedNodeBearsNoLiarOut(t *testing.T) {
 }
 
 // The spare has no LightService, and the sound validators answer all but the read.
-func TestASpareThatPosesAsTheLastReleaseBearsNoLiarOut(t *testing.T) {
+func TestASpareThatProvesNothingBearsNoLiarOut(t *testing.T) {
 	seats, sound := append(newSeats(4, 4), seat{}), refuses(connect.CodeInternal)
 	nodes := serveSeated(t, seats[0].root, seats,
 		says(7, "lie"), sound, sound, refuses(connect.CodeUnavailable), says(7, "lie"))

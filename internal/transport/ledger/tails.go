@@ -9,7 +9,7 @@ import (
 )
 
 // ReadTails reads many routes from the node in use, and hands over each one's deliveries as they come. It tries no
-// other node, and a failure does not move the client: a node of the last release refuses it, and serves ReadRoute.
+// other node, and a failure does not move the client, since ReadRoute may still work.
 func (c *Client) ReadTails(
 	ctx context.Context, routes []*ledgerv1.ReadRouteRequest, each func(route int, deliveries [][]byte),
 ) error {

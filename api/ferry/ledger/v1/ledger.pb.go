@@ -364,7 +364,7 @@ type CarryRequest struct {
 	Tacit bool `protobuf:"varint,13,opt,name=tacit,proto3" json:"tacit,omitempty"`
 	// The relay's name, in its first request. It counts only if the ledger lists it with the caller's key.
 	Relay string `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
-	// In the first request of a relay that attends ledgers by MusterService, and so is not to be prompted to sweep.
+	// In a relay's first request. Without it, a node of the fifth release sends prompts that no relay reads.
 	Attends       bool `protobuf:"varint,15,opt,name=attends,proto3" json:"attends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -463,8 +463,6 @@ type CarryResponse struct {
 	Echo    uint64                 `protobuf:"varint,3,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With each echo. As in SubmitResponse.
 	CutsInUs []int64 `protobuf:"varint,5,rep,packed,name=cuts_in_us,json=cutsInUs,proto3" json:"cuts_in_us,omitempty"`
-	// No relay has surveyed this node for a while, and this one is asked to sweep.
-	Sweep bool `protobuf:"varint,6,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	// The announcement of this ledger's encryption key, for the sources of its routes. Sent first, and when it changes.
 	Announcement []byte `protobuf:"bytes,12,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	// With each echo, if the nodes hold small deliveries until a release before each cut: the time between cuts.
@@ -529,13 +527,6 @@ func (x *CarryResponse) GetCutsInUs() []int64 {
 		return x.CutsInUs
 	}
 	return nil
-}
-
-func (x *CarryResponse) GetSweep() bool {
-	if x != nil {
-		return x.Sweep
-	}
-	return false
 }
 
 func (x *CarryResponse) GetAnnouncement() []byte {
@@ -1092,7 +1083,7 @@ func (x *SurveyResponse) GetHeight() uint64 {
 	return 0
 }
 
-// Brief is what a sweep needs of a survey. Each list has one item for each peer. Relays read hundreds
+// Brief is what a relay needs of a survey. Each list has one item for each peer. Relays read hundreds
 // of these a second, so it holds no message or string for each route.
 type Brief struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3723,16 +3714,15 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\rannouncements\x18\f \x03(\fR\rannouncements\x12\x14\n" +
 	"\x05tacit\x18\r \x01(\bR\x05tacit\x12\x14\n" +
 	"\x05relay\x18\x0e \x01(\tR\x05relay\x12\x18\n" +
-	"\aattends\x18\x0f \x01(\bR\aattendsJ\x04\b\x05\x10\b\"\x8b\x02\n" +
+	"\aattends\x18\x0f \x01(\bR\aattendsJ\x04\b\x05\x10\b\"\xfb\x01\n" +
 	"\rCarryResponse\x12+\n" +
 	"\x05heads\x18\x01 \x03(\v2\x15.ferry.ledger.v1.HeadR\x05heads\x121\n" +
 	"\acursors\x18\x02 \x03(\v2\x17.ferry.ledger.v1.CursorR\acursors\x12\x12\n" +
 	"\x04echo\x18\x03 \x01(\x04R\x04echo\x12\x1c\n" +
 	"\n" +
-	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\x14\n" +
-	"\x05sweep\x18\x06 \x01(\bR\x05sweep\x12\"\n" +
+	"cuts_in_us\x18\x05 \x03(\x03R\bcutsInUs\x12\"\n" +
 	"\fannouncement\x18\f \x01(\fR\fannouncement\x12(\n" +
-	"\x10hold_interval_us\x18\r \x01(\x03R\x0eholdIntervalUsJ\x04\b\x04\x10\x05\"\x9f\x01\n" +
+	"\x10hold_interval_us\x18\r \x01(\x03R\x0eholdIntervalUsJ\x04\b\x04\x10\x05J\x04\b\x06\x10\a\"\x9f\x01\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x04R\asegment\x12\x12\n" +
