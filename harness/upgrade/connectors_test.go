@@ -114,7 +114,7 @@ func (l *load) useDesk() (check func()) {
 		l.launch(l.Operator, spec)
 		l.until("the desk has every verdict and outcome again", func() bool {
 			repeated := d.heard()
-			maps.DeleteFunc(repeated, func(request string, ids []string) bool { return len(ids) == len(before[request]) })
+			maps.DeleteFunc(repeated, func(name string, ids []string) bool { return len(ids) == len(before[name]) })
 			return len(repeated) >= forms+letters
 		})
 		for request, ids := range d.heard() {
