@@ -31,7 +31,7 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 		switch code := connect.CodeOf(err); {
 		case err == nil, ctx.Err() != nil, code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
 			return err
-		case errors.As(err, new(*RepacedError)):
+		case errors.As(err, new(*RepacedError)), errors.Is(err, ErrUnwitnessed):
 			return err
 		case code == connect.CodeFailedPrecondition:
 			return fmt.Errorf("%w: %w", ErrOtherHistory, err)
@@ -63,6 +63,9 @@ func (g *gateway) start(ctx context.Context) error {
 	}
 	if info.Height < last {
 		return fmt.Errorf("the ledger answers from block %d, before block %d", info.Height, last)
+	}
+	if err := g.noteStart(ctx, info.Height); err != nil {
+		return err
 	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.submitter.Date(info.TimeUnixMs)
@@ -103,7 +106,9 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		} else {
 			quiet.Reset(g.quietWait())
 		}
-		g.note(block)
+		if err := g.note(block); err != nil {
+			return err
+		}
 		// The registry comes first, so that a token sees nothing of the block that revokes it.
 		if event.HasRareNotice(block.Notices) {
 			if err := g.loadRegistry(ctx, block.Height); err != nil {

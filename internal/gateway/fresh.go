@@ -54,6 +54,9 @@ func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
 			for last := g.lastRead.Load(); last < res.GetHeight(); last = g.lastRead.Load() {
 				g.lastRead.CompareAndSwap(last, res.GetHeight())
 			}
+			if g.witness != nil {
+				return res, g.catchUp(ctx) // The feed has only blocks that are noted.
+			}
 			return res, nil
 		case err == nil:
 			failure = cause.Unavailable(fmt.Sprintf("ledger %s answers from block %d, before block %d", g.name,

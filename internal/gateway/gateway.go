@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -171,7 +172,11 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.watchLag(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
 		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
-		return persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
+		err = persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
+		if errors.Is(err, ErrOtherHistory) {
+			_ = g.show(running) // The nodes refuse, and stop.
+		}
+		return err
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("gateway of %s: %w", cfg.Ledger, err)

@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -13,24 +15,43 @@ const testifyEvery = 500 * time.Millisecond
 
 // Witness holds a ledger to the blocks that its gateway has reported, even in an earlier run.
 type Witness struct {
-	// Note returns once a block's attestation is durable.
-	Note func(*ledgerv1.Block) error
+	// Note returns once the attestation of a block that did any work is durable. Begin does so for any block.
+	Begin, Note func(*ledgerv1.Block) error
 	// Show fails until enough nodes have the blocks that were noted.
 	Show func(context.Context) error
-
-	failing bool
 }
 
-// note comes before any answer from a block. The ledger has other witnesses, so a gateway's full disk stops no call.
-func (g *gateway) note(block *ledgerv1.Block) {
-	if w := g.witness; w != nil {
-		err := w.Note(block)
-		if err != nil && !w.failing {
-			g.log.Error("cannot record the blocks that it reports, so it is no witness of them", "error", err)
-		}
-		w.failing = w.failing || err != nil
-		block.Statements, block.Attestation = nil, nil
+// ErrUnwitnessed ends a gateway that cannot note a block. It may be the only witness of an answer from that.
+var ErrUnwitnessed = errors.New("it cannot record the blocks that it reports")
+
+// note comes before any answer from a block.
+func (g *gateway) note(block *ledgerv1.Block) error {
+	if g.witness == nil {
+		return nil
 	}
+	err := g.witness.Note(block)
+	block.Statements, block.Attestation = nil, nil
+	return unwitnessed(err)
+}
+
+// noteStart comes before any answer from the blocks up to a height, which the gateway has not followed.
+func (g *gateway) noteStart(ctx context.Context, height uint64) error {
+	if g.witness == nil {
+		return nil
+	}
+	req := &ledgerv1.FollowRequest{
+		From: height, To: height, Sections: []ledgerv1.Section{ledgerv1.Section_SECTION_PROOF},
+	}
+	return g.ledger.Follow(ctx, req, func(res *ledgerv1.FollowResponse) error {
+		return unwitnessed(g.witness.Begin(res.GetBlock()))
+	})
+}
+
+func unwitnessed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnwitnessed, err)
 }
 
 func (g *gateway) show(ctx context.Context) error {

@@ -78,6 +78,7 @@ func (n *node) ownChain() hindsight.Chain {
 	}
 	return hindsight.Chain{
 		Tip: n.tip(), Began: n.began, Block: block, TimeMs: last.GetTimeUnixMs(), Unseated: n.unseated,
+		Generation: n.cfg.generation,
 	}
 }
 

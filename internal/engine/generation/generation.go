@@ -18,6 +18,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/route"
@@ -26,7 +27,7 @@ import (
 // Topic is that of the statement in a generation's first block, whose value is the generation's name.
 const Topic route.Topic = "ferry/generation/v1"
 
-const nameFormat = "%d-%d-%x-%d"
+const nameFormat, lossySuffix = "%d-%d-%x-%d", "-lossy"
 
 // Generation is comparable. The zero value is that of a ledger which was never recovered.
 type Generation struct {
@@ -37,6 +38,8 @@ type Generation struct {
 	Commitment route.Hash
 	// VouchedMs is the time of the last vouch, or zero. A restore disowns no attested block, so it leaves this alone.
 	VouchedMs int64
+	// Lossy says that the operator has given up any blocks after the base that only the archive or a gateway shows.
+	Lossy bool
 }
 
 // String is the name that operators pass from machine to machine.
@@ -44,7 +47,11 @@ func (g Generation) String() string {
 	if g.IsZero() {
 		return "0"
 	}
-	return fmt.Sprintf(nameFormat, g.Number, g.Height, g.Commitment[:], g.VouchedMs)
+	name := fmt.Sprintf(nameFormat, g.Number, g.Height, g.Commitment[:], g.VouchedMs)
+	if g.Lossy {
+		name += lossySuffix
+	}
+	return name
 }
 
 // Parse reads a name.
@@ -52,7 +59,7 @@ func Parse(name string) (g Generation, _ error) {
 	var commitment []byte
 	_, _ = fmt.Sscanf(name, nameFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs) // It is checked below.
 	copy(g.Commitment[:], commitment)
-	if g.String() != name || g.VouchedMs < 0 {
+	if g.Lossy = strings.HasSuffix(name, lossySuffix); g.String() != name || g.VouchedMs < 0 {
 		return Generation{}, fmt.Errorf("%.120q is not the name of a generation", name)
 	}
 	return g, nil
@@ -73,7 +80,17 @@ func (g Generation) IsZero() bool { return g.Number == 0 }
 // Compare puts generations in the order of their beginning. After one vouch, no restore goes back to a lower block.
 func Compare(a, b Generation) int {
 	return cmp.Or(cmp.Compare(a.VouchedMs, b.VouchedMs), cmp.Compare(a.Height, b.Height),
-		cmp.Compare(a.Number, b.Number))
+		cmp.Compare(a.Number, b.Number), compareLosses(a, b))
+}
+
+func compareLosses(a, b Generation) int {
+	switch {
+	case a.Lossy == b.Lossy:
+		return 0
+	case a.Lossy:
+		return 1
+	}
+	return -1
 }
 
 // Latest returns the last to begin, or zero of none.

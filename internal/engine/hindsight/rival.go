@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/event"
 )
@@ -19,12 +20,14 @@ var errUnread = errors.New("a block that a witness has shown cannot be compared 
 // Chain is a running node's blocks.
 type Chain struct {
 	Tip
-	// Began is the height at which this run began. Data from before then may be the true rival of a false history.
+	// Began is the height at which this run began. Data from before then may be the true rival of a newer history.
 	Began uint64
 	Block func(ctx context.Context, height uint64) (*ledgerv1.Block, error)
 	// TimeMs is that of the last block. Unseated, if set, lists where the history ended before each reseating.
 	TimeMs   int64
 	Unseated func() []Tip
+	// Generation is zero for a simulated ledger.
+	Generation generation.Generation
 }
 
 // Compare judges attestations that a running node is shown. It returns the highest proof of a block after the tip, and
@@ -41,31 +44,51 @@ func (s *Search) Compare(ctx context.Context, own Chain, source string, untruste
 }
 
 func (s *Search) compare(ctx context.Context, own Chain, source string, untrusted ...[]byte) (later *Proof, _ error) {
-	since := own.Tip
-	since.Height = own.Began
-	proofs, open := s.weigh(since, source, untrusted)
-	// Unseated keys may be in other hands, so only the ledger's own gateways are heard with what they have signed.
-	if source == sighting.Gateway && own.Unseated != nil {
-		for _, tip := range own.Unseated() {
-			more, err := s.weigh(tip, source, untrusted)
-			proofs, open = append(proofs, more...), cmp.Or(open, err)
-		}
-	}
+	proofs, open := s.proofsAgainst(ctx, own, source, untrusted)
 	for _, proof := range proofs {
-		// Those validators may be back in office, in blocks that this node has yet to get. Those would be newer.
-		if proof.Height > own.Height && !proof.Root.Equal(own.Root) && proof.timeMs <= own.TimeMs {
-			return nil, s.rival(proof)
-		} else if proof.Height > own.Height {
-			if later == nil || proof.Height > later.Height {
+		isUnseated := !proof.Root.Equal(own.Root)
+		if proof.Height > own.Height {
+			// Unseated validators may be back in office, in blocks that this node has yet to get. Those would be newer.
+			if isUnseated && proof.timeMs <= own.TimeMs {
+				return nil, s.rival(proof)
+			} else if later == nil || proof.Height > later.Height {
 				later = proof
 			}
 		} else if block, err := own.Block(ctx, proof.Height); err != nil {
 			open = fmt.Errorf("%w: %w", errUnread, err)
-		} else if !proof.isOf(block) {
+		} else if proof.precedes(block) || !proof.isOf(block) && (isUnseated || proof.Height > own.Began) {
 			return nil, s.rival(proof)
 		}
 	}
 	return later, open
+}
+
+// proofsAgainst returns those, of any height, that a source is heard with.
+func (s *Search) proofsAgainst(
+	ctx context.Context, own Chain, source string, untrusted [][]byte,
+) (proofs []*Proof, failure error) {
+	tips := []Tip{{GenesisMs: own.GenesisMs, Root: own.Root}}
+	// Unseated keys may be in other hands, so only the ledger's own gateways are heard with what they have signed.
+	if source == sighting.Gateway && own.Unseated != nil {
+		tips = append(tips, own.Unseated()...)
+	}
+	var firstMs int64
+	if base := own.Generation.Height; source == sighting.Gateway && own.Generation.Lossy {
+		if own.Height <= base {
+			return nil, nil
+		}
+		first, err := own.Block(ctx, base+1)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnread, err)
+		}
+		firstMs = first.GetTimeUnixMs()
+	}
+	for _, tip := range tips {
+		tip.GenesisMs = max(tip.GenesisMs, firstMs)
+		more, err := s.weigh(tip, source, untrusted)
+		proofs, failure = append(proofs, more...), cmp.Or(failure, err)
+	}
+	return proofs, failure
 }
 
 func (s *Search) rival(proof *Proof) error {
@@ -103,4 +126,9 @@ func (s *Search) keepRival(source string, attestation []byte) error {
 // isOf goes by the time too, since all of a simulated ledger's empty blocks have one commitment.
 func (p *Proof) isOf(block *ledgerv1.Block) bool {
 	return event.CommitmentOf(block) == p.commitment && block.GetTimeUnixMs() == p.timeMs
+}
+
+// precedes reports whether another block had a block's height first, so that this one is of the second history.
+func (p *Proof) precedes(block *ledgerv1.Block) bool {
+	return event.CommitmentOf(block) != p.commitment && p.timeMs < block.GetTimeUnixMs()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Later returns a block after a height that an honest validator has run, or zero if there is none. It fails if it
-// cannot tell. It heeds no generation before one that the caller knows of, since that may have been disowned.
+// cannot tell. It heeds a generation before one that the caller knows of only as overlooked does.
 func (r *Reader) Later(height uint64, known generation.Generation) (uint64, error) {
 	latest, last, err := r.begunAfter(known)
 	if err == nil && latest == known {
@@ -29,8 +29,36 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 	case latest != known:
 		return 0, fmt.Errorf("it has blocks of generation %s, which began after this data's", latest)
 	}
+	if known.Inherits(height) && !known.Lossy {
+		if later, err := r.overlooked(known); later > 0 || err != nil {
+			return later, err
+		}
+	}
 	moved, err := r.moved(r.roots[len(r.roots)-1])
 	return 0, cmp.Or(err, moved)
+}
+
+// overlooked is Later for the generations from which one may have been restored. It leaves out those that a vouch has
+// disowned, and those whose last blocks an operator has given up.
+func (r *Reader) overlooked(by generation.Generation) (uint64, error) {
+	for _, f := range r.folders {
+		if f.generation.Number >= by.Number || f.generation.VouchedMs != by.VouchedMs || by.Height == 0 {
+			continue
+		}
+		// A reseating is the base, in the place of the first block that the data lacked.
+		last, err := r.lastFinding(f, by.Height-1)
+		switch {
+		case err != nil:
+			return 0, err
+		case last.isProof() && last.Commitment != by.Commitment:
+			return last.Height, nil
+		case last.Height > by.Height:
+			return 0, fmt.Errorf("it may have a block %d: %w", last.Height, last.unknown)
+		case f.generation.Lossy:
+			return 0, nil
+		}
+	}
+	return 0, nil
 }
 
 // CheckUnclaimed fails if one of the validators has left a copy of a block. That proves nothing, but if the archive

@@ -25,11 +25,18 @@ type Seen string
 
 // Note returns once a block is on the disk, if that did any work.
 func (s Seen) Note(block *ledgerv1.Block) error {
-	if !didWork(block) || len(block.GetAttestation()) == 0 {
+	if !didWork(block) {
 		return nil
 	}
+	return s.Begin(block)
+}
+
+// Begin is Note for the block from which a gateway starts, which stands for all before it.
+func (s Seen) Begin(block *ledgerv1.Block) error {
 	kept, room := readVersions(string(s))
-	if kept == nil {
+	if len(block.GetAttestation()) == 0 || proto.Equal(lastOf(kept), handoverOf(block)) {
+		return nil
+	} else if kept == nil {
 		if err := identity.MakeDirs(filepath.Dir(string(s)), 0o755); err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package sighting
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,9 +20,9 @@ type own struct {
 	untold wake.Signal
 
 	mu sync.Mutex
-	// first and height are those of this run's first and last blocks, and latest is the last that did work.
-	first, height uint64
-	latest        *sightingv1.Handover
+	// height is that of the last block, and latest is the last that did work.
+	height uint64
+	latest *sightingv1.Handover
 	// rotations are the heights at which the validators changed.
 	rotations []uint64
 
@@ -38,7 +37,7 @@ func (b *Book) Published(block *ledgerv1.Block, rotations []uint64) {
 	defer b.own.mu.Unlock()
 	// The first block after a start or a copy stands for those before it.
 	follows := b.own.latest != nil && block.GetHeight() == b.own.height+1
-	b.own.first, b.own.height = cmp.Or(b.own.first, block.GetHeight()), block.GetHeight()
+	b.own.height = block.GetHeight()
 	if follows && !didWork(block) && len(rotations) == len(b.own.rotations) {
 		return
 	}

@@ -177,7 +177,10 @@ func (t *teller) tell(
 	defer cancel()
 	if first && t.config.Weigh != nil {
 		t.own.mu.Lock()
-		request := &sightingv1.AttestationsRequest{Next: t.own.first, Ledger: t.config.Ledger}
+		// Only the blocks of the present validators can be weighed.
+		request := &sightingv1.AttestationsRequest{
+			Next: slices.Max(append([]uint64{0}, t.own.rotations...)) + 1, Ledger: t.config.Ledger,
+		}
 		t.own.mu.Unlock()
 		seen, err := client.Attestations(ctx, request)
 		if err == nil {

@@ -46,6 +46,9 @@ func runGateway(ctx context.Context, p *process) error {
 			"if ledger %s was made afresh on purpose, start this gateway again; if not, restore the ledger's data",
 			l.Name)
 	}
+	if errors.Is(err, gateway.ErrUnwitnessed) {
+		return hint.Next(err, "make room on that disk, or let this user write there, and start it again")
+	}
 	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeUnauthenticated {
 		return hint.Next(err, "have the admin of %s register this gateway, with `ferry admin gateway add`", l.Name)
 	}
@@ -57,7 +60,7 @@ func witnessOf(p *process) *gateway.Witness {
 		return nil
 	}
 	seen := sighting.Seen(p.Layout.SeenFile(p.Name))
-	return &gateway.Witness{Note: seen.Note, Show: func(ctx context.Context) error {
+	return &gateway.Witness{Begin: seen.Begin, Note: seen.Note, Show: func(ctx context.Context) error {
 		l := p.place().Ledger
 		return seen.Show(ctx, ledger.NodesOf(l), directory.EnoughSeats(l), p.PrivateKey)
 	}}

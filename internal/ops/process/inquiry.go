@@ -34,6 +34,8 @@ type inquiry struct {
 	trustsArchive bool
 	// gone is as in witnesses, and reseats says that new validators are to follow the data.
 	gone, reseats bool
+	// lossy is as in a Generation.
+	lossy bool
 }
 
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
@@ -66,7 +68,7 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 		})
 	})
 	// Otherwise each gateway shows its blocks to validators that can take them up.
-	if last.Proof == nil && (q.gone || q.reseats) {
+	if last.Proof == nil && (q.gone || q.reseats && !q.lossy) {
 		last.Proof = notedByGateways(p, search, tip)
 	}
 	return last, errors.Join(err, ctx.Err())

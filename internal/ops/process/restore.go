@@ -107,8 +107,8 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	question.reseats = source.Order != nil
-	question.trustsArchive = end.archived && end.doubt == nil && !source.AcceptLoss
+	question.reseats, question.lossy = source.Order != nil, named.Lossy || end.archived && source.AcceptLoss
+	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
 		return nil, err
 	}
@@ -128,6 +128,9 @@ func Restore(
 	}
 	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
+	}
+	if named.IsZero() && question.lossy {
+		done.Generation.Lossy = true
 	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
