@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,23 +86,63 @@ func (e *estate) leaveThreeBehind() (dark []*machine) {
 	return dark
 }
 
-func TestUnseatedValidatorsThatMeetNoReseatedNodeConfirmNothing(t *testing.T) {
-	e := newEstate(t)
+func (e *estate) returnToFormer(formerFile []byte) {
+	// Their site has its own gateway, and no archive tells them of the new generation.
+	e.Must(errors.Join(os.WriteFile(e.Layout.File, formerFile, 0o600), os.RemoveAll(e.Layout.AnchorFile("port")),
+		os.RemoveAll(e.Layout.NodeData("port.gateway0")), os.RemoveAll(objects(e.archive, "port.recovery/g1-*")[0])))
+}
+
+// wakeTheUnseated starts the three that a reseat has left behind, where they reach no reseated node.
+func (e *estate) wakeTheUnseated() {
 	formerFile, err := os.ReadFile(e.Layout.File)
 	dark := e.leaveThreeBehind()
 	e.killPort()
-	// Their site has its own gateway, and no archive tells them of the new generation.
-	e.Must(errors.Join(err, os.WriteFile(e.Layout.File, formerFile, 0o600), os.RemoveAll(e.Layout.AnchorFile("port")),
-		os.RemoveAll(e.Layout.NodeData("port.gateway0")), os.RemoveAll(objects(e.archive, "port.recovery/g1-*")[0])))
+	e.Must(err)
+	e.returnToFormer(formerFile)
 	e.machines = dark
 	e.startAll()
+}
+
+func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
+	e := newEstate(t)
+	e.wakeTheUnseated()
+	for _, m := range e.machines {
+		e.until(m.node+" stands down", func() bool {
+			log, _ := os.ReadFile(m.Layout.Log(m.node))
+			return bytes.Contains(log, []byte("their admins' order has replaced them"))
+		})
+	}
+	e.Expect("call port/echo bank/echo --detach --wait 2s", 1)
+}
+
+func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	dark := e.machines[1:]
+	e.machines[0].Stop(e.machines[0].node)
+	e.Stop("port.gateway0")
+	for _, m := range dark {
+		m.Pause(m.Group.Process(m.node))
+	}
+	e.machines = e.machines[:1]
+	e.carryOut(e.order())
+	e.machines[0].Start()
+	e.Start()
+	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
+	e.killPort()
+	e.Must(err)
+	e.returnToFormer(formerFile)
+	for _, m := range dark {
+		e.Must(m.Group.Process(m.node).Signal(syscall.SIGCONT))
+	}
+	e.Start()
 	var wrong error
 	for deadline := time.Now().Add(90 * time.Second); wrong == nil && time.Now().Before(deadline); {
 		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "10s"); code == 0 {
 			wrong = fmt.Errorf("they have confirmed a call: %s", said)
 		}
 	}
-	openbug.Shows(t, "Validators that a reseat has replaced run on if they meet no reseated node", wrong)
+	openbug.Shows(t, "Validators that were only cut off run on after a reseat", wrong)
 }
 
 func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {

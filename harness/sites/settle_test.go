@@ -108,7 +108,7 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Start()
 	w.Until("port hears of the settlement", func() bool {
 		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
-		return strings.Contains(string(log), "so this one must not run again")
+		return strings.Contains(string(log), "their member has signed a settlement with bank")
 	})
 	w.Expect("proceed port --without bank", 0)
 	w.Succeeds("call port/echo bank/echo --detach --key ghost", "saved")

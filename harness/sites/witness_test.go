@@ -39,6 +39,22 @@ func TestAColdStartHeedsTheArchive(t *testing.T) {
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
 }
 
+// Promise 1: a ledger that comes back from its archive is still its peer's witness.
+func TestTheArchiveHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.Stop("relay-0", "relay-1", "bank.gateway0")
+	w.Until("the archive has a list", func() bool { return len(objects(archive, "port.recovery/w*[0-9a-f]")) > 0 })
+	w.Stop("bank.node0")
+	w.destroy(false)
+	w.OK("restore", "port", "--without", "bank")
+	lists, _ := filepath.Glob(filepath.Join(w.Layout.NodeData("port.node2"), "handovers", "bank", "*"))
+	if len(lists) == 0 || sighting.ReadList(lists[0]) == nil {
+		t.Error("the restored node has nothing of bank")
+	}
+}
+
 // Promise 1: a ledger that moves by a backup is still its peer's witness.
 func TestABackupHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	t.Parallel()
@@ -136,4 +152,48 @@ func TestARestoreFromABackupHeedsALoneCopyOfTheNextBlock(t *testing.T) {
 	}
 	w.Expect("restore port "+backup, 1, "port.archive", "may have been attested")
 	w.Expect("restore port --without bank", 0, fmt.Sprint("to block ", height+1))
+}
+
+// Promise 1: the operator has named the archive to the command, and not to the nodes.
+func TestARestoredLedgerHeedsTheArchiveOfTheGenerationBefore(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop("bank.node0")
+	w.OK("backup", "port", backup)
+	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
+	w.destroy(false)
+	w.OK("restore", "port", backup, "--without", "port.archive")
+	w.Expect("restore port "+backup, 1, "port.archive", "it has a copy of block")
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Start("bank.node0", "port.node0", "port.node1", "port.node2", "port.node3")
+	w.Eventually("doctor", "has no answer from port.archive (")
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
+}
+
+func TestAGatewayDoesNotUndoALossThatWasAccepted(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, false)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Eventually("calls port/echo --from archive", "first")
+	w.Stop("bank.node0")
+	w.Must(os.Rename(archive, archive+".away"))
+	for _, key := range []string{"lost", "lost-too"} {
+		w.OK("call", "port/echo", "bank/echo", "--detach", "--key", key)
+	}
+	w.destroy(false)
+	w.Must(os.Rename(archive+".away", archive))
+	seen, err := os.ReadFile(w.Layout.SeenFile("port.gateway0"))
+	w.Must(err)
+	w.Expect("restore port --accept-loss", 0, "-lossy")
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
+
+	// Another gateway comes back once the ledger has other blocks of those heights.
+	w.Stop("port.gateway0")
+	w.Must(os.WriteFile(w.Layout.SeenFile("port.gateway0"), seen, 0o600))
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key lost --wait 5s", "executed", "index 3")
 }

@@ -77,6 +77,22 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	}
 }
 
+// Promise 1: only the feed's blocks have been noted.
+func TestAWitnessAnswersFromNoBlockThatItsFeedLacks(t *testing.T) {
+	t.Parallel()
+	g := gatewayOf(t, nodeAt{height: 6})
+	g.witness = new(Witness)
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 1000}, time.Now())
+	ctx := asAnyService(t, g)
+	if answer, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("before the feed has block 6: %v, %v", answer, err)
+	}
+	go g.feed.Publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
+	if _, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); err != nil {
+		t.Error(err)
+	}
+}
+
 // firstRead starts a gateway beside these nodes, of which nil is down.
 func firstRead(t *testing.T, nodes ...ledgerv1connect.LedgerServiceHandler) (*ferryv1.PairsResponse, error) {
 	g := gatewayOf(t, nodes...)

@@ -28,8 +28,9 @@ var (
 	}
 	// Other members' processes have no role, and bring records and proofs.
 	openClaims = map[string]rpcserver.Claim{
-		memberv1connect.MemberServiceExchangeProcedure: {RequestBytes: limit.ExchangeBytes, Bytes: 2 << 20},
-		sightingv1connect.SightingServiceKeepProcedure: {RequestBytes: 2 << 20, Bytes: 2 << 20},
+		memberv1connect.MemberServiceExchangeProcedure:    {RequestBytes: limit.ExchangeBytes, Bytes: 2 << 20},
+		sightingv1connect.SightingServiceKeepProcedure:    {RequestBytes: 2 << 20, Bytes: 2 << 20},
+		sightingv1connect.SightingServiceDismissProcedure: {RequestBytes: limit.AttestationBytes, Bytes: 256 << 10},
 	}
 	smallClaim = rpcserver.Claim{RequestBytes: smallRequestBytes, Bytes: 256 << 10}
 )

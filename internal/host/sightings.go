@@ -13,6 +13,9 @@ import (
 // sightingConfig completes the engine's with what the ledger's state says.
 func (h *Host) sightingConfig() sighting.Config {
 	config := h.config.Sightings
+	if place := h.config.History.Archive; config.Shelves && place != nil {
+		config.Shelf = new(place.Recovery())
+	}
 	config.Incoming = func(peers ...string) (routes []route.Receiver, err error) {
 		err = h.readStored(func(view *broker.View) {
 			for _, peer := range peers {
@@ -34,21 +37,33 @@ func (h *Host) sightingConfig() sighting.Config {
 		})
 		return peers, mark, err
 	}
-	config.IsGone = func(peer string) (is bool) {
-		_ = h.readStored(func(view *broker.View) { is = view.Gone(peer) }) // Incoming reports a lack of state.
-		return is
+	config.Settlement = func(peer string) (change []byte) {
+		// Incoming reports a lack of state.
+		_ = h.readStored(func(view *broker.View) { change = settlementWith(view, peer) })
+		return change
 	}
 	config.IsOwn = func(key identity.PublicKey) (is bool) {
 		_ = h.readStored(func(view *broker.View) { is = isOwn(view.Registry(), registry.Key(key)) })
 		listed := h.config.Sightings.IsOwn
 		return is || listed != nil && listed(key)
 	}
-	config.IsAdmin = func(key identity.PublicKey) (is bool) {
-		// Without a state nobody is the admin, since the network file has only the first one's key.
-		_ = h.readStored(func(view *broker.View) { is = view.Registry().ActsAlone(registry.Key(key)) })
-		return is
-	}
 	return config
+}
+
+// settlementWith returns nil unless a peer is gone, and else the last change that has settled with it.
+func settlementWith(view *broker.View, peer string) []byte {
+	if !view.Gone(peer) {
+		return nil
+	}
+	for _, number := view.AdminLog(0, 0); number > 0; number-- {
+		encoded, _ := view.AdminLog(number, 1)
+		entry, _ := registry.DecodeLogEntry(encoded[0]) // The view has just encoded it.
+		change, _, _ := registry.DecodeChange(entry.Change)
+		if entry.Standing == registry.Made && change.Settle != nil && change.Settle.Peer == peer {
+			return entry.Change
+		}
+	}
+	return []byte{}
 }
 
 func isOwn(r *registry.Registry, key registry.Key) bool {

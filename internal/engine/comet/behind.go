@@ -24,7 +24,8 @@ func (n *node) search() {
 	if tip.Height > 0 {
 		state := n.disk.store.Tip()
 		defer state.Release()
-		tip.Heads = hindsight.HeadsIn(n.chain.executor.broker.View(state))
+		view := n.chain.executor.broker.View(state)
+		tip.Heads, tip.Registry = hindsight.HeadsIn(view), view.Registry()
 	}
 	n.stopSearch()
 	ctx, cancel := context.WithCancel(n.ctx)

@@ -20,6 +20,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -33,6 +34,8 @@ type Tip struct {
 	Root route.TrustRoot
 	// Heads has the last segment that the ledger has made for each peer.
 	Heads map[string]uint64
+	// Registry is that of a starting node's state, or nil.
+	Registry *registry.Registry
 	watermark.Start
 }
 

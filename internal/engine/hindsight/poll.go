@@ -125,7 +125,9 @@ func (p *poll) take(r reply, proofs []*Proof) {
 	delete(p.open, r.source)
 	p.pace.end(r)
 	// An answer stands until the next answer, whatever fails between them.
-	isAnswer := func(said error) bool { return said == nil || errors.Is(said, sighting.ErrOldData) }
+	isAnswer := func(said error) bool {
+		return said == nil || errors.Is(said, sighting.ErrOldData) || errors.Is(said, ErrDismissed)
+	}
 	if isAnswer(r.err) || !isAnswer(p.said[r.source]) {
 		p.said[r.source] = r.err
 	}

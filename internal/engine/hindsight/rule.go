@@ -67,13 +67,19 @@ type hearing struct {
 	unheard []Unheard
 	// denials counts the others.
 	denials map[Role]int
+	// dismissal has a Why if a source has shown one. That is a proof, so no quorum outweighs it.
+	dismissal Unheard
 }
 
 // hear takes the failure of each source that has not denied a later block. It leaves out members that are gone.
 func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 	answers, failed := map[Witness]int{}, map[Witness]Unheard{}
+	h := hearing{denials: map[Role]int{}}
 	for _, source := range sources {
 		next := Unheard{source.Of, source.Name, failures[source.Name]}
+		if source.Of != (Witness{}) && errors.Is(next.Why, ErrDismissed) {
+			h.dismissal = next
+		}
 		switch first, has := failed[source.Of]; {
 		case source.Of == Witness{} || source.Of.Role == Member && t.Heads[source.Of.Name] == goneHead:
 		case next.Why == nil || source.Of.Role == Operator:
@@ -82,7 +88,6 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 			failed[source.Of] = next
 		}
 	}
-	h := hearing{denials: map[Role]int{}}
 	for witness, count := range answers {
 		if count >= witness.Quorum {
 			h.denials[witness.Role]++
@@ -124,6 +129,9 @@ func (t Tip) awaited(h hearing) string {
 	})
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
 	switch {
+	case h.dismissal.Why != nil:
+		return fmt.Sprintf("%s: %v; only to run them all the same, use `ferry proceed LEDGER --without %s`",
+			h.dismissal.Source, h.dismissal.Why, h.dismissal.Name)
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))

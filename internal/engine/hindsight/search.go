@@ -3,6 +3,7 @@ package hindsight
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -27,6 +28,10 @@ const (
 
 // ErrNotYet is what a source has said until its first request ends.
 var ErrNotYet = errors.New("it has not answered")
+
+// ErrDismissed is the answer of a source that has shown the member's own word that these validators must not run again.
+// It holds up any start, and ends a node that has gone on.
+var ErrDismissed = errors.New("these validators must not run again")
 
 // Source is somewhere outside a node that may have seen later blocks.
 type Source struct {
@@ -148,7 +153,9 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 			if err != nil {
 				return err
 			}
-			if settled && errors.Is(r.err, sighting.ErrOldData) {
+			if settled && errors.Is(r.err, ErrDismissed) {
+				return fmt.Errorf("%s: %w", r.source, r.err)
+			} else if settled && errors.Is(r.err, sighting.ErrOldData) {
 				r.err = nil // It has shown what it has, and the ledger may have made more segments since the tip.
 			}
 			p.take(r, proofs)

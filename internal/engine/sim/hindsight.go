@@ -125,7 +125,7 @@ func (c *chain) finalTip() (_ hindsight.Tip, err error) {
 	}
 	if tip.Height > 0 {
 		view := c.broker.View(state)
-		tip.Root, tip.Heads = view.Registry().Root, hindsight.HeadsIn(view)
+		tip.Root, tip.Heads, tip.Registry = view.Registry().Root, hindsight.HeadsIn(view), view.Registry()
 	}
 	return tip, nil
 }

@@ -72,7 +72,7 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	return untrusted, q.Members(members.GetRecords())
 }
 
-// Proceed has a node wait no longer for some members. The key is its own, or its admin's.
+// Proceed has a node wait no longer for some members. The key is its own.
 func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, without []string) error {
 	link, err := dial(node, key)
 	if err != nil {
@@ -86,10 +86,12 @@ func Proceed(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, with
 	return err
 }
 
-// CheckKept returns nil once enough of a ledger's nodes have left a block, or a later one, with another member.
-func CheckKept(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey, height uint64) error {
+// CheckKept returns nil once enough of a ledger's nodes have left a block, or a later one, with any member but one.
+func CheckKept(
+	ctx context.Context, nodes []ledger.Node, enough int, key ed25519.PrivateKey, height uint64, except string,
+) error {
 	return askOwn(ctx, nodes, enough, key, func(ctx context.Context, to sightingv1connect.SightingServiceClient) error {
-		kept, err := to.Kept(ctx, &sightingv1.KeptRequest{})
+		kept, err := to.Kept(ctx, &sightingv1.KeptRequest{Except: except})
 		if err == nil && kept.GetHeight() < height {
 			return fmt.Errorf("no member has taken block %d", height)
 		}

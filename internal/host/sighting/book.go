@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
@@ -41,19 +42,21 @@ type Config struct {
 	// them.
 	Incoming func(peers ...string) ([]route.Receiver, error)
 	Moved    func(since route.Hash) (peers []string, mark route.Hash, err error)
-	// IsGone, if set, says whether the ledger has settled with a peer. The host sets it.
-	IsGone func(peer string) bool
+	// Settlement, if set, returns nil unless the ledger has settled with a peer, and else one change that did so. The
+	// host sets it.
+	Settlement func(peer string) []byte
 	// Hear, if set, gets members' records that the ledger could not take, since they say where its witnesses are.
 	Hear func(untrusted [][]byte)
 	// Keepers, if set, lists the peers that may keep this ledger's handovers, best first. Each is this node's share of
 	// that peer's nodes.
 	Keepers func() [][]ledger.Node
+	// Shelves says that the ledger can be restored from an archive. If it has one, the host sets Shelf.
+	Shelves bool
+	Shelf   *archive.Recovery
 	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless it has those blocks.
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
-	// IsAdmin says who may name them. The host sets it.
-	IsAdmin func(identity.PublicKey) bool
 	// IsOwn, if set, says whether a key is of the ledger's gateways or admins. The host adds those in its state.
 	IsOwn func(identity.PublicKey) bool
 }
@@ -71,13 +74,17 @@ type Book struct {
 
 	own          own
 	standInAfter time.Duration
-	// kept is a KeptResponse's height.
-	kept atomic.Uint64
+	// kept has the last height that each keeper's node has taken, by its key.
+	kept sync.Map
+	// settlements has those that have been found, by peer.
+	settlements sync.Map
 	// behind is set while the node knows that its state is not its ledger's last.
 	behind atomic.Bool
 
 	// keeping is held while a list of handovers is replaced.
 	keeping sync.Mutex
+	// unshelved is raised whenever one is.
+	unshelved wake.Signal
 	// longest is the size of the longest list so far.
 	longest atomic.Int64
 	// reading has a semaphore for each ledger, which is held while its lists are read.
@@ -101,6 +108,8 @@ func Open(config Config, logger *slog.Logger) *Book {
 		logger.Warn("cannot read all that was last seen of other ledgers", "file", config.File, "error", err)
 	}
 	b.byPeer, b.changed = byPeer, map[string][]entry{}
+	b.unshelved = wake.NewSignal()
+	wake.Raise(b.unshelved)
 	b.measureLists()
 	return b
 }

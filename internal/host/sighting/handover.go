@@ -17,6 +17,7 @@ import (
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/files"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
@@ -46,6 +47,7 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 	if !isLater(lastOf(untrusted), kept) {
 		return nil
 	}
+	defer wake.Raise(b.unshelved)
 	if kept != nil {
 		if lastOf(untrusted).GetHeight() <= kept.GetHeight() {
 			if err := setAside(path, list); err != nil {

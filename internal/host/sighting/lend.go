@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,26 +28,50 @@ func (s service) Lend(ctx context.Context, request *sightingv1.LendRequest) (*si
 	if !slices.Contains(s.ledgersOfCaller(ctx), s.config.Ledger) {
 		return nil, connect.NewError(connect.CodePermissionDenied, "only this ledger's nodes may copy its lists")
 	}
-	after := []string{request.GetAfterLedger(), request.GetAfterNode()}
-	next := new(sightingv1.LendResponse)
-	for _, path := range s.allLists() {
-		peer, node := filepath.Base(filepath.Dir(path)), authorOf(filepath.Base(path))
-		if peer == s.config.Ledger || slices.Compare([]string{peer, node}, after) <= 0 {
-			continue
-		}
-		if next.GetList() != nil && (peer != next.GetLedger() || node != next.GetNode()) {
-			break
-		}
-		list := ReadList(path)
-		if next.GetList() == nil && list != nil || lastOf(list).GetTimeUnixMs() > lastOf(next.List).GetTimeUnixMs() {
-			next = &sightingv1.LendResponse{Ledger: peer, Node: node, List: list}
-		}
+	for list := range s.lendable(request.GetAfterLedger(), request.GetAfterNode()) {
+		return list, nil
 	}
-	return next, nil
+	return new(sightingv1.LendResponse), nil
 }
 
-// copyLists takes those of a sibling, once, so that they outlast disks that are replaced one at a time. Each goes in a
-// file of its own, where a lying sibling spoils no other.
+// lendable yields the newest list of each node of another ledger, by ledger and then by node, after any that is named.
+func (b *Book) lendable(after ...string) iter.Seq[*sightingv1.LendResponse] {
+	return func(yield func(*sightingv1.LendResponse) bool) {
+		var next *sightingv1.LendResponse
+		for _, path := range b.allLists() {
+			peer, node := filepath.Base(filepath.Dir(path)), authorOf(filepath.Base(path))
+			isLent := peer != b.config.Ledger && !strings.Contains(filepath.Base(path), dismissalSuffix)
+			if !isLent || slices.Compare([]string{peer, node}, after) <= 0 {
+				continue
+			}
+			if next != nil && (peer != next.GetLedger() || node != next.GetNode()) {
+				if !yield(next) {
+					return
+				}
+				next = nil
+			}
+			list := ReadList(path)
+			if next == nil && list != nil || lastOf(list).GetTimeUnixMs() > lastOf(next.GetList()).GetTimeUnixMs() {
+				next = &sightingv1.LendResponse{Ledger: peer, Node: node, List: list}
+			}
+		}
+		if next != nil {
+			yield(next)
+		}
+	}
+}
+
+// keepLent puts a list in a file of its own, where a lying lender spoils no other.
+func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse) error {
+	// Only a listed node's ledger is a name that is safe in a path.
+	author, _ := identity.ParsePublicKey(lent.GetNode())
+	if !slices.Contains(b.config.LedgersOf(author), lent.GetLedger()) {
+		return nil
+	}
+	return b.keepAs(lent.GetLedger(), author.String()+"."+lender.String(), lent.GetList())
+}
+
+// copyLists takes those of a sibling, once, so that they outlast disks that are replaced one at a time.
 func (b *Book) copyLists(ctx context.Context, sibling ledger.Node) {
 	for wait := writeGap; ; wait = min(2*wait, longestRetry) {
 		err := b.copyListsOnce(ctx, sibling)
@@ -82,11 +107,7 @@ func (b *Book) copyListsOnce(ctx context.Context, sibling ledger.Node) error {
 		if last.GetList() == nil {
 			break
 		}
-		// Only a listed node's ledger is a name that is safe in a path.
-		author, _ := identity.ParsePublicKey(last.GetNode())
-		if slices.Contains(b.config.LedgersOf(author), last.GetLedger()) {
-			err = b.keepAs(last.GetLedger(), author.String()+"."+sibling.Key.String(), last.GetList())
-		}
+		err = b.keepLent(sibling.Key, last)
 	}
 	return err
 }

@@ -69,7 +69,9 @@ func (s service) Attestations(
 			response.Taken = incoming[0].Cursor.Segment
 		}
 		behind = behind || s.behind.Load()
-		response.Settled = s.config.IsGone != nil && s.config.IsGone(named)
+		if settlement := s.settlementWith(named); settlement != nil {
+			response.Settled, response.Attestations = true, [][]byte{settlement}
+		}
 		response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
 	}
 	for _, subject := range subjects {
@@ -98,10 +100,9 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 	if s.config.Proceed == nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, "this node never waits for other members")
 	}
-	caller, shown := rpcserver.Caller(ctx)
-	if !shown || caller != identity.Public(s.config.Key) && !s.config.IsAdmin(caller) {
+	if caller, shown := rpcserver.Caller(ctx); !shown || caller != identity.Public(s.config.Key) {
 		return nil, connect.NewError(connect.CodePermissionDenied,
-			"this takes the node's own key, or the admin key that its data has, unless that needs approvals")
+			"this takes the node's own key, since its data may be old, and name an admin who has been replaced")
 	}
 	if err := s.config.Proceed(request.GetWithout()); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
@@ -119,8 +120,14 @@ func (s service) Show(ctx context.Context, request *sightingv1.ShowRequest) (*si
 	return &sightingv1.ShowResponse{}, nil
 }
 
-func (s service) Kept(context.Context, *sightingv1.KeptRequest) (*sightingv1.KeptResponse, error) {
-	return &sightingv1.KeptResponse{Height: s.kept.Load()}, nil
+func (s service) Kept(_ context.Context, request *sightingv1.KeptRequest) (*sightingv1.KeptResponse, error) {
+	response := new(sightingv1.KeptResponse)
+	for key, height := range s.kept.Range {
+		if !slices.Contains(s.config.LedgersOf(key.(identity.PublicKey)), request.GetExcept()) {
+			response.Height = max(response.GetHeight(), height.(uint64))
+		}
+	}
+	return response, nil
 }
 
 func bounded(attestations [][]byte) [][]byte {

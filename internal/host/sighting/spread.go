@@ -65,10 +65,15 @@ func handoverOf(block *ledgerv1.Block) *sightingv1.Handover {
 }
 
 // Spread leaves the ledger's handovers with its keepers after each block that does work, until ctx ends.
-// See journal/cold-starts.md.
+// Meanwhile it leaves those of other ledgers in its archive. See journal/cold-starts.md.
 func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.Block, error)) {
 	if b.config.Keepers == nil {
 		return
+	}
+	if b.config.Shelf != nil {
+		var shelving sync.WaitGroup
+		defer shelving.Wait()
+		shelving.Go(func() { b.shelve(ctx) })
 	}
 	t := &teller{Book: b, posts: map[ledger.Node]*post{}, replies: make(chan telling)}
 	t.run(ctx, func() *sightingv1.KeepRequest { return b.list(block) })

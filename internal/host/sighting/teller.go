@@ -9,6 +9,7 @@ import (
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -58,6 +59,7 @@ type post struct {
 // telling is the end of one request.
 type telling struct {
 	to   *post
+	key  identity.PublicKey
 	list *sightingv1.KeepRequest
 	err  error
 }
@@ -92,7 +94,7 @@ func (t *teller) run(ctx context.Context, list func() *sightingv1.KeepRequest) {
 		case <-silence:
 		case r := <-t.replies:
 			if r.to.end(r); r.err == nil {
-				t.kept.Store(max(t.kept.Load(), lastOf(r.list).GetHeight()))
+				t.kept.Store(r.key, lastOf(r.list).GetHeight())
 			}
 		}
 		switch placed, sent := t.place(ctx); {
@@ -162,7 +164,7 @@ func (t *teller) send(ctx context.Context, node ledger.Node, p *post) {
 	client, list, first := sightingv1connect.NewSightingServiceClient(p.link.Client), t.list, p.has == nil
 	t.asking.Go(func() {
 		select {
-		case t.replies <- telling{p, list, t.tell(ctx, client, node.Name, list, first)}:
+		case t.replies <- telling{p, node.Key, list, t.tell(ctx, client, node.Name, list, first)}:
 		case <-ctx.Done():
 		}
 	})

@@ -142,9 +142,7 @@ func TestAnEmptyBookBorrowsTheLatestTrueSightingOfItsSiblings(t *testing.T) {
 }
 
 func TestOnlyANodesOperatorNamesAbsentMembers(t *testing.T) {
-	config, admin := ofCustoms(route.TrustRoot{}, "customs"), identity.NewKey()
-	named := make(chan []string, 3)
-	config.IsAdmin = func(key identity.PublicKey) bool { return key == identity.Public(admin) }
+	config, named := ofCustoms(route.TrustRoot{}, "customs"), make(chan []string, 3)
 	config.Proceed = func(without []string) error {
 		named <- without
 		return nil
@@ -154,10 +152,7 @@ func TestOnlyANodesOperatorNamesAbsentMembers(t *testing.T) {
 	if connect.CodeOf(err) != connect.CodePermissionDenied || len(named) > 0 {
 		t.Errorf("a sibling got %v", err)
 	}
-	for _, key := range []ed25519.PrivateKey{admin, config.Key} {
-		must(t, Proceed(t.Context(), node, key, []string{"bank"}))
-	}
-	if len(named) != 2 {
-		t.Errorf("the node heard %d of 2", len(named))
+	if must(t, Proceed(t.Context(), node, config.Key, []string{"bank"})); len(named) != 1 {
+		t.Error("the node has not heard its own key")
 	}
 }

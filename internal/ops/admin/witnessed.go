@@ -25,7 +25,7 @@ func (a *Admin) AwaitWitness(ctx context.Context) error {
 	}
 	nodes, enough := ledger.NodesOf(a.Ledger), directory.EnoughSeats(a.Ledger)
 	for began := time.Now(); ; {
-		err := sighting.CheckKept(ctx, nodes, enough, a.config.Key, info.GetHeight()+1)
+		err := sighting.CheckKept(ctx, nodes, enough, a.config.Key, info.GetHeight()+1, "")
 		if err == nil || time.Since(began) > witnessedWithin || !wake.Sleep(ctx, askKeptEvery) {
 			return err
 		}

@@ -33,6 +33,7 @@ func (a *app) proceedCommand() *cobra.Command {
 		Long: `A ledger that starts waits for its witnesses to say that they have seen no later block. This tells its
 running nodes which are absent, for this start alone: other members, its archive as LEDGER.archive, or before block 1
 its own nodes. They still wait for the others. A ledger that knows of no other member needs no names.
+Run it on the nodes' machines, since each obeys only its own key.
 If the data is from a backup, and only the absent saw what followed, the calls since then are lost.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, 1),
@@ -47,7 +48,7 @@ If the data is from a backup, and only the absent saw what followed, the calls s
 		failures := make([]error, len(nodes))
 		var telling sync.WaitGroup
 		for i, node := range nodes {
-			telling.Go(func() { failures[i] = process.Proceed(cmd.Context(), a.layout(), l, node, *without) })
+			telling.Go(func() { failures[i] = process.Proceed(cmd.Context(), a.layout(), node, *without) })
 		}
 		telling.Wait()
 		done := proceeded{Without: *without, Untold: map[string]string{}}

@@ -7,9 +7,14 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/transport/ledger"
 )
 
 func TestAnEmptyLedgerProceedsOnlyOnItsNodesOwnKeys(t *testing.T) {
@@ -98,9 +103,11 @@ func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
 	})
 }
 
-func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
+// settledWith returns a network in which bank has settled with port, whose node is stopped.
+func settledWith(t *testing.T) *testnet.Operator {
+	t.Parallel()
 	o := testnet.Running(t, "--ledgers", "port,customs,bank")
-	defer o.LogOnFailure()
+	t.Cleanup(o.LogOnFailure)
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	o.Expect("call port/echo customs/echo first", 0, "executed")
 	o.Stop("port.node0")
@@ -108,7 +115,83 @@ func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
 	o.OK("admin", "settlement", "draft", "bank", "port", file)
 	o.OK("admin", "settlement", "sign", "port", file, "--no-archive")
 	o.OK("admin", "settlement", "apply", "bank", file)
+	return o
+}
+
+const signedAway = "their member has signed a settlement with bank"
+
+func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
+	o := settledWith(t)
 	o.Start()
+	waitForLog(o, []string{"port.node0"}, signedAway)
+	o.Expect("call port/echo customs/echo --key ghost --wait 2s", 1)
+}
+
+func TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown(t *testing.T) {
+	o := settledWith(t)
+	o.Stop("bank.node0")
+	o.Start("port.node0")
 	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
-	openbug.Shows(t, "A ledger that has been settled with can still be started", errors.New("it has made a call"))
+	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+		errors.New("it has made a call"))
+	o.Start("bank.node0")
+	waitForLog(o, []string{"port.node0"}, signedAway)
+	<-o.Group.Process("port.node0").Done()
+}
+
+// Promise 1: the former admin would have the ledger go on from a backup that still names that key.
+func TestAFormerAdminCannotEndAWait(t *testing.T) {
+	t.Parallel()
+	o, former := testnet.Running(t), t.TempDir()
+	defer o.LogOnFailure()
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	copyDir(o, filepath.Join(o.Layout.Keys, "ledgers"), filepath.Join(former, "ledgers"))
+	o.Stop("port.node0")
+	putBack := snapshot(o, "port.node0")
+	o.Start()
+	o.Eventually("admin rekey port", "final at height")
+	o.Stop("port.node0", "port.gateway0", "customs.node0")
+	putBack()
+	reboot(o, "port")
+	o.Start("port.node0")
+	waitForLog(o, []string{"port.node0"}, awaitsPeer)
+	key, err := identity.LoadKey(netfile.Layout{Keys: former}.AdminKey("port"))
+	o.Must(err)
+	err = sighting.Proceed(t.Context(), ledger.NodesOf(o.Network().Ledger("port"))[0], key, []string{"customs"})
+	if connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("the former admin got %v", err)
+	}
+}
+
+// Promise 1: the gateway was away while its ledger went on from a backup, and through the next start.
+func TestAGatewayThatComesBackAfterARestartStopsTheSecondHistory(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator, _ string) {
+		port, peers := nodesOf(o, "port"), slices.Concat(nodesOf(o, "customs"), nodesOf(o, "bank"))
+		path := o.Layout.SeenFile("port.gateway0")
+		o.Expect("call port/echo customs/echo first", 0, "executed")
+		o.Stop(slices.Concat(port, peers)...)
+		putBack := snapshot(o, port...)
+		o.Start(port...)
+		o.OK("proceed", "port", "--without", "customs,bank")
+		saveUpTo(o, "true", 0)
+		o.Stop(append(port, "port.gateway0")...)
+		kept := sighting.ReadList(path).GetHandovers()
+		o.Must(os.Rename(path, path+".away"))
+
+		putBack()
+		reboot(o, "port")
+		o.Start(port...)
+		o.OK("proceed", "port", "--without", "customs,bank")
+		o.Start("port.gateway0")
+		saveUpTo(o, "false", kept[len(kept)-1].GetHeight())
+		o.Stop(append(port, "port.gateway0")...)
+		o.Start(port...)
+		o.OK("proceed", "port", "--without", "customs,bank")
+		o.Must(os.Rename(path+".away", path))
+		o.Start("port.gateway0")
+		waitForLog(o, port, "its ledger has two histories")
+		for _, node := range port {
+			o.Group.Process(node).Kill() // The others may be about to end too.
+		}
+	})
 }

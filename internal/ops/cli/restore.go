@@ -70,6 +70,9 @@ func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, 
 	for _, name := range slices.Sorted(maps.Keys(done.Unasked)) {
 		fmt.Fprintf(w, "Could not ask %s for later blocks: %s\n", name, done.Unasked[name])
 	}
+	for _, name := range slices.Sorted(maps.Keys(done.Untold)) {
+		fmt.Fprintf(w, "Could not leave the order with %s: %s\n", name, done.Untold[name])
+	}
 	nodes, which := len(ledger.Nodes), "nodes"
 	if order != nil {
 		nodes, which = len(order.Validators), "new validators"

@@ -100,7 +100,8 @@ func (w witnesses) nodesOf(
 					return w.Latest.heard.Newcomers.Take(network, other, node.Name, untrusted)
 				}
 			}
-			return sighting.Ask(ctx, node, w.PrivateKey, q)
+			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
+			return untrusted, cmp.Or(w.checkNotDismissed(tip, other.Name, untrusted), err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 )
@@ -22,7 +23,7 @@ func sightingsOf(p *process) sighting.Config {
 	listers := derive(p.Latest, ledgersByNodeKey)
 	config := sighting.Config{
 		File: filepath.Join(p.Layout.NodeData(p.Name), "sightings.json"), Ledger: p.Ledger.Name, Key: p.PrivateKey,
-		Siblings: siblingsOf(p),
+		Siblings: siblingsOf(p), Shelves: p.Ledger.Traits().Consensus,
 		Hear: func(untrusted [][]byte) {
 			p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted)
 		},
@@ -44,6 +45,16 @@ func backUpSightings(ctx context.Context, p *process, dir string) error {
 	lenders, err := sighting.Open(config, cmp.Or(p.Logger, slog.Default())).CopyAll(ctx)
 	if lenders < directory.EnoughSeats(p.Ledger) {
 		return fmt.Errorf("copy what the nodes keep for other members: %w", err)
+	}
+	return nil
+}
+
+// restoreSightings does the same for a directory that is rebuilt from the archive.
+func restoreSightings(ctx context.Context, p *process, from *archive.Archive, dir string) error {
+	config := sightingsOf(p)
+	config.File = filepath.Join(dir, filepath.Base(config.File))
+	if err := sighting.Open(config, cmp.Or(p.Logger, slog.Default())).Unshelve(ctx, from.Recovery()); err != nil {
+		return fmt.Errorf("read what the nodes keep for other members: %w", err)
 	}
 	return nil
 }

@@ -11,16 +11,11 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
-// Proceed names absent witnesses to a running node. It uses the node's own key if that is on this machine, since old
-// data may have an earlier admin's.
-func Proceed(ctx context.Context, layout netfile.Layout, l *netfile.Ledger, node ledger.Node, without []string) error {
-	path := layout.ProcessKey(node.Name)
-	if !netfile.Has(path) {
-		path = layout.AdminKey(l.Name)
-	}
-	key, err := identity.LoadKey(path)
+// Proceed names absent witnesses to a running node, whose key must be on this machine.
+func Proceed(ctx context.Context, layout netfile.Layout, node ledger.Node, without []string) error {
+	key, err := identity.LoadKey(layout.ProcessKey(node.Name))
 	if err != nil {
-		return fmt.Errorf("this takes the node's key or the admin's: %w", err)
+		return fmt.Errorf("this takes the node's own key, so run it on that node's machine: %w", err)
 	}
 	return sighting.Proceed(ctx, node, key, without)
 }

@@ -36,6 +36,8 @@ type Restored struct {
 	Replaced []string `json:"replaced"`
 	// Unasked says why each place that might have seen later blocks gave no answer.
 	Unasked map[string]string `json:"unasked"`
+	// Untold says why each node of another member that lacks the order does.
+	Untold map[string]string `json:"untold,omitempty"`
 	// Doubt says why the archive may have lacked the last blocks, if the operator has accepted that.
 	Doubt string `json:"doubt,omitempty"`
 }
@@ -151,7 +153,13 @@ func Restore(
 			}
 		}
 	}
-	return done, enterAll(nodes, done.Generation)
+	if err := enterAll(nodes, done.Generation); err != nil {
+		return nil, err
+	}
+	if source.Order != nil {
+		done.Untold = dismiss(ctx, local[0], unseating{source.Order, done.Generation})
+	}
+	return done, nil
 }
 
 // staged is a source of which a node has a copy in its incomingDir.

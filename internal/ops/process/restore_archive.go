@@ -105,6 +105,9 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 	if err := joinHistory(ctx, p, dir, reader, options); err != nil {
 		return nil, refuse(err, mendArchive+orAccept)
 	}
+	if err := restoreSightings(ctx, p, cfg.History.Archive, dir); err != nil {
+		return nil, refuse(err, mendArchive)
+	}
 	if !rebuilt.Generation.IsZero() {
 		err = generation.Write(vfs.Default, dir, rebuilt.Generation)
 	}

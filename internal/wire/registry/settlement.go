@@ -69,6 +69,11 @@ func (s *Settlement) Sign(network, ledger string, key ed25519.PrivateKey) {
 	s.Signature = ed25519.Sign(key, s.signedBytes(network, ledger))
 }
 
+// IsSigned reports whether its Signer has signed it as it is, for a ledger.
+func (s *Settlement) IsSigned(network, ledger string) bool {
+	return ed25519.Verify(s.Signer[:], s.signedBytes(network, ledger), s.Signature)
+}
+
 // CheckSettlement returns nil if a settlement is well formed, and signed for a ledger by the peer that it names.
 func (r *Registry) CheckSettlement(network, ledger string, s *Settlement) error {
 	switch record := r.Member(s.Peer); {
@@ -76,7 +81,7 @@ func (r *Registry) CheckSettlement(network, ledger string, s *Settlement) error 
 		return fmt.Errorf("%.80q is not a peer", s.Peer)
 	case record != nil && s.Signer != record.Key || r.Holder(s.Signer) != NamedKey{}:
 		return fmt.Errorf("the settlement must be signed by %s, with the key of its record if it has one", s.Peer)
-	case !ed25519.Verify(s.Signer[:], s.signedBytes(network, ledger), s.Signature):
+	case !s.IsSigned(network, ledger):
 		return errors.New("the settlement is not as it was signed, or is for another ledger")
 	}
 	left := uint64(MostSettled)

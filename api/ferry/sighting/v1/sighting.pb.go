@@ -81,6 +81,7 @@ func (x *AttestationsRequest) GetLedger() string {
 type AttestationsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of that ledger's last few trust roots, and the next handover of each list that its nodes have left.
+	// Any may instead be a dismissal, in JSON: an order that was left here, or a change that has settled with that ledger.
 	Attestations [][]byte `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	// The last segment that this node's ledger has taken from that one. It proves nothing.
 	Taken uint64 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"`
@@ -302,6 +303,86 @@ func (*KeepResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{4}
 }
 
+type DismissRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dismissal     []byte                 `protobuf:"bytes,1,opt,name=dismissal,proto3" json:"dismissal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissRequest) Reset() {
+	*x = DismissRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissRequest) ProtoMessage() {}
+
+func (x *DismissRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissRequest.ProtoReflect.Descriptor instead.
+func (*DismissRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DismissRequest) GetDismissal() []byte {
+	if x != nil {
+		return x.Dismissal
+	}
+	return nil
+}
+
+type DismissResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissResponse) Reset() {
+	*x = DismissResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissResponse) ProtoMessage() {}
+
+func (x *DismissResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissResponse.ProtoReflect.Descriptor instead.
+func (*DismissResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{6}
+}
+
 type LendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the last answer, or empty.
@@ -313,7 +394,7 @@ type LendRequest struct {
 
 func (x *LendRequest) Reset() {
 	*x = LendRequest{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +406,7 @@ func (x *LendRequest) String() string {
 func (*LendRequest) ProtoMessage() {}
 
 func (x *LendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[5]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +419,7 @@ func (x *LendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LendRequest.ProtoReflect.Descriptor instead.
 func (*LendRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{5}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LendRequest) GetAfterLedger() string {
@@ -368,7 +449,7 @@ type LendResponse struct {
 
 func (x *LendResponse) Reset() {
 	*x = LendResponse{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +461,7 @@ func (x *LendResponse) String() string {
 func (*LendResponse) ProtoMessage() {}
 
 func (x *LendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[6]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +474,7 @@ func (x *LendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LendResponse.ProtoReflect.Descriptor instead.
 func (*LendResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{6}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LendResponse) GetLedger() string {
@@ -427,7 +508,7 @@ type ProceedRequest struct {
 
 func (x *ProceedRequest) Reset() {
 	*x = ProceedRequest{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +520,7 @@ func (x *ProceedRequest) String() string {
 func (*ProceedRequest) ProtoMessage() {}
 
 func (x *ProceedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[7]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +533,7 @@ func (x *ProceedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProceedRequest.ProtoReflect.Descriptor instead.
 func (*ProceedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{7}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProceedRequest) GetWithout() []string {
@@ -470,7 +551,7 @@ type ProceedResponse struct {
 
 func (x *ProceedResponse) Reset() {
 	*x = ProceedResponse{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +563,7 @@ func (x *ProceedResponse) String() string {
 func (*ProceedResponse) ProtoMessage() {}
 
 func (x *ProceedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[8]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +576,7 @@ func (x *ProceedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProceedResponse.ProtoReflect.Descriptor instead.
 func (*ProceedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{8}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{10}
 }
 
 type ShowRequest struct {
@@ -507,7 +588,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +600,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[9]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +613,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{9}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShowRequest) GetAttestations() [][]byte {
@@ -550,7 +631,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +643,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[10]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,18 +656,20 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{10}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{12}
 }
 
 type KeptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A member that does not count.
+	Except        string `protobuf:"bytes,1,opt,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeptRequest) Reset() {
 	*x = KeptRequest{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +681,7 @@ func (x *KeptRequest) String() string {
 func (*KeptRequest) ProtoMessage() {}
 
 func (x *KeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[11]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +694,14 @@ func (x *KeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptRequest.ProtoReflect.Descriptor instead.
 func (*KeptRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{11}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *KeptRequest) GetExcept() string {
+	if x != nil {
+		return x.Except
+	}
+	return ""
 }
 
 type KeptResponse struct {
@@ -624,7 +714,7 @@ type KeptResponse struct {
 
 func (x *KeptResponse) Reset() {
 	*x = KeptResponse{}
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +726,7 @@ func (x *KeptResponse) String() string {
 func (*KeptResponse) ProtoMessage() {}
 
 func (x *KeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[12]
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +739,7 @@ func (x *KeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptResponse.ProtoReflect.Descriptor instead.
 func (*KeptResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{12}
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptResponse) GetHeight() uint64 {
@@ -680,7 +770,10 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"timeUnixMs\"H\n" +
 	"\vKeepRequest\x129\n" +
 	"\thandovers\x18\x01 \x03(\v2\x1b.ferry.sighting.v1.HandoverR\thandovers\"\x0e\n" +
-	"\fKeepResponse\"O\n" +
+	"\fKeepResponse\".\n" +
+	"\x0eDismissRequest\x12\x1c\n" +
+	"\tdismissal\x18\x01 \x01(\fR\tdismissal\"\x11\n" +
+	"\x0fDismissResponse\"O\n" +
 	"\vLendRequest\x12!\n" +
 	"\fafter_ledger\x18\x01 \x01(\tR\vafterLedger\x12\x1d\n" +
 	"\n" +
@@ -694,13 +787,15 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\x0fProceedResponse\"1\n" +
 	"\vShowRequest\x12\"\n" +
 	"\fattestations\x18\x01 \x03(\fR\fattestations\"\x0e\n" +
-	"\fShowResponse\"\r\n" +
-	"\vKeptRequest\"&\n" +
+	"\fShowResponse\"%\n" +
+	"\vKeptRequest\x12\x16\n" +
+	"\x06except\x18\x01 \x01(\tR\x06except\"&\n" +
 	"\fKeptResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height2\xe8\x03\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height2\xba\x04\n" +
 	"\x0fSightingService\x12_\n" +
 	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
-	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12G\n" +
+	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12P\n" +
+	"\aDismiss\x12!.ferry.sighting.v1.DismissRequest\x1a\".ferry.sighting.v1.DismissResponse\x12G\n" +
 	"\x04Lend\x12\x1e.ferry.sighting.v1.LendRequest\x1a\x1f.ferry.sighting.v1.LendResponse\x12P\n" +
 	"\aProceed\x12!.ferry.sighting.v1.ProceedRequest\x1a\".ferry.sighting.v1.ProceedResponse\x12G\n" +
 	"\x04Show\x12\x1e.ferry.sighting.v1.ShowRequest\x1a\x1f.ferry.sighting.v1.ShowResponse\x12G\n" +
@@ -718,39 +813,43 @@ func file_ferry_sighting_v1_sighting_proto_rawDescGZIP() []byte {
 	return file_ferry_sighting_v1_sighting_proto_rawDescData
 }
 
-var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*AttestationsRequest)(nil),  // 0: ferry.sighting.v1.AttestationsRequest
 	(*AttestationsResponse)(nil), // 1: ferry.sighting.v1.AttestationsResponse
 	(*Handover)(nil),             // 2: ferry.sighting.v1.Handover
 	(*KeepRequest)(nil),          // 3: ferry.sighting.v1.KeepRequest
 	(*KeepResponse)(nil),         // 4: ferry.sighting.v1.KeepResponse
-	(*LendRequest)(nil),          // 5: ferry.sighting.v1.LendRequest
-	(*LendResponse)(nil),         // 6: ferry.sighting.v1.LendResponse
-	(*ProceedRequest)(nil),       // 7: ferry.sighting.v1.ProceedRequest
-	(*ProceedResponse)(nil),      // 8: ferry.sighting.v1.ProceedResponse
-	(*ShowRequest)(nil),          // 9: ferry.sighting.v1.ShowRequest
-	(*ShowResponse)(nil),         // 10: ferry.sighting.v1.ShowResponse
-	(*KeptRequest)(nil),          // 11: ferry.sighting.v1.KeptRequest
-	(*KeptResponse)(nil),         // 12: ferry.sighting.v1.KeptResponse
+	(*DismissRequest)(nil),       // 5: ferry.sighting.v1.DismissRequest
+	(*DismissResponse)(nil),      // 6: ferry.sighting.v1.DismissResponse
+	(*LendRequest)(nil),          // 7: ferry.sighting.v1.LendRequest
+	(*LendResponse)(nil),         // 8: ferry.sighting.v1.LendResponse
+	(*ProceedRequest)(nil),       // 9: ferry.sighting.v1.ProceedRequest
+	(*ProceedResponse)(nil),      // 10: ferry.sighting.v1.ProceedResponse
+	(*ShowRequest)(nil),          // 11: ferry.sighting.v1.ShowRequest
+	(*ShowResponse)(nil),         // 12: ferry.sighting.v1.ShowResponse
+	(*KeptRequest)(nil),          // 13: ferry.sighting.v1.KeptRequest
+	(*KeptResponse)(nil),         // 14: ferry.sighting.v1.KeptResponse
 }
 var file_ferry_sighting_v1_sighting_proto_depIdxs = []int32{
 	2,  // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
 	3,  // 1: ferry.sighting.v1.LendResponse.list:type_name -> ferry.sighting.v1.KeepRequest
 	0,  // 2: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
 	3,  // 3: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
-	5,  // 4: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
-	7,  // 5: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
-	9,  // 6: ferry.sighting.v1.SightingService.Show:input_type -> ferry.sighting.v1.ShowRequest
-	11, // 7: ferry.sighting.v1.SightingService.Kept:input_type -> ferry.sighting.v1.KeptRequest
-	1,  // 8: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
-	4,  // 9: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
-	6,  // 10: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
-	8,  // 11: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
-	10, // 12: ferry.sighting.v1.SightingService.Show:output_type -> ferry.sighting.v1.ShowResponse
-	12, // 13: ferry.sighting.v1.SightingService.Kept:output_type -> ferry.sighting.v1.KeptResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
+	5,  // 4: ferry.sighting.v1.SightingService.Dismiss:input_type -> ferry.sighting.v1.DismissRequest
+	7,  // 5: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
+	9,  // 6: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
+	11, // 7: ferry.sighting.v1.SightingService.Show:input_type -> ferry.sighting.v1.ShowRequest
+	13, // 8: ferry.sighting.v1.SightingService.Kept:input_type -> ferry.sighting.v1.KeptRequest
+	1,  // 9: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
+	4,  // 10: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
+	6,  // 11: ferry.sighting.v1.SightingService.Dismiss:output_type -> ferry.sighting.v1.DismissResponse
+	8,  // 12: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
+	10, // 13: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
+	12, // 14: ferry.sighting.v1.SightingService.Show:output_type -> ferry.sighting.v1.ShowResponse
+	14, // 15: ferry.sighting.v1.SightingService.Kept:output_type -> ferry.sighting.v1.KeptResponse
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -767,7 +866,7 @@ func file_ferry_sighting_v1_sighting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_sighting_v1_sighting_proto_rawDesc), len(file_ferry_sighting_v1_sighting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

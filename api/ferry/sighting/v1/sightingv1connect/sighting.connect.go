@@ -30,6 +30,8 @@ const (
 	SightingServiceAttestationsProcedure = "/ferry.sighting.v1.SightingService/Attestations"
 	// SightingServiceKeepProcedure is the procedure name of the SightingService's Keep RPC.
 	SightingServiceKeepProcedure = "/ferry.sighting.v1.SightingService/Keep"
+	// SightingServiceDismissProcedure is the procedure name of the SightingService's Dismiss RPC.
+	SightingServiceDismissProcedure = "/ferry.sighting.v1.SightingService/Dismiss"
 	// SightingServiceLendProcedure is the procedure name of the SightingService's Lend RPC.
 	SightingServiceLendProcedure = "/ferry.sighting.v1.SightingService/Lend"
 	// SightingServiceProceedProcedure is the procedure name of the SightingService's Proceed RPC.
@@ -53,6 +55,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Keep"),
 			Procedure:  SightingServiceKeepProcedure,
+		}
+	})
+	sightingServiceDismissSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Dismiss"),
+			Procedure:  SightingServiceDismissProcedure,
 		}
 	})
 	sightingServiceLendSpec = sync.OnceValue(func() connect.Spec {
@@ -91,9 +100,11 @@ type SightingServiceClient interface {
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
 	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
+	// Dismiss stores an order that has replaced the validators of the caller's ledger. For any ledger's nodes.
+	Dismiss(context.Context, *v1.DismissRequest) (*v1.DismissResponse, error)
 	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
-	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
+	// Proceed has this node wait no longer for some witnesses, until its process ends. For its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 	// Show has this node weigh attestations of its own ledger, and fails unless it has those blocks. For its gateways.
 	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
@@ -113,9 +124,11 @@ type SightingServiceHandler interface {
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
 	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
+	// Dismiss stores an order that has replaced the validators of the caller's ledger. For any ledger's nodes.
+	Dismiss(context.Context, *v1.DismissRequest) (*v1.DismissResponse, error)
 	// Lend returns one of the lists that this node keeps for other ledgers. For its own ledger's nodes.
 	Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error)
-	// Proceed has this node wait no longer for some witnesses, until its process ends. For its admin, or its own key.
+	// Proceed has this node wait no longer for some witnesses, until its process ends. For its own key.
 	Proceed(context.Context, *v1.ProceedRequest) (*v1.ProceedResponse, error)
 	// Show has this node weigh attestations of its own ledger, and fails unless it has those blocks. For its gateways.
 	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
@@ -130,6 +143,7 @@ func RegisterSightingServiceHandler(server *connect.Server, svc SightingServiceH
 	server.Register(
 		connect.Method{Spec: sightingServiceAttestationsSpec(), Handler: adapter.attestations},
 		connect.Method{Spec: sightingServiceKeepSpec(), Handler: adapter.keep},
+		connect.Method{Spec: sightingServiceDismissSpec(), Handler: adapter.dismiss},
 		connect.Method{Spec: sightingServiceLendSpec(), Handler: adapter.lend},
 		connect.Method{Spec: sightingServiceProceedSpec(), Handler: adapter.proceed},
 		connect.Method{Spec: sightingServiceShowSpec(), Handler: adapter.show},
@@ -146,6 +160,10 @@ func (UnimplementedSightingServiceHandler) Attestations(context.Context, *v1.Att
 
 func (UnimplementedSightingServiceHandler) Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Keep is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Dismiss(context.Context, *v1.DismissRequest) (*v1.DismissResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Dismiss is not implemented")
 }
 
 func (UnimplementedSightingServiceHandler) Lend(context.Context, *v1.LendRequest) (*v1.LendResponse, error) {
@@ -179,6 +197,14 @@ func (c *sightingServiceClient) Attestations(ctx context.Context, req *v1.Attest
 func (c *sightingServiceClient) Keep(ctx context.Context, req *v1.KeepRequest) (*v1.KeepResponse, error) {
 	var res v1.KeepResponse
 	if err := c.client.CallUnary(ctx, sightingServiceKeepSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Dismiss(ctx context.Context, req *v1.DismissRequest) (*v1.DismissResponse, error) {
+	var res v1.DismissResponse
+	if err := c.client.CallUnary(ctx, sightingServiceDismissSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -236,6 +262,18 @@ func (h sightingServiceHandler) keep(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.Keep(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) dismiss(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.DismissRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Dismiss(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,57 @@
+package sighting
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"time"
+
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpcserver"
+)
+
+// A dismissal is a member's own signed word that its validators are not to run again. Other members show it to them
+// among the attestations, and only they can check it. See journal/dismissals.md.
+
+// dismissalSuffix ends the name of the list in which a node's dismissal is kept. That list is after every block.
+const dismissalSuffix = ".dismissal"
+
+// Dismiss leaves one with a node of another member. The key is that of a node of the ledger that it is about.
+func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dismissal []byte) error {
+	return askOwn(ctx, []ledger.Node{node}, 1, key,
+		func(ctx context.Context, to sightingv1connect.SightingServiceClient) error {
+			_, err := to.Dismiss(ctx, &sightingv1.DismissRequest{Dismissal: dismissal})
+			return err
+		})
+}
+
+func (s service) Dismiss(
+	ctx context.Context, request *sightingv1.DismissRequest,
+) (_ *sightingv1.DismissResponse, err error) {
+	caller, _ := rpcserver.Caller(ctx)
+	list := listOf(nil, &sightingv1.Handover{
+		Height: math.MaxUint64, TimeUnixMs: time.Now().UnixMilli(), Attestation: request.GetDismissal(),
+	})
+	for _, peer := range s.ledgersOfCaller(ctx) {
+		err = errors.Join(err, s.keepAs(peer, caller.String()+dismissalSuffix, list))
+	}
+	return &sightingv1.DismissResponse{}, err
+}
+
+// settlementWith returns nil unless the ledger has closed its routes with a peer.
+func (b *Book) settlementWith(peer string) []byte {
+	if found, is := b.settlements.Load(peer); is {
+		return found.([]byte)
+	} else if b.config.Settlement == nil {
+		return nil
+	}
+	change := b.config.Settlement(peer)
+	if change != nil {
+		b.longest.Store(max(b.longest.Load(), int64(len(change))))
+		b.settlements.Store(peer, change)
+	}
+	return change
+}
