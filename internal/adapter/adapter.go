@@ -26,7 +26,6 @@ import (
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/history"
-	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -81,10 +80,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	a := &adapter{Config: config, broker: config.NewBroker()}
+	versioned, _ := a.Chain.(chain.Versioned)
 	a.host, err = host.New(host.Config{
 		Network: a.Network, Ledger: a.Ledger, Engine: a.Engine, Broker: a.broker, Verifiers: a.Verifiers,
 		BlockSteps: a.BlockSteps, BlockBytes: a.BlockBytes, Blocks: blocks{ctx, a.Chain}, History: a.History,
-		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Sightings: a.Sightings,
+		MaxBatchBytes: a.MaxBatchBytes, Keyring: a.Keyring, Sightings: a.Sightings, ChainNode: versioned,
 		Logger: a.Logger, Metrics: a.Metrics,
 	})
 	if err != nil {
@@ -95,10 +95,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	services := connect.NewServer()
 	a.host.Register(services)
 
-	group.Go(func() error {
-		return rpcserver.Serve(ctx, a.Listener, services,
-			rpcserver.ServerConfig{Key: a.Key, Claim: a.host.Claim, Logger: a.Logger})
-	})
+	group.Go(func() error { return a.host.Serve(ctx, a.Listener, services, a.Key) })
 	group.Go(func() error { return a.keepFollowing(ctx) })
 	return group.Wait()
 }
