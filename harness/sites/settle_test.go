@@ -170,7 +170,7 @@ func TestEachSurvivorSettlesOnTheArchivesWordOnceNoNodeRuns(t *testing.T) {
 		w.OK("admin", "peer", "suspend", survivor, "port")
 		w.OK("admin", "settlement", "draft", survivor, "port", filepath.Join(dir, survivor))
 	}
-	w.Expect("admin settlement sign port "+filepath.Join(dir, "bank"), 1, "port.node3 may still run")
+	w.Expect("admin settlement sign port "+filepath.Join(dir, "bank"), 1, "still runs on port.node3")
 	w.kill(w.named("port.node3"))
 	for _, survivor := range survivors {
 		w.Expect("admin settlement sign port "+filepath.Join(dir, survivor), 0, "Rolled back: 1")

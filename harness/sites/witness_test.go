@@ -197,3 +197,39 @@ func TestAGatewayDoesNotUndoALossThatWasAccepted(t *testing.T) {
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key lost --wait 5s", "executed", "index 3")
 }
+
+// Promise 1: the operator was wrong to name the archive, which has the only trace of the call.
+func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	snapshot, nodes := t.TempDir(), []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop(append(nodes, "bank.node0")...)
+	for _, node := range nodes {
+		w.copy(w.Layout.NodeData(node), filepath.Join(snapshot, node))
+		w.copy(w.Layout.ProcessKeys(node), filepath.Join(snapshot, node+".keys"))
+	}
+	w.Start(nodes...)
+	w.OK("proceed", "port", "--without", "bank")
+	w.Succeeds("call port/echo bank/echo --detach --key later", "saved")
+	w.destroy(false)
+	w.Must(errors.Join(os.Rename(archive, archive+".away"), os.Remove(w.Layout.SeenFile("port.gateway0"))))
+	for _, node := range nodes {
+		w.Must(errors.Join(os.Rename(filepath.Join(snapshot, node), w.Layout.NodeData(node)),
+			os.RemoveAll(w.Layout.ProcessKeys(node)),
+			os.Rename(filepath.Join(snapshot, node+".keys"), w.Layout.ProcessKeys(node))))
+	}
+	w.Start(nodes...)
+	w.OK("proceed", "port", "--without", "bank,port.archive")
+	w.Until("a block waits for the archive", func() bool {
+		w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")
+		said, _, _ := w.Try("doctor")
+		return strings.Contains(said, "to copy block")
+	})
+	w.Must(os.Rename(archive+".away", archive))
+	w.Until("a node ends", func() bool { return w.hasLogged("the archive has copies of another block", nodes...) })
+	w.destroy(false)
+	w.OK("restore", "port", "--without", "bank")
+	w.Start()
+	w.Eventually("trace later --from port", "executed")
+}

@@ -89,6 +89,16 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 	return g.checkPace(r.Pace)
 }
 
+// followToEnd persists in following. Nodes with another history may have come back too quickly for testify.
+func (g *gateway) followToEnd(ctx context.Context, quiet *time.Timer) error {
+	follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
+	err := persist(ctx, follow, func(err error) { g.log.Warn("cannot follow the ledger", "error", err) })
+	if errors.Is(err, ErrOtherHistory) {
+		_ = g.show(ctx) // They refuse, and stop.
+	}
+	return err
+}
+
 // follow acts on each finalized block, and puts off the quiet timer while blocks come.
 func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 	height, timeMs := g.feed.Tip()

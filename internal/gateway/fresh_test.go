@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -90,6 +91,22 @@ func TestAWitnessAnswersFromNoBlockThatItsFeedLacks(t *testing.T) {
 	go g.feed.Publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
 	if _, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); err != nil {
 		t.Error(err)
+	}
+}
+
+// putBack is a node that lacks the block before any that it is asked for.
+type putBack struct{ nodeAt }
+
+func (putBack) Follow(context.Context, *ledgerv1.FollowRequest, ledgerv1connect.LedgerServiceFollowServerStream) error {
+	return connect.NewError(connect.CodeFailedPrecondition, "it has another history")
+}
+
+func TestAGatewayShowsItsBlocksBeforeItLeavesAnotherHistory(t *testing.T) {
+	t.Parallel()
+	g, shown := gatewayOf(t, putBack{}), false
+	g.witness = &Witness{Show: func(context.Context) error { shown = true; return nil }}
+	if err := g.followToEnd(t.Context(), time.NewTimer(time.Hour)); !errors.Is(err, ErrOtherHistory) || !shown {
+		t.Errorf("it ended with %v, having shown its blocks: %t", err, shown)
 	}
 }
 

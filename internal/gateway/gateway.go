@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -171,12 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
-		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
-		err = persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
-		if errors.Is(err, ErrOtherHistory) {
-			_ = g.show(running) // The nodes refuse, and stop.
-		}
-		return err
+		return g.followToEnd(running, quiet)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("gateway of %s: %w", cfg.Ledger, err)

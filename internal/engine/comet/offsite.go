@@ -3,10 +3,12 @@ package comet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -55,12 +57,20 @@ func (n *node) openOffSite() (closeIt func()) {
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
-		Formers: n.host.History().Formers,
+		Formers: n.host.History().Formers, Rival: n.heedRivalCopies,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
 	n.offSite = offSite{keeper: keeper, stop: func() {}}
 	n.workers.Go(func() { keeper.Run(n.ctx) })
 	return keeper.Close
+}
+
+// heedRivalCopies ends the node. It has written over none of them, so it finds them again at each start.
+func (n *node) heedRivalCopies(height uint64) {
+	n.post(n.ctx, func() error {
+		return fmt.Errorf("%w: the archive has copies of another block %d than this node's: restore the ledger from "+
+			"there, or give up its calls with `ferry vouch`", hindsight.ErrRival, height)
+	})
 }
 
 // seatOffSite reports false unless the node is to copy a block that a root attests. The archive takes no span under

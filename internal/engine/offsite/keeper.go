@@ -61,7 +61,9 @@ type Config struct {
 	// Trouble is told why the ledger waits for the archive, or could not be rebuilt from it, and "" once that is over.
 	Trouble func(reason string)
 	// Misuse, if set, is told in the same way what no node can mend: another history there, or a refusal to delete.
-	Misuse  func(reason string)
+	Misuse func(reason string)
+	// Rival, if set, is told that the archive has another block than one that the node is to sign.
+	Rival   func(height uint64)
 	Logger  *slog.Logger
 	Metrics Metrics
 }
@@ -78,6 +80,8 @@ type Keeper struct {
 	arrears     arrears
 	seat        atomic.Pointer[Seat]
 	seated      wake.Signal
+	// unrivalled is set once checkUnrivalled has passed.
+	unrivalled atomic.Bool
 	// owners belongs to Run, and is from the last survey.
 	owners owners
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
@@ -132,7 +136,10 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		}
 	}()
 	for ctx.Err() == nil {
-		err := k.put(ctx, seat, b)
+		err := k.checkUnrivalled(ctx, seat, b.Record)
+		if err == nil {
+			err = k.put(ctx, seat, b)
+		}
 		if err == nil {
 			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
 			return true

@@ -82,6 +82,8 @@ func (a *Admin) check(ctx context.Context, current *registry.Registry, change re
 		return a.checkRecord(ctx, current, change.SetMember, change.Approves != 0)
 	case change.Rotate != nil && a.Ledger.Traits().Consensus:
 		return a.checkValidators(ctx, current, directory.KeysOf(*change.Rotate), change.Approves != 0)
+	case change.SetPeer != nil && current.Peer(change.SetPeer.Name) == nil:
+		return a.checkWitnessed(ctx, current, change.SetPeer.Name)
 	case change.SetRelay != nil:
 		return hint.Next(current.CheckListed(*change.SetRelay),
 			"get that member's latest record with `ferry member approve`, and add the relay again")

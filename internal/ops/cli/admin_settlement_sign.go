@@ -153,7 +153,8 @@ func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger,
 	}
 	for i, node := range l.Nodes {
 		if listens[i] && !slices.Contains(reused, node.Name) {
-			return hint.Next(fmt.Errorf("%s may still run, since %s takes connections", node.Name, node.Address),
+			return hint.Next(fmt.Errorf("ledger %s still runs on %s, for all that can be told: %s takes connections",
+				l.Name, node.Name, node.Address),
 				"stop it for good, even if it is paused; if that is a proxy or another program, name the node with "+
 					"--without")
 		}

@@ -185,6 +185,22 @@ func TestAColdStartWaitsForAMemberThatWasApprovedSinceTheBackup(t *testing.T) {
 	waitForLog(port, []string{"port.node0"}, "is old", "holds an attestation of block")
 }
 
+// Promise 1: a backup from before would never ask the newcomer, which takes port's blocks.
+func TestNoCommandMakesANewcomerTheOnlyWitness(t *testing.T) {
+	o := testnet.Running(t)
+	defer o.LogOnFailure()
+	o.Expect("call port/echo customs/echo first", 0, "executed")
+	add := "member add " + initMember(o, "bank", "--relays", "0")
+	o.Expect(add+" --ledger customs", 0, "customs add peer bank")
+	o.Stop("customs.node0")
+	o.Stop("port.node0")
+	o.Start("port.node0", "bank.node0")
+	o.Eventually("proceed port --without customs", "Told")
+	o.Expect(add+" --ledger port", 1, "bank would be the only witness of port")
+	o.Expect("admin peer add bank --ledger port", 1, "bank would be the only witness of port")
+	o.Expect("admin peer add bank --ledger port --without customs", 0, "port add peer bank final")
+}
+
 // P5: port has never approved customs.
 func TestAStrangerThatIsDownHaltsNoColdStart(t *testing.T) {
 	port, bank := twoMembers(t)

@@ -170,7 +170,7 @@ func (a *app) memberAddCommand() *cobra.Command {
 Each present member runs this on its own copy of the network file. It is safe to run again.`,
 		Args: Arguments(1, 1),
 	}
-	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
+	return a.changeCommand(admitting(onLedgers(cmd)), func(ctx context.Context, s *session, args []string) error {
 		ledgers, err := s.chosen()
 		if err != nil {
 			return err
@@ -197,6 +197,9 @@ Each present member runs this on its own copy of the network file. It is safe to
 			peer := s.network.Ledger(l.Name)
 			failures = append(failures, s.onEach(ledgers, "add peer "+l.Name,
 				func(client *admin.Admin) (uint64, error) { return client.AddPeer(ctx, peer, nil) }))
+		}
+		if err := errors.Join(failures...); errors.Is(err, admin.ErrUnwitnessed) {
+			return err
 		}
 		for _, relay := range member.Relays {
 			if s.network.Owner(relay.Name) != "" {

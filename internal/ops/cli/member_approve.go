@@ -27,8 +27,7 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		Args: Arguments(2, 2),
 	}
 	replace := cmd.Flags().Bool("replace-key", false, "the member has a new record key")
-	absent := cmd.Flags().StringSlice("without", nil, "go on although these `members`, all your others, are absent")
-	return a.changeCommand(onLedgers(cmd), func(ctx context.Context, s *session, args []string) error {
+	return a.changeCommand(admitting(onLedgers(cmd)), func(ctx context.Context, s *session, args []string) error {
 		roll, err := readRoll(ctx, args[0])
 		if err != nil {
 			return err
@@ -49,9 +48,6 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 			err = s.checkNotDropped(ctx, s.network.Members, ledgers, record.Name)
 		}
 		if err != nil {
-			return err
-		}
-		if err := s.checkWitnessed(ctx, record.Name, *absent); err != nil {
 			return err
 		}
 		if err := s.admit(entry); err != nil {

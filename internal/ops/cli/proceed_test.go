@@ -105,7 +105,6 @@ func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
 
 // settledWith returns a network in which bank has settled with port, whose node is stopped.
 func settledWith(t *testing.T) *testnet.Operator {
-	t.Parallel()
 	o := testnet.Running(t, "--ledgers", "port,customs,bank")
 	t.Cleanup(o.LogOnFailure)
 	file := filepath.Join(t.TempDir(), "settlement.json")
@@ -141,7 +140,6 @@ func TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown(t *testing.T)
 
 // Promise 1: the former admin would have the ledger go on from a backup that still names that key.
 func TestAFormerAdminCannotEndAWait(t *testing.T) {
-	t.Parallel()
 	o, former := testnet.Running(t), t.TempDir()
 	defer o.LogOnFailure()
 	o.Expect("call port/echo customs/echo first", 0, "executed")
