@@ -15,7 +15,7 @@ A start did not read the archive's copies, `restore` gave them 10 s, and `sign` 
 | Whom does a remembered start wait for? | Any one member. If none answers, no pair could move anyway. | Nobody, which lost calls beside a paused peer. Everybody, which would let one dead member halt each restart of a simulated ledger. |
 | May a fixed quorum of keepers answer for all members? | No. | It is safe only if calls wait for the keepers, and then two dead members halt a third. |
 | Does a member's bare objection stop a remembered start? | No, though it does not count as that one answer. | One lying member could then halt another's restarts. |
-| Which late proofs are compared with the node's own blocks? | Those of heights after the one at which it began to answer. | All of them. The proof of a short false history would then stop the true data that was put back. |
+| Which late proofs are compared with the node's own blocks? | Those of heights after the one at which it began to answer, and any that is older than its own block. | All of them. The proof of a short false history would then stop the true data that was put back. |
 | Who judges a gateway's last block? | The nodes, to which it shows the attestation. | The gateway, which knows of no vouch, and would refuse a recovered ledger for ever. Nodes that ask and wait, since gateways start after them. |
 | What does a settlement do with a call that no copy decides? | It needs the admin's word, unless an archive with off-site blocks is known to be whole. | Trusting a backup that no witness contradicts. Keepers lag by 2 s, and a peer may have been cut off. |
 | How does a part of a settlement say that more deals follow? | By being full. | A new field, which rules 5 would have had to refuse in the very words of the last release. |

@@ -7,3 +7,5 @@ An independent tester, a model, found it. Two of four machines were dark when it
 The command now refuses while any node answers, and the survivor's nodes never end that ledger's wait. They cannot stop it for good, or any peer could. So nodes that were only cut off, or that start remembered beside another member, can still run a call that a relay has held on to.
 
 `TestAMemberThatIsGoneIsSettledWith` shows both.
+
+A remembered start beside another member still went on. The survivor now shows the signed settlement, which [holds up any start](../dismissals.md). `TestALedgerThatWasSettledWithDoesNotRunAgain` shows that.

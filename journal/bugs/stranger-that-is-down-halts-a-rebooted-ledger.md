@@ -9,3 +9,6 @@ Such a member is now asked until its first request ends. In exchange, `member ap
 `TestAStrangerThatIsDownHaltsNoColdStart`, `TestANewcomerIsHeardButNotWaitedFor` and `TestAColdStartAsksAMemberThatWasApprovedSinceTheBackup` show it.
 
 This fix [lost calls](put-back-ledger-forgets-a-member-added-by-file.md), and is undone. The bug is open.
+
+Every command now [takes that step](member-added-by-file-is-no-witness.md), and the wait must still stay. A ledger may admit a member with `--without`, or by an endorsement, while the older members take no block.
+Its backup, those members and the absent newcomer then look just as they do beside a stranger. To refuse every admission without a witness would keep a ledger from replacing its only peer, and an endorsement has no signer to refuse it.

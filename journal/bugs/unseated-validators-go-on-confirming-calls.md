@@ -7,3 +7,5 @@ An independent tester, a model, reseated a ledger on one validator, and then had
 **Fix.** A node keeps the order that was carried out on its data, and shows it to nodes of earlier generations. They check it against their own admins and validators, and neither sign nor answer once over a third of the order's validators have proved their keys in that generation. If an order for under four validators was never used, a faulty one of those can still halt the ledger with it, until it is stopped or the validators change. Old validators that reach no reseated node still run, so the procedure now has you make sure that they cannot.
 
 **Test.** `TestUnseatedValidatorsThatComeBackConfirmNothing`.
+
+A restore now also [leaves the order with every member](../dismissals.md), so the former validators learn of it when they start. `TestAMemberTellsUnseatedValidatorsOfTheOrder` shows that.
