@@ -15,7 +15,7 @@ import (
 // A late approval does what a fresh command would, or nothing. See journal/late-approvals.md.
 
 // Cosign signs the change that waits under a number. It does not wait for further approvals. For an upgrade, without
-// is as in UpgradeRequest.
+// is as in UpgradeRequest, and for a new peer as in WithAbsent.
 func (a *Admin) Cosign(ctx context.Context, number uint64, without []string) error {
 	entry, err := a.Entry(ctx, number)
 	if err != nil || entry.Standing == registry.Made {
@@ -41,6 +41,9 @@ func (a *Admin) Cosign(ctx context.Context, number uint64, without []string) err
 	if err := a.checkNotOvertaken(acts, waiting); err != nil {
 		return hint.Next(err, "nothing was signed: have its signers run `ferry admin approve %s %d --withdraw`, and "+
 			"propose it again if it is still wanted", a.Ledger.Name, number)
+	}
+	if waiting.change.SetPeer != nil {
+		ctx, without = WithAbsent(ctx, without), nil
 	}
 	approval, err := a.approval(ctx, current, waiting)
 	if err == nil && approval.Upgrade != nil {

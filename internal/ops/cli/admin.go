@@ -51,7 +51,7 @@ func (a *app) adminCommand() *cobra.Command {
 	cmd := group("admin", "Change a running ledger's registry, with its admin key",
 		a.showCommand(),
 		a.adminLogCommand(),
-		admitting(a.adminApproveCommand()),
+		a.adminApproveCommand(),
 		a.adminKeyCommand(),
 		group("service", "Add services and set their stall limits", a.serviceAddCommand(), a.serviceSetCommand()),
 		group("caller", "Say who may call a service", a.callerAddCommand(), a.callerRemoveCommand()),
