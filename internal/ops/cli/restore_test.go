@@ -172,7 +172,8 @@ func TestALedgerThatRotatedUnseenMakesNoSecondGenesis(t *testing.T) {
 	o.Start(port[:3]...)
 	o.Eventually("doctor", "holds an attestation of block", "this data is empty")
 
-	o.Stop(port...)
+	// The gateway has that block too, and must not show it first.
+	o.Stop(append(port, "port.gateway0")...)
 	lose(port...)
 	o.Start(customs...)
 	o.Start(port...)
