@@ -27,7 +27,9 @@ func TestAGatewayThatCannotNoteABlockConfirmsNothingInIt(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	dir := filepath.Dir(n.Layout.SeenFile("port.gateway0"))
-	n.Until("the folder is a file", func() bool { return os.RemoveAll(dir) == nil && os.WriteFile(dir, nil, 0o600) == nil })
+	n.Until("the folder is a file", func() bool {
+		return os.RemoveAll(dir) == nil && os.WriteFile(dir, nil, 0o600) == nil
+	})
 	if saved, err := port.Call(n.Ctx, &ferryv1.CallRequest{Call: echo("k")}); err == nil {
 		t.Fatalf("it has confirmed %v", saved)
 	}
