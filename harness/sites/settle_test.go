@@ -108,7 +108,7 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Start()
 	w.Until("port hears of the settlement", func() bool {
 		log, _ := os.ReadFile(w.Layout.Log("port.node0"))
-		return strings.Contains(string(log), "so this one must not run again")
+		return strings.Contains(string(log), "their member has signed a settlement with bank")
 	})
 	w.Expect("proceed port --without bank", 0)
 	w.Succeeds("call port/echo bank/echo --detach --key ghost", "saved")
@@ -170,7 +170,7 @@ func TestEachSurvivorSettlesOnTheArchivesWordOnceNoNodeRuns(t *testing.T) {
 		w.OK("admin", "peer", "suspend", survivor, "port")
 		w.OK("admin", "settlement", "draft", survivor, "port", filepath.Join(dir, survivor))
 	}
-	w.Expect("admin settlement sign port "+filepath.Join(dir, "bank"), 1, "port.node3 may still run")
+	w.Expect("admin settlement sign port "+filepath.Join(dir, "bank"), 1, "still runs on port.node3")
 	w.kill(w.named("port.node3"))
 	for _, survivor := range survivors {
 		w.Expect("admin settlement sign port "+filepath.Join(dir, survivor), 0, "Rolled back: 1")
