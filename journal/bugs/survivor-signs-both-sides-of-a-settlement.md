@@ -3,6 +3,6 @@
 An independent tester, a model, had one admin approve a key of his own under a silent peer's name, and settle a call that the peer had executed as cancelled. A third member's `verify` said that it was so "by agreement".
 
 An outcome says that it was settled, and not who signed. Nothing can stop admins from misleading their own ledger, and naming the signer would need a new kind of event.
-So `verify` now says what the proof shows: the source's admins entered this outcome, and it proves neither what the destination did nor that its admin agreed. It still exits 0, since the outcome is the source's.
+So `verify` now says what the proof shows: the source's admins entered this outcome, and it proves neither what the destination did nor that its admin agreed. Its JSON has the same note. It still exits 0, since the outcome is the source's.
 
 The test of settlements in `harness/sites/settle_test.go` shows it.

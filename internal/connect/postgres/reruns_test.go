@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -148,4 +149,49 @@ func TestATriggersCallToNoPeerIsNotSaved(t *testing.T) {
 	b.connect()
 	b.send(payment(0, "bob", 20))("executed")
 	b.becomes("SELECT outcome FROM ferry.calls", "not_saved")
+}
+
+func TestCodeThatResetsTheSessionMakesNoCallUnderARandomKey(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE public.habit AS SELECT true AS early")
+	b.prefix("commit", `IF (SELECT early FROM public.habit) THEN RESET ALL; END IF;
+		PERFORM bank.pay('ann', 'north/echo', 'fee', 1); RESET ALL;`)
+	b.connect().Kill()
+	backup := b.server.Backup()
+	b.connect()
+	b.send(payment(0, "bob", 20))("executed")
+	b.Until("the fee is refused, or paid", func() bool {
+		return b.show("SELECT kind FROM ferry.problems WHERE message ~ 'RESET ALL'") != "" || b.saved("north/echo") > 0
+	})
+	for _, restore := range []bool{false, true} {
+		if restore {
+			b.fallBack(backup)
+		}
+		if b.exec("UPDATE habit SET early = false"); restore {
+			b.connect()
+		}
+		b.becomes(accounts, "ann 999 0, bob 1020 0")
+	}
+	if paid := b.saved("north/echo"); paid != 1 {
+		t.Fatalf("the ledger has %d fees, and the books have 1", paid)
+	}
+}
+
+func TestAReplayedReserveKnowsThatItsCallWasLong(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "UPDATE bank.accounts SET cents = cents + 5 WHERE name = 'ann' AND call.long;")
+	b.connect()
+	backup := b.server.Backup()
+	call := payment(0, "bob", 20)
+	call.Long = true
+	b.send(call)("executed")
+	b.becomes(accounts, "ann 1005 0, bob 1020 0")
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("SELECT cents FROM bank.accounts WHERE name = 'bob'", "1020")
+	var wrong error
+	if books := b.show(accounts); books != "ann 1005 0, bob 1020 0" && b.show(problems) == "" {
+		wrong = fmt.Errorf("the books have become %s, and no problem says so", books)
+	}
+	openbug.Shows(t, "A restore forgets that a call was long, if it was accepted at once", wrong)
 }

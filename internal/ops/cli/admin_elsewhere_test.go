@@ -60,8 +60,8 @@ func TestAPeerThatAnotherAdminDroppedIsNotForgotten(t *testing.T) {
 	second.RunsOut("member retire port --wait 3s", "cannot ask the peer mint")
 }
 
-func fetchLine(o *testnet.Operator) string {
-	words := strings.Fields(o.OK("member", "list"))
+func fetchLine(o *testnet.Operator, ledger ...string) string {
+	words := strings.Fields(o.OK(append([]string{"member", "list"}, ledger...)...))
 	return strings.Join(words[len(words)-2:], " ")
 }
 
@@ -113,6 +113,10 @@ func TestNoNodeIsMadeFromAnotherLedgersFile(t *testing.T) {
 		machine := testnet.New(t)
 		machine.Expect("member fetch "+fetchLine(source), 0)
 		machine.Expect("member key port.node1 --node", code)
+		if code != 0 { // With keys from a backup, nobody runs that command.
+			copyDir(port, port.Layout.Keys, machine.Layout.Keys)
+			machine.Expect("ledger port.node0 --listen 127.0.0.1:0", 1, "lacks the first validators")
+		}
 	}
 }
 

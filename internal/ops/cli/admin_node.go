@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/member"
 )
@@ -224,14 +225,8 @@ func noNode(l *netfile.Ledger, name string) error {
 
 // nodeKeys makes the keys of a new node on this machine, unless they are here, and returns its TLS key.
 func (a *app) nodeKeys(l *netfile.Ledger, name string) (identity.PublicKey, error) {
-	// A file that was fetched from another ledger has this one's validators of that day, and so another genesis.
-	if record := netfile.Kept(a.layout().File, l.Name); record != nil && len(l.Validators) > 0 {
-		part, err := netfile.PartOf(record)
-		if err == nil && len(part.Ledgers) > 0 && !part.Ledgers[0].GenesisRoot().Equal(l.GenesisRoot()) {
-			return identity.PublicKey{}, hint.Next(
-				fmt.Errorf("%s lacks the first validators of %s, so no node could join by it", a.layout().File, l.Name),
-				"run `ferry member fetch` in a new directory, with the address of a node of %s itself", l.Name)
-		}
+	if err := process.CheckGenesis(a.layout(), l); err != nil {
+		return identity.PublicKey{}, err
 	}
 	key, err := a.processKey(name, identity.PublicKey{})
 	if err != nil || l.Traits().Attached {

@@ -307,7 +307,9 @@ var scenes = map[string]func(*testing.T, *stage){
 		s.Expect("admin settlement draft port bank "+file, 0, "1 open call")
 		bank.Expect("admin settlement sign bank "+file+" --no-archive --roll-back-rest", 0)
 		s.play(verb{"admin settlement apply port " + file, 1, ""})
-		port.Eventually("trace open --from port", "settled")
+		port.Eventually("trace open --from port", "done settled")
+		port.Eventually("proof port/echo open --out "+file+".proof", "verify")
+		port.Expect("verify "+file+".proof --json", 0, "proves neither")
 	},
 	"upgrade": func(t *testing.T, s *stage) {
 		s.rules = 5

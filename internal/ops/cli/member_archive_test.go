@@ -1,12 +1,14 @@
 package cli_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -42,19 +44,29 @@ func TestAStrangerIsNotToldWhereTheArchiveIs(t *testing.T) {
 
 func TestANewNodeLearnsTheArchiveFromTheOthers(t *testing.T) {
 	t.Parallel()
+	for _, source := range []string{"port", "bank"} {
+		t.Run("fetched from "+source, func(t *testing.T) { learnsTheArchive(t, source) })
+	}
+}
+
+func learnsTheArchive(t *testing.T, source string) {
+	t.Parallel()
 	o, machine := testnet.New(t), testnet.New(t)
 	t.Cleanup(machine.LogOnFailure)
-	o.OK("member", "assemble", initMember(o, "port", "--relays", "1", "--engine", "comet"))
+	o.OK("member", "assemble", initMember(o, "port", "--relays", "1", "--engine", "comet"),
+		initMember(o, "bank", "--relays", "0"))
 	place := t.TempDir()
-	setArchive(o, readFile(o, o.Layout.File), place)
+	network := o.Network()
+	network.Ledger("port").Archive = place
+	o.Must(network.Write(o.Layout.File))
 	o.Start()
 	awaitNodes(o)
-	machine.Expect("member fetch "+rollOf(o), 0)
+	machine.Expect("member fetch "+fetchLine(o, source), 0)
 	var made struct{ Key string }
 	machine.Decode(machine.OK("member", "key", "port.node4", "--node", "--json"), &made)
 	o.OK("admin", "node", "add", "port", "port.node4", spareAddress(o), "--consensus", spareAddress(o),
 		"--key", made.Key)
-	machine.Eventually("member fetch "+rollOf(o), "1 member")
+	machine.Eventually("member fetch "+fetchLine(o, "port"), "2 members")
 	machine.Start("port.node4")
 	awaitNodes(o)
 
@@ -65,5 +77,27 @@ func TestANewNodeLearnsTheArchiveFromTheOthers(t *testing.T) {
 	kept := readFile(o, filepath.Join(machine.Layout.NodeState("port.node4"), "archive.json"))
 	if archive.Place != place || !strings.Contains(kept, place) {
 		t.Errorf("the others run with %s; the new node has %q (%v), and keeps %s", place, archive.Place, err, kept)
+	}
+}
+
+// The fourth release put the archive into a member's record, and only that member can sign another.
+func TestPublishingReplacesARecordThatShowsTheArchive(t *testing.T) {
+	o, place := soleMember(t), t.TempDir()
+	part := o.Network().Part("port")
+	record := part.Describe("port")
+	record.Number = 1
+	record.Description = bytes.Replace(record.Description, []byte("[[ledgers]]\n"),
+		[]byte("[[ledgers]]\narchive = '"+place+"'\n"), 1)
+	key, err := identity.LoadKey(o.Layout.RecordKey("port"))
+	o.Must(err)
+	record.Sign(key)
+	enter(o, record)
+	for _, shown := range []bool{true, false} {
+		stranger := testnet.New(t)
+		stranger.Expect("member fetch "+rollOf(o), 0)
+		if got := bytes.Contains(netfile.Kept(stranger.Layout.File, "port").Description, []byte(place)); got != shown {
+			t.Errorf("that a stranger sees the archive is %v", got)
+		}
+		o.Expect("member publish port", 0)
 	}
 }

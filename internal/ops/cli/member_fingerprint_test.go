@@ -97,3 +97,26 @@ func TestNobodyJoinsAtARetiredMembersAddress(t *testing.T) {
 	testnet.New(t).Expect("member join mint "+rollOf(port)+" --hosts 127.0.0.1 --engine sim --base-port "+first, 1,
 		"clashes with bank, which is retired")
 }
+
+// An earlier release gave a newcomer a file with a founder's validators in another order.
+func TestPublishingEndsADifferenceInFirstRecords(t *testing.T) {
+	port, bank := founded(t, func(*netfile.Network) {})
+	network := bank.Network()
+	slices.Reverse(network.Ledger("port").Validators)
+	bank.Must(network.Write(bank.Layout.File))
+	port.Start()
+	bank.Start()
+	agree := func() bool { return strings.Fields(rollOf(port))[1] == strings.Fields(rollOf(bank))[1] }
+	if agree() {
+		t.Fatal("the two have the same first record of port")
+	}
+	port.Expect("member publish port", 0)
+	waitUntil(port, "the fingerprints agree", agree)
+	var listed [2]struct {
+		Stable string `json:"stable_fingerprint"`
+	}
+	port.Decode(port.OK("member", "list", "--json"), &listed[0])
+	if bank.Decode(bank.OK("member", "list", "--json"), &listed[1]); listed[0] != listed[1] {
+		t.Errorf("the stable fingerprints are %v", listed)
+	}
+}

@@ -199,6 +199,10 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same "+
 			"`archive`; if the ledger was ever reseated, add its present --validators")
 	}
+	// The machine may belong to another ledger after all. Its node must then ask, and not take it that there is none.
+	for i := range network.Ledgers {
+		network.Ledgers[i].Archive = netfile.WithheldArchive
+	}
 	l.Archive = archive.Place
 	_, err = create(path, network, roll)
 	return err

@@ -35,6 +35,8 @@ type verified struct {
 	Deal   *inspect.Deal   `json:"deal,omitempty"`
 	// PayloadChecked says that the call had the payload in --payload.
 	PayloadChecked bool `json:"payload_checked"`
+	// Note says what a proof does not show, where the other fields might suggest that it does.
+	Note string `json:"note,omitempty"`
 }
 
 // provenCall is what the proofs of both ledgers say of a call.
@@ -129,6 +131,10 @@ func (a *app) verifyCommand() *cobra.Command {
 			Height: proven.Height, Time: proven.Time, Parent: inspect.ParentOf(proven.Parent),
 			PayloadChecked: withPayload, Deal: inspect.DealOf(proven.Deal.Status()),
 		}
+		if proven.Agreed {
+			result.Note = "the admins of " + source.Name + " entered this outcome; it proves neither what the " +
+				"destination did, nor that its admin agreed"
+		}
 		return Print(cmd, result, result.write)
 	})
 	return cmd
@@ -170,9 +176,8 @@ func (v verified) write(w io.Writer) {
 	fmt.Fprintf(w, "proven\tin block %d of %s\nkey\t%q\npair\t%s\nindex\t%d\nverdict\t%s\nresult\t%q\npayload\t%s\n",
 		v.Height, v.Pair.Source(), v.Key, v.Pair, v.Index, verdict, v.Result, payload)
 	fmt.Fprintf(w, "time\t%s\n", v.Time.Format(timeToMillisecond))
-	if v.Agreed {
-		fmt.Fprintf(w, "note\tthe admins of %s entered this outcome; it proves neither what the destination did, nor "+
-			"that its admin agreed\n", v.Pair.Source())
+	if v.Note != "" {
+		fmt.Fprintf(w, "note\t%s\n", v.Note)
 	}
 	if writeLegs(w, v.Deal); v.Parent != nil {
 		fmt.Fprintf(w, "parent\t%s\n", v.Parent)

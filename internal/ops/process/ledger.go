@@ -52,7 +52,7 @@ func runLedger(ctx context.Context, p *process) error {
 			p.Ledger.Name),
 			"run the node with the binary that registers that engine; see docs/engines.md")
 	}
-	if err := checkState(p); err != nil {
+	if err := errors.Join(checkState(p), checkBeginning(p)); err != nil {
 		return err
 	}
 	if err := syncFiles(vfs.Default, p.Layout.NodeData(p.Name), p.Layout.NodeState(p.Name)); err != nil {

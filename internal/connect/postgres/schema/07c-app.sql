@@ -98,6 +98,11 @@ DECLARE
   line text;
 BEGIN
   PERFORM ferry.insist_on_calls(TG_RELID), ferry.commit_durably();
+  IF TG_OP = 'INSERT' AND current_setting('ferry.ran', true) = 'on'
+    AND NEW.key ~ ('^' || to_hex((extract(epoch FROM now()) * 1000)::bigint) || '-[0-9a-f]{32}$') THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a call that is entered after RESET ALL gets a random key, '
+      || 'and would be made twice after a restore: reset only your own settings, or give it a key';
+  END IF;
   line := NEW.source || ' to ' || NEW.destination || ' lane ' || NEW.lane;
   IF TG_OP = 'UPDATE' AND NEW.index IS NULL THEN
     INSERT INTO ferry.outbox (pair, ordinal, verb, key) VALUES (line, ferry.draw_ordinals(), 'recall', NEW.key);

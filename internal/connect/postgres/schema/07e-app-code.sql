@@ -36,6 +36,8 @@ BEGIN
   IF c.id IS NULL AND NOT FOUND THEN
     RAISE EXCEPTION 'a trigger or a policy keeps the connector from writing to call %', own.key;
   END IF;
+  -- If that code has reset the session, ferry.post must see whether a row has missed its key.
+  PERFORM set_config('ferry.ran', 'on', true);
   SET CONSTRAINTS ALL IMMEDIATE;
   drew := current_setting('ferry.keys') <> '0';
   IF session_user <> settings::jsonb ->> 'ferry.login' THEN
