@@ -296,3 +296,15 @@ func TestASecondMoveToTheConnectorRepeatsNothingThatAnotherProgramApplied(t *tes
 	b.send(payment(0, "bob", 5))("executed")
 	b.becomes(accounts, "ann 1000 0, bob 1305 0")
 }
+
+// A server warns so in every transaction once its transactions' numbers are running out.
+func TestAWarningOfAnotherKindHoldsNothingUp(t *testing.T) {
+	b := south(t)
+	b.exec(strings.Replace(b.show("SELECT pg_get_functiondef('ferry.flush'::regproc)"), "BEGIN",
+		"BEGIN RAISE WARNING 'the database must be vacuumed';", 1))
+	b.connect()
+	b.exec(insert("a"))
+	b.Until("the row leaves, or fails", func() bool { return b.show(unended) == "0" || b.show(problems) != "" })
+	b.is(problems, "")
+	b.send(payment(0, "bob", 20))("executed")
+}

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,9 @@ const (
 	answerWithin = statementTimeout + 5*time.Second
 	// The app's code may wait between so long for a lock, as other pairs' need of its connection allows.
 	leastLockWait, longestLockWait = 20 * time.Millisecond, 2 * time.Second
-	// warned is the key under which a connection has the last warning that it got.
-	warned = "warning"
+	// warned is the key under which a connection has the last warning that it got from standbySource, which is
+	// the part of PostgreSQL that waits for standbys.
+	warned, standbySource = "warning", "syncrep.c"
 )
 
 var errSession = errors.New("the session with the database failed")
@@ -34,7 +36,8 @@ func (t *term) sessions(database *pgxpool.Config) *pgxpool.Config {
 	conn.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	conn.RuntimeParams["client_encoding"] = "UTF8"
 	conn.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
-		if notice.SeverityUnlocalized == "WARNING" {
+		// The text is in the server's language, and the code is that of most warnings. Only its source file tells.
+		if notice.SeverityUnlocalized == "WARNING" && cmp.Or(notice.File, standbySource) == standbySource {
 			conn.CustomData()[warned] = notice.Message
 		}
 	}

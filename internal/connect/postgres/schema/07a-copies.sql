@@ -69,7 +69,8 @@ END $$;
 -- A commit waits for the disk and the standbys only if it has written. Setting a sequence does, and waits for no lock.
 CREATE SEQUENCE ferry.flushes;
 
--- Once a statement that runs only this has returned with no warning, all that was visible before it is durable.
+-- Once a statement that runs only this has returned with no warning about standbys, all that was visible before it is
+-- durable.
 CREATE FUNCTION ferry.flush(copy text) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM ferry.fence(copy), ferry.commit_durably(), setval('ferry.flushes', 1);
