@@ -70,6 +70,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.

@@ -4,7 +4,6 @@ An independent tester, a model, entered 100 payments while the gateway was down,
 
 The connector read a row's `cancel` once, and then left the row with the client, which kept it through the outage.
 
-The cancel of a row with no index now leaves a note in the outbox. A line that has read the row stops its sender, with the new `Sender.Stop`, and reads its rows again.
-A cancel that meets a row in flight therefore costs its pair about three round trips.
+The cancel of a row with no index now leaves a note in the outbox. A line that is [stuck with that row](cancels-stop-a-pair.md) stops its sender, with the new `Sender.Stop`, and reads its rows again.
 
 `TestARowThatIsCancelledDuringAnOutageIsNeverSent` shows it.

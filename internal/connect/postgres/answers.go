@@ -184,6 +184,9 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	for i, a := range answers {
 		if a.err == nil {
 			ordinals, indexes = append(ordinals, page[i].Ordinal), append(indexes, a.index)
+			if page[i].Verb == "call" {
+				l.recalls.Load().answered(page[i].Key)
+			}
 			verdicts, reasons = append(verdicts, a.verdict), append(reasons, a.reason)
 			details, results, ended = append(details, a.detail), append(results, a.result), ended || a.verdict != ""
 		}

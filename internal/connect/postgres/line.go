@@ -51,6 +51,8 @@ type line struct {
 	reviews *time.Ticker
 	// explained says that the pair has no unexplained call. Only a restore could give it one, and that ends the term.
 	explained atomic.Bool
+	// recalls are those of the present chain.
+	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
 	sending *connect.Setback
 
@@ -58,13 +60,8 @@ type line struct {
 	// The rows that are visible in the snapshot seen have all been read, up to the ordinal unread.
 	unread int64
 	seen   string
-	// flying has the ordinals that are read and not yet answered, with the keys of those that were read as calls. A
-	// late commit makes the line read them again.
-	flying map[int64]string
-	// recalled has the keys of the rows that were cancelled since the last read began.
-	recalled map[string]bool
-	// interrupt ends the present chain.
-	interrupt context.CancelCauseFunc
+	// flying has the ordinals that are read and not yet answered. A late commit makes the line read them again.
+	flying map[int64]bool
 }
 
 // row is a result of ferry.read.
@@ -115,8 +112,8 @@ func (o *outbox) startLine(ctx context.Context, name string) (*line, error) {
 	}
 	l := &line{
 		outbox: o, name: name, pair: pair, woken: make(chan struct{}, 1), requests: o.peers[peer], unread: nothing,
-		recalled: map[string]bool{},
 	}
+	l.recalls.Store(newRecalls())
 	o.lines.Go(func() { l.run(ctx) })
 	return l, nil
 }
@@ -134,34 +131,16 @@ func (l *line) tell(first int64, snapshot string) {
 	}
 }
 
-// recall ends the chain if it has any of the keys as a call. The client would keep that through an outage, and then
-// send it.
-func (l *line) recall(keys []string) {
-	if len(keys) == 0 {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, key := range keys {
-		l.recalled[key] = true
-	}
-	for _, key := range l.flying {
-		if l.recalled[key] {
-			l.interrupt(errOutdated)
-			return
-		}
-	}
-}
-
 func (l *line) run(ctx context.Context) {
 	l.sending, l.doubt = l.setback(l.name, "sending"), l.setback(l.name, "doubt")
 	l.reviews = time.NewTicker(reviewEvery)
 	defer l.reviews.Stop()
 	for growth := 0; ctx.Err() == nil; l.tell(0, "") {
 		chained, interrupt := context.WithCancelCause(ctx)
-		l.mu.Lock()
-		l.flying, l.interrupt, l.unsent, l.doubted = map[int64]string{}, interrupt, nil, ""
-		l.mu.Unlock()
+		recalls := newRecalls()
+		l.recalls.Store(recalls)
+		l.flying, l.unsent, l.doubted = map[int64]bool{}, nil, ""
+		l.lines.Go(func() { interrupt(l.awaitStuckRecall(chained, recalls)) })
 		interrupt(l.chain(chained, growth))
 		switch err := context.Cause(chained); {
 		case errors.Is(err, errOutdated):
@@ -309,23 +288,22 @@ func (l *line) read(ctx context.Context, most int) (fresh []row, _ error) {
 	l.mu.Lock()
 	first, seen := l.unread, l.seen
 	l.unread = nothing
-	clear(l.recalled)
 	l.mu.Unlock()
 	if first == nothing {
 		return nil, nil
 	}
+	recalls := l.recalls.Load()
+	recalls.beginRead()
 	result, _ := l.work.Query(ctx, "SELECT * FROM ferry.read($1, $2, $3, $4::text::pg_snapshot, $5)",
 		l.id, l.name, first, seen, most)
 	rows, err := pgx.CollectRows(result, pgx.RowToStructByPos[row])
 	l.mu.Lock()
 	for _, r := range rows {
-		if _, flies := l.flying[r.Ordinal]; flies {
+		if l.flying[r.Ordinal] {
 			continue
 		}
-		if l.flying[r.Ordinal], fresh = "", append(fresh, r); r.Verb == "call" {
-			if l.flying[r.Ordinal] = r.Key; l.recalled[r.Key] {
-				err = errOutdated
-			}
+		if l.flying[r.Ordinal], fresh = true, append(fresh, r); r.Verb == "call" {
+			recalls.read(r.Key)
 		}
 	}
 	l.mu.Unlock()

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -23,6 +24,8 @@ type outbox struct {
 	// peers has the requests of each other ledger's lines. Those for a ledger that is away may wait for long.
 	peers map[string]chan struct{}
 	lines sync.WaitGroup
+	// reachedAt is when the ledger last answered a probe.
+	reachedAt atomic.Pointer[time.Time]
 }
 
 // maxRequests is for each peer.
@@ -48,6 +51,8 @@ func (t *term) send(ctx context.Context, s share) error {
 	o := &outbox{term: t, ledger: ledger, peers: map[string]chan struct{}{}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() { cancel(); o.lines.Wait(); ledger.Close() }()
+	o.reachedAt.Store(new(time.Now()))
+	o.lines.Go(func() { o.probe(ctx) })
 
 	lines := map[string]*line{}
 	seen, busyAt := "1:1:", time.Now() // No transaction is visible in this snapshot.
@@ -65,7 +70,7 @@ func (t *term) send(ctx context.Context, s share) error {
 					return err
 				}
 			}
-			lines[pair].recall(fresh.recalled)
+			lines[pair].recalls.Load().cancel(fresh.recalled)
 			lines[pair].tell(fresh.first, seen)
 			busyAt = time.Now()
 		}

@@ -106,6 +106,24 @@ func TestARowThatIsCancelledDuringAnOutageIsNeverSent(t *testing.T) {
 	b.becomes(problems, "")
 }
 
+// The app cancels one row after another, each of which the connector has read and the ledger has yet to answer.
+func TestCancelsOfRowsInFlightDoNotHoldUpTheirPair(t *testing.T) {
+	t.Parallel()
+	slow := ledger("south")
+	slow.FinalityMS = 500
+	b := open(testnet.Start(t, ledger("north"), slow), "south")
+	b.connect()
+	b.exec(`INSERT INTO ferry.calls (key, destination) SELECT n, 'north/echo' FROM generate_series(1, 1000) n`)
+	b.Until("the rows have left", func() bool { return b.saved("north/echo") > 0 })
+	b.exec(`INSERT INTO ferry.calls (key, destination) SELECT n, 'north/echo' FROM generate_series(1001, 20000) n`)
+	b.Until("the pair has sent them all", func() bool {
+		b.exec(`UPDATE ferry.calls SET cancel = true WHERE key = (SELECT key FROM ferry.outbox o
+			WHERE verb = 'call' AND NOT (SELECT cancel FROM ferry.calls c WHERE (c.source, c.key) = ('south/bank', o.key))
+			ORDER BY ordinal OFFSET 5 LIMIT 1) AND source = 'south/bank'`)
+		return b.show("SELECT count(*) FROM ferry.outbox WHERE verb = 'call'") == "0"
+	})
+}
+
 func TestARowThatWaitsForRoomWithholdsNoEarlierAnswer(t *testing.T) {
 	t.Parallel()
 	north := ledger("north")
