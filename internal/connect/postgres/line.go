@@ -125,8 +125,13 @@ func (l *line) tell(first int64, snapshot string) {
 	if l.unread = min(l.unread, first); snapshot != "" {
 		l.seen = snapshot
 	}
+	raise(l.woken)
+}
+
+// raise leaves a value in a channel that has room for one.
+func raise(signal chan<- struct{}) {
 	select {
-	case l.woken <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }

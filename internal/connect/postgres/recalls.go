@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/connect"
-	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // The client keeps a row through an outage, and then sends it. So a chain that is stuck with a row which has since been
@@ -36,13 +35,13 @@ type recalls struct {
 	readAt, cancelled map[string]time.Time
 	// early has the other cancels since the last read began, whose rows that read may yet bring.
 	early map[string]bool
-	came  wake.Signal
+	came  chan struct{}
 }
 
 func newRecalls() *recalls {
 	return &recalls{
 		readAt: map[string]time.Time{}, cancelled: map[string]time.Time{}, early: map[string]bool{},
-		came: wake.NewSignal(),
+		came: make(chan struct{}, 1),
 	}
 }
 
@@ -57,7 +56,7 @@ func (r *recalls) read(key string) {
 	defer r.mu.Unlock()
 	if r.readAt[key] = time.Now(); r.early[key] {
 		r.cancelled[key] = r.readAt[key]
-		wake.Raise(r.came)
+		raise(r.came)
 	}
 }
 
@@ -67,7 +66,7 @@ func (r *recalls) cancel(keys []string) {
 	for _, key := range keys {
 		if at, isRead := r.readAt[key]; isRead {
 			r.cancelled[key] = at
-			wake.Raise(r.came)
+			raise(r.came)
 		} else {
 			r.early[key] = true
 		}

@@ -118,7 +118,8 @@ func TestCancelsOfRowsInFlightDoNotHoldUpTheirPair(t *testing.T) {
 	b.exec(`INSERT INTO ferry.calls (key, destination) SELECT n, 'north/echo' FROM generate_series(1001, 20000) n`)
 	b.Until("the pair has sent them all", func() bool {
 		b.exec(`UPDATE ferry.calls SET cancel = true WHERE key = (SELECT key FROM ferry.outbox o
-			WHERE verb = 'call' AND NOT (SELECT cancel FROM ferry.calls c WHERE (c.source, c.key) = ('south/bank', o.key))
+			WHERE verb = 'call'
+				AND NOT (SELECT cancel FROM ferry.calls c WHERE (c.source, c.key) = ('south/bank', o.key))
 			ORDER BY ordinal OFFSET 5 LIMIT 1) AND source = 'south/bank'`)
 		return b.show("SELECT count(*) FROM ferry.outbox WHERE verb = 'call'") == "0"
 	})
