@@ -9,6 +9,7 @@ This release runs rules 5 and 6, beside the fifth release only. Each piece that 
 | An answer that does not name a block, taken as confirming a proof | Deleted | The fifth release always names it. |
 | The phase from the network file | Deleted | It timed only the block that lifts a ledger. |
 | `member list --exact` | Deleted | The fifth release takes the lasting fingerprint. |
+| Doctor's outdated gateway | Deleted | Gateways still send their header, since the fifth release's doctor looks for it. |
 | Packed riders | Kept | The block that lifts a ledger has them. The fifth release also votes for them under rules 5, so all builds must read them. |
 | The files in `consensus/` | Kept | A node that refuses a lift must find an old lock there, and leave it for the earlier release. |
 | The readers of old spans, pins and records, `old_lag.go` and the greetings | Kept | Stored data needs them, or a peer that is still under rules 4. |

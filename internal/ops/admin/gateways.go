@@ -12,8 +12,6 @@ import (
 // GatewayHealth is what a gateway says of itself to anyone.
 type GatewayHealth struct {
 	Serving bool
-	// Outdated says that it runs the fourth release.
-	Outdated bool
 	// Expiry is the end of its certificate, if that is near.
 	Expiry string
 }
@@ -27,7 +25,7 @@ func AskGateway(ctx context.Context, client *connect.Client) (GatewayHealth, err
 		return GatewayHealth{}, err
 	}
 	return GatewayHealth{
-		Serving:  response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING,
-		Outdated: call.ResponseHeader().Get(rpc.RulesHeader) == "", Expiry: call.ResponseHeader().Get(rpc.ExpiryHeader),
+		Serving: response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING,
+		Expiry:  call.ResponseHeader().Get(rpc.ExpiryHeader),
 	}, nil
 }

@@ -35,7 +35,6 @@ const (
 	SlowWorker        Kind = "slow worker"
 	SlowCalls         Kind = "slow calls"
 	WrongRoot         Kind = "wrong trust root"
-	OutdatedGateway   Kind = "outdated gateway"
 	OverdueCalls      Kind = "overdue calls"
 	DealsInDoubt      Kind = "deals in doubt"
 	FullRoute         Kind = "full route"
@@ -66,7 +65,7 @@ var kindOrder = []Kind{
 	WrongRoot,
 	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
-	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, OutdatedGateway,
+	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, RetiredKey,
 }

@@ -370,7 +370,6 @@ func (in *Inspector) read(ctx context.Context, r *reading, dealsWith func(peer s
 		})
 	}
 	err := requests.Wait()
-	r.noteOldGateways(answers)
 	r.noteUnapplied(in.network.Ledger(r.Name))
 	r.noteReports()
 	r.noteEndorsers()

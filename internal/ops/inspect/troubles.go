@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // remedies has the next step for each trouble. LEDGER is the reporting process's own, and PEER the one that it names.
@@ -37,20 +36,6 @@ func remedy(kind Kind, ledger, peer string) string {
 
 func fill(advice string, names ...string) string {
 	return strings.NewReplacer(names...).Replace(advice)
-}
-
-// noteOldGateways finds those that serve under rules which they do not know. They drop what they cannot read of a call.
-func (r *reading) noteOldGateways(answers []probed) {
-	for _, answer := range answers {
-		if answer.gateway.Outdated && r.registry != nil && r.registry.InForce().Rules >= txn.LongRules {
-			r.Troubles = append(r.Troubles, Finding{
-				Kind: OutdatedGateway, Subject: answer.Name, From: r.Name,
-				Problem: "it runs the fourth release under rules 5, so it drops a call's `long` flag and `series` " +
-					"without a word, and records no token",
-				Next: "restart it with this release",
-			})
-		}
-	}
 }
 
 // trustAdvice is for a route that does not move. An attached ledger can change so that its peer's root attests nothing.
