@@ -39,6 +39,22 @@ func TestAColdStartHeedsTheArchive(t *testing.T) {
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
 }
 
+// Promise 1: a ledger that comes back from its archive is still its peer's witness.
+func TestTheArchiveHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.Stop("relay-0", "relay-1", "bank.gateway0")
+	w.Until("the archive has a list", func() bool { return len(objects(archive, "port.recovery/w*[0-9a-f]")) > 0 })
+	w.Stop("bank.node0")
+	w.destroy(false)
+	w.OK("restore", "port", "--without", "bank")
+	lists, _ := filepath.Glob(filepath.Join(w.Layout.NodeData("port.node2"), "handovers", "bank", "*"))
+	if len(lists) == 0 || sighting.ReadList(lists[0]) == nil {
+		t.Error("the restored node has nothing of bank")
+	}
+}
+
 // Promise 1: a ledger that moves by a backup is still its peer's witness.
 func TestABackupHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	t.Parallel()
@@ -136,4 +152,84 @@ func TestARestoreFromABackupHeedsALoneCopyOfTheNextBlock(t *testing.T) {
 	}
 	w.Expect("restore port "+backup, 1, "port.archive", "may have been attested")
 	w.Expect("restore port --without bank", 0, fmt.Sprint("to block ", height+1))
+}
+
+// Promise 1: the operator has named the archive to the command, and not to the nodes.
+func TestARestoredLedgerHeedsTheArchiveOfTheGenerationBefore(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	backup := filepath.Join(t.TempDir(), "backup")
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop("bank.node0")
+	w.OK("backup", "port", backup)
+	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
+	w.destroy(false)
+	w.OK("restore", "port", backup, "--without", "port.archive")
+	w.Expect("restore port "+backup, 1, "port.archive", "it has a copy of block")
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Start("bank.node0", "port.node0", "port.node1", "port.node2", "port.node3")
+	w.Eventually("doctor", "has no answer from port.archive (")
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
+}
+
+func TestAGatewayDoesNotUndoALossThatWasAccepted(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, false)
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Eventually("calls port/echo --from archive", "first")
+	w.Stop("bank.node0")
+	w.Must(os.Rename(archive, archive+".away"))
+	for _, key := range []string{"lost", "lost-too"} {
+		w.OK("call", "port/echo", "bank/echo", "--detach", "--key", key)
+	}
+	w.destroy(false)
+	w.Must(os.Rename(archive+".away", archive))
+	seen, err := os.ReadFile(w.Layout.SeenFile("port.gateway0"))
+	w.Must(err)
+	w.Expect("restore port --accept-loss", 0, "-lossy")
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
+
+	// Another gateway comes back once the ledger has other blocks of those heights.
+	w.Stop("port.gateway0")
+	w.Must(os.WriteFile(w.Layout.SeenFile("port.gateway0"), seen, 0o600))
+	w.Start()
+	w.Eventually("call port/echo bank/echo --key lost --wait 5s", "executed", "index 3")
+}
+
+// Promise 1: the operator was wrong to name the archive, which has the only trace of the call.
+func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	snapshot, nodes := t.TempDir(), []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	w.Stop(append(nodes, "bank.node0")...)
+	for _, node := range nodes {
+		w.copy(w.Layout.NodeData(node), filepath.Join(snapshot, node))
+		w.copy(w.Layout.ProcessKeys(node), filepath.Join(snapshot, node+".keys"))
+	}
+	w.Start(nodes...)
+	w.OK("proceed", "port", "--without", "bank")
+	w.Succeeds("call port/echo bank/echo --detach --key later", "saved")
+	w.destroy(false)
+	w.Must(errors.Join(os.Rename(archive, archive+".away"), os.Remove(w.Layout.SeenFile("port.gateway0"))))
+	for _, node := range nodes {
+		w.Must(errors.Join(os.Rename(filepath.Join(snapshot, node), w.Layout.NodeData(node)),
+			os.RemoveAll(w.Layout.ProcessKeys(node)),
+			os.Rename(filepath.Join(snapshot, node+".keys"), w.Layout.ProcessKeys(node))))
+	}
+	w.Start(nodes...)
+	w.OK("proceed", "port", "--without", "bank,port.archive")
+	w.Until("a block waits for the archive", func() bool {
+		w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")
+		said, _, _ := w.Try("doctor")
+		return strings.Contains(said, "to copy block")
+	})
+	w.Must(os.Rename(archive+".away", archive))
+	w.Until("a node ends", func() bool { return w.hasLogged("the archive has copies of another block", nodes...) })
+	w.destroy(false)
+	w.OK("restore", "port", "--without", "bank")
+	w.Start()
+	w.Eventually("trace later --from port", "executed")
 }

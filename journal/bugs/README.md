@@ -11,6 +11,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
+- [adapter-never-leaves-a-rewound-idle-chain](adapter-never-leaves-a-rewound-idle-chain.md): An adapter never left an idle chain that had gone back.
 - [adapters-follow-a-chain-that-went-back](adapters-follow-a-chain-that-went-back.md): Adapters followed a Cosmos chain that had gone back under the same ID.
 - [adapters-report-rules-that-their-chain-lacks](adapters-report-rules-that-their-chain-lacks.md): Adapters reported rules that their chain lacked.
 - [added-adapter-cannot-be-given-a-root](added-adapter-cannot-be-given-a-root.md): `ferry cosmos trust` did not run on an added adapter's machine.
@@ -23,6 +24,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): A gRPC client dropped the answer to a large batch.
+- [any-warning-stops-the-postgres-connector](any-warning-stops-the-postgres-connector.md): Any warning from PostgreSQL stopped the connector.
 - [app-can-leave-out-its-mempool](app-can-leave-out-its-mempool.md): A Cosmos app could leave out its mempool.
 - [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
 - [app-mempool-and-full-block-halt-the-chain](app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
@@ -72,6 +74,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
 - [cancelled-calls-are-read-in-every-block](cancelled-calls-are-read-in-every-block.md): Cancelled calls are read in every block while their pair awaits an ack.
+- [cancels-stop-a-pair](cancels-stop-a-pair.md): Steady cancels stopped a pair.
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
@@ -163,6 +166,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [faltering-ledger-is-refused-as-overload](faltering-ledger-is-refused-as-overload.md): A ledger that faltered for a few seconds was taken for overloaded.
 - [far-votes-halt-the-ledger](far-votes-halt-the-ledger.md): A flood of one validator's votes halted or stalled its ledger.
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
+- [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
@@ -395,6 +399,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [read-as-root-locks-a-node-out](read-as-root-locks-a-node-out.md): A read as root locked a node out of its data.
 - [read-gives-up-while-nodes-restart](read-gives-up-while-nodes-restart.md): `admin show` gave up at once while a ledger's nodes restarted.
 - [reading-a-simulated-archive-panics](reading-a-simulated-archive-panics.md): `--from archive` panicked for a simulated ledger.
+- [reads-of-a-millisecond-blame-the-contract](reads-of-a-millisecond-blame-the-contract.md): Reads of a millisecond were blamed on the Query handler.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
@@ -438,6 +443,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseated-ledger-takes-no-new-node](reseated-ledger-takes-no-new-node.md): After a reseat and a rotation, no node could copy the history.
 - [reseated-peer-blocks-every-retirement](reseated-peer-blocks-every-retirement.md): A reseated peer blocked every retirement.
 - [resend-after-a-failover-reorders-a-sender](resend-after-a-failover-reorders-a-sender.md): A resend after a failover broke a Sender's order under rules 3.
+- [reset-all-gives-a-call-a-random-key](reset-all-gives-a-call-a-random-key.md): An app's `RESET ALL` gave its call a random key.
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.

@@ -36,6 +36,8 @@ type Restored struct {
 	Replaced []string `json:"replaced"`
 	// Unasked says why each place that might have seen later blocks gave no answer.
 	Unasked map[string]string `json:"unasked"`
+	// Untold says why each node of another member that lacks the order does.
+	Untold map[string]string `json:"untold,omitempty"`
 	// Doubt says why the archive may have lacked the last blocks, if the operator has accepted that.
 	Doubt string `json:"doubt,omitempty"`
 }
@@ -110,8 +112,8 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	question.reseats = source.Order != nil
-	question.trustsArchive = end.archived && end.doubt == nil && !source.AcceptLoss
+	question.reseats, question.lossy = source.Order != nil, named.Lossy || end.archived && source.AcceptLoss
+	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
 		return nil, err
 	}
@@ -132,6 +134,9 @@ func Restore(
 	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
 	}
+	if named.IsZero() && question.lossy {
+		done.Generation.Lossy = true
+	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
 	}
@@ -151,7 +156,13 @@ func Restore(
 			}
 		}
 	}
-	return done, enterAll(nodes, done.Generation)
+	if err := enterAll(nodes, done.Generation); err != nil {
+		return nil, err
+	}
+	if source.Order != nil {
+		done.Untold = dismiss(ctx, local[0], unseating{source.Order, done.Generation})
+	}
+	return done, nil
 }
 
 // staged is a source of which a node has a copy in its incomingDir.
