@@ -109,8 +109,8 @@ func claim(port int) bool {
 		return false
 	}
 	defer server.Close()
-	// The end that closes first is the one that lingers.
-	return errors.Join(admitListeners(client), client.Close()) == nil
+	// The end that shuts first is the one that lingers. Close would not shut a socket that a new child still shares.
+	return errors.Join(admitListeners(client), client.CloseWrite()) == nil
 }
 
 // admitListeners lets a server take a connection's port while that lingers.
