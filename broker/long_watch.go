@@ -29,6 +29,8 @@ type LongWatch struct {
 
 type longCalls struct {
 	inOrder uint64
+	// cancelled says that some call is still pending after its cancel.
+	cancelled bool
 	// overdue has the call with the earliest deadline of each pair, earliest first.
 	overdue []overdueCall
 }
@@ -101,6 +103,7 @@ func (w *LongWatch) read(v *View, p *pair, nowMs int64) {
 	if !kept || c.reason != contract.Pending || c.call.leg && v.deal(c.deal).ended {
 		return
 	}
+	found.cancelled = found.cancelled || c.call.cancelSent
 	// The source keeps a deal's deadline itself.
 	if w.pending -= min(1, w.pending); !c.call.leg && c.call.deadlineMs < nowMs {
 		found.overdue = earliest(append(found.overdue, overdueCall{p.name, w.index, c.call.deadlineMs}))
@@ -125,13 +128,16 @@ func earliest(calls []overdueCall) []overdueCall {
 // describe reads again each call that it lists, since an earlier look may have found it.
 func (w *LongWatch) describe(v *View, r *peerRoutes, nowMs int64) *tallyv1.LongRoute {
 	peer := r.peer.Name
-	shown := &tallyv1.LongRoute{Peer: peer, Cancelling: v.longTally(r.id).pending > 0 && v.Owed(peer).Pressing > 0}
+	shown := &tallyv1.LongRoute{Peer: peer}
 	var overdue []overdueCall
 	for _, sweep := range []map[string]*longCalls{w.found, w.last} {
 		if found := sweep[peer]; found != nil {
 			shown.InOrder, overdue = found.inOrder, append(overdue, found.overdue...)
+			shown.Cancelling = shown.Cancelling || found.cancelled
 		}
 	}
+	// No ack is owed for a cancel that has crossed its call's verdict.
+	shown.Cancelling = shown.Cancelling && v.Owed(peer).Pressing > 0
 	for _, call := range earliest(slices.DeleteFunc(overdue, func(call overdueCall) bool {
 		c, _ := v.pendingCall(v.pair(r, true, call.pair), call.index)
 		return c.reason != contract.Pending

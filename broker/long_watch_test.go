@@ -6,6 +6,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t *testing.T) {
@@ -37,4 +38,17 @@ func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t
 	if overdue, _ := look(2 * time.Hour); len(overdue) > 0 && overdue[0] == 1 {
 		t.Error("a call that has ended is still listed")
 	}
+}
+
+func TestAWatchAwaitsNoAnswerToACancelThatCameTooLate(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	calls := f.long(2)
+	f.a.Do(calls...)
+	f.roundTrip()
+	cancelling := func() bool { return new(broker.LongWatch).Look(f.a.View(), 0)[0].Cancelling }
+	f.b.Do(f.invocation("end 1"))
+	f.a.Do(txn.Op{Kind: txn.Cancel, Service: "app", Key: calls[0].Key})
+	f.equal(cancelling(), true)
+	f.roundTrip()
+	f.equal([]bool{f.a.View().Owed("b").Pressing > 0, cancelling()}, []bool{true, false})
 }

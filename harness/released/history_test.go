@@ -21,6 +21,7 @@ func serveArchive(t *testing.T) (dir, url string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(bucket.Close)
+	bucket.MayPrune.Store(true)
 	buckettest.UseCredentials()
 	return dir, bucket.URL
 }

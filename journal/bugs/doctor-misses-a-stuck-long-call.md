@@ -6,6 +6,8 @@ Both looked only at the window, which pending calls have left. The same went for
 
 A route now awaits an answer while any of these is owed. Each node [searches for pending calls past their deadlines](../long-watch.md). Four gauges and two alerts show them.
 
-**Cost:** a peer owes no ack for a cancel that its service refuses. `doctor` reports that route until the peer next sends anything, and says that this may be why. No alert fires for a cancel before the call's deadline.
+**Cost:** under rules 5, a peer owes no ack for a cancel that its service refuses. `doctor` reports that route until the peer next sends anything, and says that this may be why. No alert fires for a cancel before the call's deadline.
 
 `TestDoctorFindsALongCallWhoseCancelGetsNoAnswer`, `TestALongCallIsAProblemOnlyOnceItIsPendingPastItsDeadline` and `TestTheDestinationsDoctorFindsAnEndingThatNoRelayCarries` failed without the fix.
+
+At first any unacked cancel counted while some call was pending, even one that had crossed its own call's verdict. `TestAWatchAwaitsNoAnswerToACancelThatCameTooLate` failed until only the cancels of calls that are still pending did.

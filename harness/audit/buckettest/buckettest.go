@@ -39,9 +39,11 @@ type Bucket struct {
 	// URL is for a ledger's `archive`.
 	URL string
 	// Down makes every request fail at once.
-	Down   atomic.Bool
-	root   *os.Root
-	server *httptest.Server
+	Down atomic.Bool
+	// MayPrune lets objects under LEDGER.recovery/ be deleted, as the manual's policy does.
+	MayPrune atomic.Bool
+	root     *os.Root
+	server   *httptest.Server
 }
 
 // URLAt returns that of a Bucket at an address.
@@ -71,7 +73,10 @@ func (b *Bucket) Close() {
 
 func (b *Bucket) serve(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimPrefix(r.URL.Path, "/bucket/")
+	prunes := r.Method == http.MethodDelete && strings.Contains(name, ".recovery/") && !r.URL.Query().Has("versionId")
 	switch {
+	case prunes && b.MayPrune.Load() && !b.Down.Load():
+		b.remove(w, name)
 	case b.Down.Load() || r.Method != http.MethodGet && r.Method != http.MethodPut:
 		refuse(w, http.StatusForbidden, "AccessDenied")
 	case r.Method == http.MethodPut:
@@ -103,6 +108,15 @@ func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
 	}
 	w.Header().Set("ETag", version)
 	w.Header().Set("X-Amz-Version-Id", version)
+}
+
+// remove keeps the object's versions.
+func (b *Bucket) remove(w http.ResponseWriter, name string) {
+	if err := b.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		refuse(w, http.StatusInternalServerError, "InternalError")
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
 }
 
 // bodyOf undoes the signed chunks in which a client uploads without TLS.
