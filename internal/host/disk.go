@@ -1,6 +1,8 @@
 package host
 
 import (
+	"strings"
+
 	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -8,7 +10,9 @@ import (
 const (
 	// Peers' calls may use the reserve but for one part in so many, which is left to end the calls that are here.
 	lastReserveParts = 4
-	// A peer that owes receipts may use all but one part in so many, since those come behind its calls.
+	// A peer that owes receipts may bring overdraftBytes more, since those come behind its calls. That is so little
+	// because a compaction needs the rest. All such peers leave one part in debtorsReserveParts.
+	overdraftBytes      = 1 << 20
 	debtorsReserveParts = 16
 	// storedCopies is how often a call's bytes may be on the disk at once: in a log, an inbox, a contract's state and a
 	// compaction.
@@ -50,22 +54,57 @@ func (h *Host) withinDisk(take func(*txn.Tx) Fate) func(*txn.Tx) Fate {
 	fits := func(tx *txn.Tx, leftParts int64) bool {
 		return taken+int64(len(tx.Raw)) <= max(trickleBytes, (free-reserve/leftParts)/storedCopies)
 	}
+	if free >= reserve/2 {
+		h.intake.with(func(*mempool.Pool) { clear(h.intake.overdrafts) })
+	}
 	return func(tx *txn.Tx) Fate {
-		if d := tx.Delivery; d != nil && !fits(tx, lastReserveParts) && d.HasCalls() &&
-			(!fits(tx, debtorsReserveParts) || !h.owesReceipts(d.Seal.Source)) {
+		overdraws := tx.Delivery != nil && !fits(tx, lastReserveParts) && tx.Delivery.HasCalls()
+		if overdraws && (!fits(tx, debtorsReserveParts) || !h.mayOverdraw(tx)) {
 			return NoRoom
 		}
 		fate := take(tx)
 		if fate == Taken {
 			taken += int64(len(tx.Raw))
 		}
+		if fate == Taken && overdraws {
+			h.intake.with(func(*mempool.Pool) { h.intake.overdrafts.add(tx) })
+		}
 		return fate
 	}
 }
 
-func (h *Host) owesReceipts(peer string) (owes bool) {
-	h.intake.with(func(*mempool.Pool) { owes = h.config.Broker.View(h.intake.tip).Owed(peer).Calls > 0 })
-	return owes
+// An overdraft is what one peer's calls have taken of the last reserve, up to a segment.
+type overdraft struct {
+	bytes   int
+	segment uint64
+}
+
+// with counts a delivery once, however many blocks are offered it.
+func (o overdraft) with(tx *txn.Tx) overdraft {
+	if last := tx.Delivery.Seal.Head.Segment; last > o.segment {
+		return overdraft{o.bytes + len(tx.Raw), last}
+	}
+	return o
+}
+
+// overdrafts are by peer, and last until half of the reserve is free again.
+type overdrafts map[string]overdraft
+
+func (all *overdrafts) add(tx *txn.Tx) {
+	peer := strings.Clone(tx.Delivery.Seal.Source)
+	if *all == nil {
+		*all = overdrafts{}
+	}
+	(*all)[peer] = (*all)[peer].with(tx)
+}
+
+func (h *Host) mayOverdraw(tx *txn.Tx) (may bool) {
+	peer := tx.Delivery.Seal.Source
+	h.intake.with(func(*mempool.Pool) {
+		may = h.intake.overdrafts[peer].with(tx).bytes <= overdraftBytes &&
+			h.config.Broker.View(h.intake.tip).Owed(peer).Calls > 0
+	})
+	return may
 }
 
 // waitsForDisk reports whether the disk can hold nothing of what is in the mempool. Blocks would then only fill it.

@@ -3,9 +3,11 @@ package host_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -57,6 +59,27 @@ func TestR8ACallOnANearlyFullDiskHoldsUpNoReceipts(t *testing.T) {
 	f.Step()
 	f.expectWaiting(d, "a call of a peer that owes a receipt", f.largeCall("a"), reserve/8, 0)
 	f.expectWaiting(d, "one that could fill the disk", f.largeCall("b"), reserve/32, 1)
+}
+
+func TestR8APeerThatOwesAReceiptDoesNotFillTheDisk(t *testing.T) {
+	f, d := onDisk(t)
+	f.submit(1, 1)
+	f.Step()
+	message := route.Message{
+		Kind: route.Call, Pair: route.Pair{From: "echo", To: "echo"}, Body: make([]byte, 63<<10),
+		DeadlineMs: time.Now().Add(time.Minute).UnixMilli(),
+	}
+	next := func() []byte {
+		message.Index++
+		return f.peer.Forge(message.AppendTo(nil))
+	}
+	for range (1 << 20) / len(message.Body) {
+		f.expectWaiting(d, "a call within its overdraft", next(), reserve/5, 0)
+	}
+	call := next()
+	f.expectWaiting(d, "one beyond that", call, reserve/5, 1)
+	f.expectWaiting(d, "room has been made", call, reserve, 0)
+	f.expectWaiting(d, "a call of its next overdraft", next(), reserve/5, 0)
 }
 
 func TestR8ACallThatWaitsForTheDiskAsksForNoBlocks(t *testing.T) {

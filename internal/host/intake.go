@@ -38,8 +38,9 @@ type intake struct {
 	// alarm has a lock of its own.
 	alarm alarm
 	// senders follow the keys in told.
-	senders *senders
-	rests   rehearsalRests
+	senders    *senders
+	rests      rehearsalRests
+	overdrafts overdrafts
 	// records has a lock of its own.
 	records recordRation
 }
