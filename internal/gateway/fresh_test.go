@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -74,6 +75,38 @@ func TestNoAnswerComesFromAFeedThatTrailsARead(t *testing.T) {
 	go g.feed.Publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
 	if info, err := g.Info(ctx, nil); info.GetHeight() != 6 {
 		t.Errorf("once the feed has caught up: %v, %v", info, err)
+	}
+}
+
+// Promise 1: only the feed's blocks have been noted.
+func TestAWitnessAnswersFromNoBlockThatItsFeedLacks(t *testing.T) {
+	t.Parallel()
+	g := gatewayOf(t, nodeAt{height: 6})
+	g.witness = new(Witness)
+	g.feed.Start(&ledgerv1.InfoResponse{Height: 5, TimeUnixMs: 1000}, time.Now())
+	ctx := asAnyService(t, g)
+	if answer, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("before the feed has block 6: %v, %v", answer, err)
+	}
+	go g.feed.Publish(&ledgerv1.Block{Height: 6, TimeUnixMs: 1100})
+	if _, err := g.Pairs(ctx, &ferryv1.PairsRequest{}); err != nil {
+		t.Error(err)
+	}
+}
+
+// putBack is a node that lacks the block before any that it is asked for.
+type putBack struct{ nodeAt }
+
+func (putBack) Follow(context.Context, *ledgerv1.FollowRequest, ledgerv1connect.LedgerServiceFollowServerStream) error {
+	return connect.NewError(connect.CodeFailedPrecondition, "it has another history")
+}
+
+func TestAGatewayShowsItsBlocksBeforeItLeavesAnotherHistory(t *testing.T) {
+	t.Parallel()
+	g, shown := gatewayOf(t, putBack{}), false
+	g.witness = &Witness{Show: func(context.Context) error { shown = true; return nil }}
+	if err := g.followToEnd(t.Context(), time.NewTimer(time.Hour)); !errors.Is(err, ErrOtherHistory) || !shown {
+		t.Errorf("it ended with %v, having shown its blocks: %t", err, shown)
 	}
 }
 

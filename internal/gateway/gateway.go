@@ -170,8 +170,7 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { g.watchContact(running, quiet); return nil })
 		group.Go(func() error { g.watchLag(running); return nil })
 		group.Go(func() error { g.testify(running); return nil })
-		follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
-		return persist(running, follow, func(err error) { log.Warn("cannot follow the ledger", "error", err) })
+		return g.followToEnd(running, quiet)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return fmt.Errorf("gateway of %s: %w", cfg.Ledger, err)
