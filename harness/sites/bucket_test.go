@@ -327,14 +327,43 @@ func TestReadingNodesAfterAPowerCutLeavesTheArchiveWhole(t *testing.T) {
 	w.kill(w.portProcesses())
 	w.Must(os.Rename(archive+".away", archive))
 	for _, node := range w.Network.Ledger("port").Nodes {
-		history := filepath.Join(w.Layout.NodeData(node.Name), "ledger", "history")
-		info, err := os.Stat(history)
-		w.Must(err)
-		w.Must(os.Truncate(history, info.Size()-1))
+		w.loseLastAttestation(node.Name)
 		w.Try("calls", "port/echo", "--from", w.Layout.NodeData(node.Name))
 	}
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key afterwards", "executed")
 	f.stop()
 	w.Eventually("calls port/echo --from archive", "afterwards")
+}
+
+// The third validator has the last block's attestation, and so never signs that block again.
+func TestAReseatGoesOnFromABlockWhoseAttestationOnlyTheRestoredNodesLack(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Stop("relay-0", "relay-1")
+	// No block is made without two of them, and the first sees any that was under way.
+	w.Stop("port.node1", "port.node3")
+	w.Until("the other two are level", func() bool {
+		return uint64(w.Metric("port.node2", "ferry_ledger_height")) == w.height()
+	})
+	w.Stop("port.node2", "port.node0")
+	w.loseLastAttestation("port.node0")
+	validators := w.validatorKey(0) + "," + w.validatorKey(1) + "," + w.validatorKey(2)
+	order, third := filepath.Join(t.TempDir(), "order.json"), w.Layout.ProcessKey("port.node2")
+	w.OK("admin", "reseat", "port", order, "--validators", validators)
+	w.Must(os.Rename(third, third+".away"))
+	w.Must(os.RemoveAll(w.Layout.NodeData("port.node1")))
+	w.Expect("restore port "+w.Layout.NodeData("port.node0")+" --order "+order, 0, "Restored port")
+	w.Must(os.Rename(third+".away", third))
+	w.Start()
+	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
+}
+
+// loseLastAttestation does to a stopped node what a power cut may.
+func (w *world) loseLastAttestation(node string) {
+	history := filepath.Join(w.Layout.NodeData(node), "ledger", "history")
+	info, err := os.Stat(history)
+	w.Must(err)
+	w.Must(os.Truncate(history, info.Size()-1))
 }

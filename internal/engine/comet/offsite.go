@@ -121,7 +121,9 @@ func (n *node) keepResumed() error {
 		}
 		noted := offsite.Block{Record: logged[0].Record, Writes: [][]byte{logged[0].Writes}}
 		keep := func() { n.keepOffSite(seat, block, n.withAttestationBefore(noted)) }
-		if i > 0 && block.withheld {
+		// The generation's first block brings the attestations up to its base. And after a reseating, some nodes may
+		// get the one before only once this block is attested.
+		if i > 0 && block.withheld && block.header.Height > n.cfg.generation.Height {
 			n.chain.unattested[i-1].then = keep
 		} else {
 			keep()
