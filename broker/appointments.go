@@ -27,7 +27,8 @@ func (b *Block) appointmentsClaim() uint64 {
 }
 
 // keepAppointments has the services take turns. A service's appointments go in the order in which they fell due, until
-// the block is crowded. Its calendars then take turns too, so that no backlog in one holds up the others (L6).
+// the block is crowded or the service is limited. Its calendars then take turns too, so that no peer's backlog holds up
+// the others (L6).
 func (b *Block) keepAppointments(ofLimited bool) {
 	all, mostBytes := b.schedule(), b.produced+b.env.Bytes/appointmentParts
 	for b.appointmentTurns > 0 && !b.full() && b.produced <= mostBytes {
@@ -42,9 +43,13 @@ func (b *Block) keepAppointments(ofLimited bool) {
 			return
 		}
 		c, before := all.calendars[at], b.stats.Steps
-		if mine := all.passTurn(c); !b.appointmentsCrowded(mostBytes) {
-			c = slices.MinFunc(mine, bySoonest)
+		mine := all.passTurn(c)
+		if b.appointmentsCrowded(mostBytes) || b.allowance(Work{Service: c.service()}) == Limited {
+			// No call is abandoned before a timer that was due in time to complete it.
+			own := c.service()
+			mine = slices.DeleteFunc(mine, func(other *calendar) bool { return other != c && other.name != own })
 		}
+		c = slices.MinFunc(mine, bySoonest)
 		if item := b.takeDue(c); item != nil {
 			switch r := codec.NewReader(item); r.Uint() {
 			case timerAppointment:

@@ -1,10 +1,12 @@
 package broker_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 )
 
@@ -38,4 +40,35 @@ func TestL6AppointmentsThatFellDueInAnOutageKeepTheirOrder(t *testing.T) {
 	f.advance(time.Hour)
 	f.b.Step()
 	f.equal(strings.ReplaceAll(f.appRuns(), "early:false", ""), "@40 @50 undo1 @150 undo2 @250 ")
+}
+
+func TestL6NoCallIsAbandonedBeforeAnEarlierTimerInACrowdedBlock(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(50)...)
+	f.roundTrip()
+	for range 50 {
+		f.b.Do(f.invocation("after 200"))
+	}
+	f.b.Env.Steps = 40
+	f.advance(2 * time.Hour)
+	for range 25 {
+		f.b.Step()
+	}
+	runs := f.appRuns()
+	timers, _, _ := strings.Cut(runs, "undo")
+	f.equal([]int{strings.Count(timers, "@"), strings.Count(runs, "undo")}, []int{50, 50})
+}
+
+// The service's limit ends its appointments long before they crowd a block.
+func TestL6ASlowServicesPendingCallsDelayNoTimer(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(200)...)
+	f.roundTrip()
+	f.b.Do(f.invocation("after 4000"))
+	f.b.Env.Limits = slices.Repeat([]broker.Limit{broker.Pooled(5, broker.SlowQueued, 4)}, 2)
+	f.advance(2 * time.Hour)
+	f.b.Step()
+	if runs := f.appRuns(); !strings.Contains(runs, "@") || strings.Count(runs, "undo") > 10 {
+		t.Errorf("the first block has run %s", runs)
+	}
 }

@@ -105,6 +105,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
+- [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.

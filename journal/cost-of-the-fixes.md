@@ -1,0 +1,21 @@
+# What the fixes since the fifth release cost
+
+Each scenario ran whole, three times on each build and in turns, on an AMD EPYC of 32 cores that ran nothing else. The command is `ferry bench scenarios/NAME.toml`.
+The release is `3cac4e4d`. No trial broke a promise. The figures are in the order of the trials, and for the whole trial unless a row says otherwise.
+
+| Scenario and build | Measure | The release | With the fixes |
+|---|---|---|---|
+| `trade-small`, at `08498a2b` | p99.9 latency | 3,096, 3,071 and 3,071 ms | 3,074, 3,083 and 3,076 ms |
+| | The same in the worst window | 3,321, 3,265 and 3,098 ms | 3,115, 3,194 and 3,374 ms |
+| | CPU a call | 1,967, 1,807 and 1,866 µs | 1,879, 1,820 and 1,843 µs |
+| | Written for a call | 76.1, 75.6 and 75.5 KB | 75.7, 75.4 and 75.5 KB |
+| | Peak memory, less the shared program | 15,051, 15,028 and 14,748 MiB | 15,095, 14,950 and 14,618 MiB |
+| `quiet`, at `1d620378` | CPU a call | 139, 142 and 141 ms | 135, 137 and 136 ms |
+| | The gateways' part of that | 9.7, 10.0 and 9.4 ms | 10.4, 10.6 and 10.2 ms |
+| | Peak memory, less the shared program | 4,088, 4,017 and 4,050 MiB | 4,050, 4,051 and 3,986 MiB |
+
+Only the gateways' CPU is outside the release's range on the worse side. Each now syncs a file for every block that does work, as a witness.
+`patch-day` has not been run.
+
+These scenarios leave out the connectors and off-site blocks, where single runs on a busy machine did show a cost. The PostgreSQL connector fell from about 3,200 payments a second to 2,000,
+and a call's uploads rose from 1,750 bytes to 2,900. What each fix costs in availability is in [its entry](bugs/README.md).
