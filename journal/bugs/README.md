@@ -134,6 +134,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [doctor-misses-a-dead-worker](doctor-misses-a-dead-worker.md): `doctor` missed a dead worker whose calls all expired.
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
 - [doctor-misses-a-stuck-long-call](doctor-misses-a-stuck-long-call.md): `doctor` missed a stuck long call.
+- [doctor-takes-cancels-for-a-stall](doctor-takes-cancels-for-a-stall.md): `doctor` took a few cancels for a stall.
 - [drill-hides-the-real-history](drill-hides-the-real-history.md): Readers of the archive followed the wrong generation.
 - [dropped-contract-skips-commit](dropped-contract-skips-commit.md): A contract that was away for a while missed its Commit, Abandon and Timer.
 - [duplicate-is-proposed-in-every-block](duplicate-is-proposed-in-every-block.md): With the SDK's app-side mempool, a duplicate was in every block until it expired.

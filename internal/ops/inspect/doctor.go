@@ -44,6 +44,22 @@ type wait struct {
 	reported bool
 	// head and round are those of a pair at the last look.
 	head, round uint64
+	// ends are those of the calls from its source to its service, at that look.
+	ends ends
+}
+
+// ends counts calls of the last minute that were executed, and that were rolled back for waiting.
+type ends struct{ executed, timedOut uint64 }
+
+func (v *visit) endsOf(pair Pair) ends {
+	if at := v.snapshot.Route(pair.Source(), pair.Destination()).Destination; at != nil && at.Recent != nil {
+		for _, flow := range at.Recent.Flows {
+			if m := flow.Minute; pair.Destination()+"/"+flow.Callee == pair.To {
+				return ends{m.Calls - m.RolledBack, m.Reasons["expired"] + m.Reasons["stalled"]}
+			}
+		}
+	}
+	return ends{}
 }
 
 // Diagnosis is what a Doctor makes of the snapshots so far.
@@ -319,13 +335,14 @@ func (v *visit) pair(e *PairEnd) {
 	// A worker sees a call once it is final, and its vote needs a block of its own.
 	patience := 2*v.leg(e.Pair.Destination()) + slack
 	key, progress := waitKey{StalledPair, e.Pair.String()}, e.Head()
-	if before := v.waits[key]; before != nil && before.goesOnAt(e) {
+	ended := v.endsOf(e.Pair)
+	if before := v.waits[key]; before != nil && before.goesOnAt(e, ended) {
 		progress = before.progress
 	}
 	// A young hold is watched, so that a look just after a stall began does not report health.
 	conclusive := v.Conclusive
 	w := v.watch(key, progress, patience)
-	w.head, w.round = e.Head(), e.Round
+	w.head, w.round, w.ends = e.Head(), e.Round, ended
 	if w.late || w.reported || e.HeldFor() >= patience {
 		w.reported, v.Conclusive = true, conclusive
 		if e.Head() == w.progress {
@@ -346,7 +363,11 @@ func (v *visit) pair(e *PairEnd) {
 
 // goesOnAt reports whether a pair is in the stall that it was in at the last look: its head is the same, or was rolled
 // back and the next call is held in turn. A worker that refuses calls is at work, and ends no round by that (W3).
-func (w *wait) goesOnAt(e *PairEnd) bool {
+// A cancel does end one, so a worker's pair may often stand just after a rollback while its other calls execute.
+func (w *wait) goesOnAt(e *PairEnd, now ends) bool {
+	if e.Hold == HoldWorker && now.executed > w.ends.executed && now.timedOut == 0 {
+		return e.Head() == w.head
+	}
 	unanswered := e.Hold == HoldNotReady || e.Round > w.round
 	return e.Head() == w.head || e.Rollback == e.Inbound && (unanswered || w.reported)
 }

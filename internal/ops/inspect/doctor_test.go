@@ -29,6 +29,12 @@ func TestDoctor(t *testing.T) {
 	pair := inspect.Pair{From: "a/x", To: "b/y"}
 	stop := func(s *inspect.Snapshot) { *s.Routes[0].Destination = inspect.RouteDestination{} }
 	foreign := func(s *inspect.Snapshot) { s.Ledgers[1], s.Routes[0].Destination = inspect.Ledger{Name: "b"}, nil }
+	// In each second nine calls to the pair's service execute, and the pair's last is rolled back.
+	rollsBack := func(s *inspect.Snapshot, n uint64, reason string) {
+		s.Held = []inspect.PairEnd{{Pair: pair, Inbound: 10 * n, Rollback: 10 * n, Round: n, Hold: inspect.HoldWorker}}
+		minute := inspect.Ended{Calls: 10 * n, RolledBack: n, Reasons: map[string]uint64{reason: n}}
+		s.Routes[0].Destination.Recent = &inspect.Recent{Flows: []inspect.Flow{{Callee: "y", Minute: minute}}}
+	}
 	for name, c := range map[string]struct {
 		change func(s *inspect.Snapshot, second uint64)
 		want   string
@@ -108,6 +114,12 @@ func TestDoctor(t *testing.T) {
 				Pair: pair, Inbound: n, Rollback: n - n%3, Round: n / 3, Hold: inspect.HoldWorker, HeldMS: 900,
 			}}
 		}, ""},
+		"worker at work, and each of its runs ends at a cancel": {func(s *inspect.Snapshot, n uint64) {
+			rollsBack(s, n, "cancelled")
+		}, ""},
+		"worker at work on other pairs, and this one's calls expire": {func(s *inspect.Snapshot, n uint64) {
+			rollsBack(s, n, "expired")
+		}, "stalled pair a/x -> b/y"},
 		"own relay gone": {func(s *inspect.Snapshot, _ uint64) {
 			s.Relays = []inspect.Relay{
 				{Name: "a.relay0", Own: true, Misses: []string{"a"}}, {Name: "c.relay0", Misses: []string{"a"}},
