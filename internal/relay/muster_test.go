@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host/muster"
 	"tidewater.example/ferry/internal/relay/rank"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -233,4 +235,49 @@ func TestR19ANewKeyReachesLedgersThatHaveSentNothing(t *testing.T) {
 	for name, l := range n.ledgers {
 		n.await(name+" has the key", func() bool { return l == a || l.announcements > 0 })
 	}
+}
+
+func TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce(t *testing.T) {
+	n := newNetwork(t, 5000, ledgerNames(10)...)
+	n.staff(1)
+	a := n.ledgers["a"]
+	a.musters[0].SetKeyReplaced(true)
+	claim := route.Claim{Topic: route.KeyTopic, Ledger: "a", Value: route.Key{Number: 2}.Append(nil)}
+	announcement := route.EncodeAnnouncement(nil, route.Commit([][]byte{claim.Statement()}).Prove(0, nil).Append(nil))
+	n.start(n.order()[0])
+	n.awaitInterest(n.order()[0], heads)
+	n.do(func() {
+		for s := range a.streams {
+			a.respond(s, &ledgerv1.CarryResponse{Announcement: announcement})
+		}
+	})
+	began := time.Now()
+	for name, l := range n.ledgers {
+		n.await(name+" has the key", func() bool { return l == a || l.announcements > 0 })
+	}
+	var wrong error
+	if took := time.Since(began); took > 2*time.Second {
+		wrong = fmt.Errorf("nine ledgers had it after %v", took)
+	}
+	openbug.Shows(t, "A new encryption key can reach a quiet peer late", wrong)
+}
+
+// The faulty relays answer every roll call, and the sound one's own ledgers have no calls for which to summon it.
+func TestR16FaultyRelaysDoNotKeepTheLastSoundOneFromALedger(t *testing.T) {
+	n := newNetwork(t, 5000, ledgerNames(30)...)
+	n.staff(0)
+	sound := n.start(n.strangerTo("", "a", "b"))
+	n.do(func() {
+		n.ledgers["a"].seal("b", []byte("call"))
+		n.ledgers["a"].push("b")
+	})
+	visits := func() float64 { return n.metric(sound, "visits_total", "") }
+	n.await("it comes to the route, or to any ledger in its turn", func() bool {
+		return n.ledgers["b"].receiver("a").Cursor.Segment > 0 || visits() > 0
+	})
+	var wrong error
+	if visits() > 0 {
+		wrong = errors.New("only its regular visits can bring it there")
+	}
+	openbug.Shows(t, "Faulty relays can keep the last sound one from a ledger", wrong)
 }

@@ -2,12 +2,14 @@ package rpcserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
 )
@@ -67,6 +69,20 @@ func TestFaultyRelaysAreBoundedTogetherAndCostNoSoundOneItsStream(t *testing.T) 
 			t.Errorf("with no call left, %d owners hold %d bytes", len(a.held.parts), a.held.bytes)
 		}
 	}
+}
+
+// Seven members that list each other's keys have 127 accounts.
+func TestManyFaultyAccountsCostNoSoundRelayItsStream(t *testing.T) {
+	a := &accounts{byKey: map[identity.PublicKey]*account{}}
+	sound := openStream(t, a, "sound", 0, 4<<20)
+	for owner := range 127 {
+		openStream(t, a, fmt.Sprint("faulty-", owner), 0, 3<<20)
+	}
+	var wrong error
+	if sound.evicted {
+		wrong = errors.New("the relay with the largest delivery has lost its stream")
+	}
+	openbug.Shows(t, "Seven faulty members together can keep large deliveries from a node", wrong)
 }
 
 func TestTheRelaysOfOneMemberAreBoundedTogetherOverHTTP(t *testing.T) {
