@@ -67,7 +67,7 @@ func Edits(goRoot, module string) []overlay.Edit {
 		// A handler takes simulated time by sleeping, whatever its real thread does meanwhile.
 		{File: thread, Old: "return time.Duration(used.Nano())", New: "return 0"},
 		{File: thread, Old: "return int64(usage.Nivcsw)", New: "return 0"},
-		{File: thread, Old: "runnable() bool {", New: "runnable() bool { return false;"},
+		{File: thread, Old: "heldUp() bool {", New: "heldUp() bool { return false;"},
 
 		// Processes.
 		after("runtime/runtime2.go", "bubble  *synctestBubble", "process int32"),
