@@ -31,7 +31,7 @@ func persist(ctx context.Context, step func(context.Context) error, warn func(er
 		switch code := connect.CodeOf(err); {
 		case err == nil, ctx.Err() != nil, code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
 			return err
-		case errors.As(err, new(*RepacedError)):
+		case errors.As(err, new(*RepacedError)), errors.Is(err, ErrUnwitnessed):
 			return err
 		case code == connect.CodeFailedPrecondition:
 			return fmt.Errorf("%w: %w", ErrOtherHistory, err)
@@ -64,6 +64,9 @@ func (g *gateway) start(ctx context.Context) error {
 	if info.Height < last {
 		return fmt.Errorf("the ledger answers from block %d, before block %d", info.Height, last)
 	}
+	if err := g.noteStart(ctx, info.Height); err != nil {
+		return err
+	}
 	g.submitter.Fit(info.MaxBatchOps, info.MaxTransactionBytes)
 	g.submitter.Date(info.TimeUnixMs)
 	g.feed.Start(info, asked)
@@ -86,6 +89,16 @@ func (g *gateway) loadRegistry(ctx context.Context, height uint64) error {
 	return g.checkPace(r.Pace)
 }
 
+// followToEnd persists in following. Nodes with another history may have come back too quickly for testify.
+func (g *gateway) followToEnd(ctx context.Context, quiet *time.Timer) error {
+	follow := func(ctx context.Context) error { return g.follow(ctx, quiet) }
+	err := persist(ctx, follow, func(err error) { g.log.Warn("cannot follow the ledger", "error", err) })
+	if errors.Is(err, ErrOtherHistory) {
+		_ = g.show(ctx) // They refuse, and stop.
+	}
+	return err
+}
+
 // follow acts on each finalized block, and puts off the quiet timer while blocks come.
 func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 	height, timeMs := g.feed.Tip()
@@ -103,7 +116,9 @@ func (g *gateway) follow(ctx context.Context, quiet *time.Timer) error {
 		} else {
 			quiet.Reset(g.quietWait())
 		}
-		g.note(block)
+		if err := g.note(block); err != nil {
+			return err
+		}
 		// The registry comes first, so that a token sees nothing of the block that revokes it.
 		if event.HasRareNotice(block.Notices) {
 			if err := g.loadRegistry(ctx, block.Height); err != nil {
