@@ -25,7 +25,9 @@ Two earlier storms beside old gateways had failed once each, and their records w
 | Storm | Runs | Result |
 |---|---|---|
 | Workers with three copies that share their pairs, beside old gateways | 10, of about 7,500 calls each | Nothing wrong. The 2,118 mismatches in a worker's journal did not return, so they are not explained. |
-| Every process takes either build at each start, and rules rise under faults | 5, of about 16,000 outcomes each | Three failed on the checker's own assumptions, and were right once it was told of two fixes. |
+| Every process takes either build at each start, and rules rise under faults | 7, of about 15,000 outcomes each | Three passed. Three failed on the checker's own assumptions, and were right once it was told of two fixes. The last met two bugs of the fifth release. |
 
 The checker did not know that a source's listing now names a deal's legs, which gave it 21 wrong listings in one run and 32 in another. Nor did it know that a `Sender` fails a deal behind a call that failed
 on a later leg's pair, which gave 12 findings. Those are the signs of the second earlier failure, so that was probably the same. The mended checker passes over a source's listings by peer.
+
+In that last run, a gateway of the fifth release gave a time that was 6 s old just after a halt, which fits a bug that this release fixes. And a `rollback` counter left out a deal that had ended under rules 5, while it had one from rules 6.
