@@ -9,6 +9,7 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -125,8 +126,12 @@ func TestR8CallsThatMultiplyForGenerationsAllSettle(t *testing.T) {
 		for i := range 3 {
 			f.equal(peers[i+1].executed+peers[i+1].busy, 4*own[i].executed)
 		}
-		f.equal(own[2].busy > 0, true)
 	}
+	var wrong error
+	if busy := ofA[0].busy + ofA[1].busy + ofA[2].busy + ofB[0].busy + ofB[1].busy + ofB[2].busy; busy > 0 {
+		wrong = fmt.Errorf("%d calls were rolled back as busy", busy)
+	}
+	openbug.Shows(t, "Calls that multiply for several generations can outgrow a route's waitlist", wrong)
 }
 
 // generation counts how a brood's calls of one generation ended.

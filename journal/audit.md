@@ -606,7 +606,8 @@ Every schedule ran once on one build, which lacked only the last half hour's cha
 | `--large-blocks` | 56 | 892,127 | 7.1 s | **Failed:** `admin reencrypt` never finished. | Passed with the fix, at 31, with 1,014,700 calls and 9.4 s. |
 
 - **`--large-blocks` found a regression.** `admin reencrypt` had come to wait for one more block, so that it could resume after a late approval. On blocks of 2 s it took 4.4 to 6.0 s, against 2.4 to 3.9 s at `31ec329`, and the audit
-  gives it 4 s. It now waits so only where approvals are needed, and takes 2.5 to 3.9 s. No test in CI covers this.
+  gives it 4 s. It now waits so only where approvals are needed, and takes 2.5 to 3.9 s. No test in CI covered this.
+  Every change has since come to begin with that block, so that no command acts on an old registry. `TestReencryptTakesThreeBlocks` keeps it from taking more.
 - **`--storm` outran the copies.** It takes a validator's disk about every 10 s. Three validators ended up with block 81, and only the fourth had block 191. They waited for a second node to vouch for that, and their logs asked for `ferry restore`.
   The judge could not read the ledger, so it reported every call there as lost. Nobody ran the restore before the script deleted the disks, so this run shows neither a loss nor that there was none.
 - **The other silences** fit faults that ran into each other. In `--snapshots`, the step that restores the ledgers lasted until the next fault was due. In `--liars`, an empty validator took 23 s to catch up while its vote was needed,
@@ -633,4 +634,4 @@ Those were matched to their successors by name, and about a dozen were read. The
 | The audit's operator names its own absent members at a cold start. | Sound. It never names an audited ledger, and the limit on a silence is the same. |
 | Two tests of the documents accept a histogram's series, a label that is not the first, and a time after a step of a trace. | Sound. Each still fails on a name that no process gives. |
 | Block time may advance by one interval over a restart while the ledger is ahead. | Follows R24, and it still may not fall. |
-| The Python worker's test of votes on a halted ledger was deleted. | It cannot set up, since a copy now joins its crew in a block. `Vote` no longer waits for its block. |
+| The Python worker's test of votes on a halted ledger was deleted. | It cannot set up, since a copy now joins its crew in a block. `Vote` no longer waits for its block. It is back, with a finality of 8 s in place of the halt. |

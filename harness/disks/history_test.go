@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -38,8 +39,9 @@ func startWith(t *testing.T, edit func(*netfile.Ledger)) (_ *testnet.Net, height
 func fillUntilGone(n *testnet.Net, file string) {
 	app := n.Client("port")
 	n.Until("every node has deleted "+file, func() bool {
+		// Once each node has begun another file, it needs only further blocks.
 		var calls errgroup.Group
-		for range 16 {
+		for i := 0; i < 16 && !eachHasSeveral(n, file); i++ {
 			calls.Go(func() error {
 				payload := make([]byte, 128<<10)
 				_, _ = rand.Read(payload) // A node would compress anything else.
@@ -160,4 +162,11 @@ func TestArchivedSpansOutliveEveryDisk(t *testing.T) {
 	n.Revive("port.gateway0")
 	n.Succeeds("calls port/echo", "first", "invoice")
 	n.Eventually("doctor", "Found 0 problems")
+}
+
+func eachHasSeveral(n *testnet.Net, file string) bool {
+	return !slices.ContainsFunc(n.Network.Ledger("port").Nodes, func(node netfile.Node) bool {
+		later, _ := filepath.Glob(filepath.Join(n.Layout.NodeData(node.Name), "ledger", file+"-*"))
+		return len(later) == 0
+	})
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
@@ -189,10 +191,19 @@ func TestUnderLoadEveryOtherCallIsExecutedInOrder(t *testing.T) {
 
 		// Each result is the height that executed the call, so in the order of the indices they never fall.
 		slices.SortFunc(traffic, func(a, b client.Saved) int { return cmp.Compare(a.Index, b.Index) })
+		statuses := make([]*ferryv1.CallStatus, len(traffic))
+		var awaiting errgroup.Group
+		awaiting.SetLimit(64)
+		for i, call := range traffic {
+			awaiting.Go(func() (err error) {
+				statuses[i], err = a.client.Await(a.ctx, "echo", call)
+				return err
+			})
+		}
+		o.Must(awaiting.Wait())
 		lastHeight := 0
-		for _, call := range traffic {
-			status, err := a.client.Await(a.ctx, "echo", call)
-			o.Must(err)
+		for i, call := range traffic {
+			status := statuses[i]
 			height, err := strconv.Atoi(string(status.Result))
 			if err != nil || status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED || height < lastHeight {
 				o.Fatalf("after a call in block %d, call %d ended as %+v", lastHeight, call.Index, status)

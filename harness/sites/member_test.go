@@ -39,7 +39,7 @@ func TestAMembersArchiveIsPrivateAndALaterNodeCanRestoreFromIt(t *testing.T) {
 	o.OK("admin", "node", "add", "port", "port.node4", ports.Reserve(t), "--consensus", ports.Reserve(t), "--key", key)
 	fetch()
 	later.Start("port.node4")
-	later.Eventually("calls port/echo --from archive", "early")
+	later.Succeeds("calls port/echo --from archive", "early")
 
 	o.Stop("port.node0", "port.node1", "port.node2", "port.node3")
 	later.Stop("port.node4")

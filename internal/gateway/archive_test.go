@@ -1,8 +1,6 @@
 package gateway_test
 
 import (
-	"crypto/rand"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,18 +23,8 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: key, Payload: payload})
 		n.Must(err)
 	}
-	// The store frees whole files, and compresses them, so the results are noise that fills the first one.
-	const large = 80
 	call("first", []byte("hello"))
-	for i := range large {
-		noise := make([]byte, 256<<10)
-		_, _ = rand.Read(noise)
-		call(fmt.Sprint("large", i), noise)
-	}
-	n.Until("the node has freed its first blocks", func() bool {
-		_, err := os.Stat(filepath.Join(n.Layout.NodeData("port.node0"), "history"))
-		return os.IsNotExist(err)
-	})
+	freeFirstBlocks(n, app)
 	n.Revive("port.node0")
 
 	heard := 0
@@ -44,7 +32,7 @@ func TestReadsFollowOldBlocksIntoTheArchive(t *testing.T) {
 		if n.Must(err); heard == 0 && len(res.Outcomes) > 0 && string(res.Outcomes[0].Result) != "hello" {
 			t.Errorf("the first outcome is %v", res.Outcomes[0])
 		}
-		if heard += len(res.Outcomes); heard == 1+large {
+		if heard += len(res.Outcomes); heard == 1+largeCalls {
 			break
 		}
 	}

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -119,14 +118,16 @@ func TestAGatewayThatCannotKeepUpEndsItsStreamsUntilItCan(t *testing.T) {
 	link.slow.Store(true)
 	sending, stop := context.WithCancel(n.Ctx)
 	var sender sync.WaitGroup
-	sender.Go(func() {
-		// The verdicts on a worker's calls have their payloads.
-		call := client.Call{From: "echo", To: "port/clerk", Payload: make([]byte, 40_000), Timeout: time.Millisecond}
-		for i := 0; sending.Err() == nil; i++ {
-			call.Key = fmt.Sprint("k", i)
-			_, _ = bank.Send(sending, call)
-		}
-	})
+	// Where blocks are slow, one sender cannot fill the link.
+	for range 4 {
+		sender.Go(func() {
+			// The verdicts on a worker's calls have their payloads.
+			for payload := make([]byte, 40_000); sending.Err() == nil; {
+				_, _ = bank.Send(sending,
+					client.Call{From: "echo", To: "port/clerk", Payload: payload, Timeout: time.Millisecond})
+			}
+		})
+	}
 	err = drain(receive)
 	stop()
 	sender.Wait()

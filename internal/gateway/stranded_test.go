@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
@@ -20,19 +22,31 @@ func archivingPort(t *testing.T) netfile.LedgerPlan {
 	return port
 }
 
-// loseFirstBlocks has port's first blocks leave its node, and then its archive.
-func loseFirstBlocks(n *testnet.Net, app *client.Client, archive string) {
-	// Results that do not compress fill the history's first file.
-	for i := range 80 {
-		noise := make([]byte, 256<<10)
-		_, _ = rand.Read(noise)
-		_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint(i), Payload: noise})
-		n.Must(err)
+// largeCalls fill the history's first file, since their results do not compress.
+const largeCalls = 80
+
+// freeFirstBlocks has port's first blocks leave its node, which frees whole files.
+func freeFirstBlocks(n *testnet.Net, app *client.Client) {
+	var calls errgroup.Group
+	calls.SetLimit(8)
+	for i := range largeCalls {
+		calls.Go(func() error {
+			noise := make([]byte, 256<<10)
+			_, _ = rand.Read(noise)
+			_, err := app.Call(n.Ctx, client.Call{From: "echo", To: "bank/echo", Key: fmt.Sprint(i), Payload: noise})
+			return err
+		})
 	}
+	n.Must(calls.Wait())
 	n.Until("the node has freed its first blocks", func() bool {
 		_, err := os.Stat(filepath.Join(n.Layout.NodeData("port.node0"), "history"))
 		return os.IsNotExist(err)
 	})
+}
+
+// loseFirstBlocks has port's first blocks leave its node, and then its archive.
+func loseFirstBlocks(n *testnet.Net, app *client.Client, archive string) {
+	freeFirstBlocks(n, app)
 	n.Must(os.Rename(filepath.Join(archive, "port"), filepath.Join(archive, "lost")))
 	n.Revive("port.node0") // It has some objects in memory.
 }

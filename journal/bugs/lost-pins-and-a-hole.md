@@ -13,6 +13,7 @@ If the lost span is the one in which the disk's blocks begin, those are its only
 
 `TestALoneNodeWithoutPinsArchivesPastALostManifest` and `TestNodesWithoutPinsReadAndArchiveTheSpansAfterAHole` show it. I saw both fail without the fix.
 
-**Still open:** several nodes that all lose their pins cannot read the span that has a hole, nor those before it. One of them could write a false hole, and put a drill's blocks before it, which the same keys have attested. Only the lost block
-tied the earlier ones to this history, and the events of the next are stated together with its commitment. Any f + 1 nodes' pins avoid that. `TestNodesWithoutPinsReadBackPastAHole` shows it, as an expected failure.
+**No fix is possible for the rest,** which concerns only spans from before rules 5 that the catalog has yet to enter. Several nodes that all lose their pins cannot read the span that has a hole, nor those before it. One of them could write a false hole, and put a drill's blocks before it, which the same keys have attested. Only the lost block
+tied the earlier ones to this history, and the events of the next are stated together with its commitment. Any f + 1 nodes' pins avoid that. Without them the true archive and the forged one look alike to every node, so to read either is to risk a false answer.
+Such a read is `UNAVAILABLE`, and the copy is kept. `TestP3WithNoGoodPinOnlyTheOldCopyThatLeadsToTheNodesOwnBlocksIsRead` shows that.
 The [proof of a rewritten span](replaced-nodes-forget-a-rewritten-span.md) does not help: it goes back along the same chain, from a pin or a block on the disk, and these nodes have neither before the hole.

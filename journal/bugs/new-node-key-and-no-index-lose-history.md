@@ -6,4 +6,4 @@ The index had the only keys that did not need the former identity. They are now 
 `TestDeletingTheIndexLosesNoKeyProofOrPlace` shows it.
 
 A review found two more faults there. A damaged index failed listings for good: it now names every block, and is made again at the next start
-(`TestADamagedIndexHidesNoCallAndIsMadeAgain`). And Pebble trusted a manifest that a failed sync had left only in the kernel's cache: it is now written again first, which no test shows.
+(`TestADamagedIndexHidesNoCallAndIsMadeAgain`). And Pebble trusted a manifest that a failed sync had left only in the kernel's cache: it is now written again first, which `TestAManifestThatOnlyTheCacheHasIsWrittenBeforeATableGoesByIt` shows.

@@ -6,5 +6,5 @@ The others made no block in 80 slots.
 Each request had the driver read that whole block for its attestation, and the one peer could fill all 256 places of the driver's queue.
 
 Only the last 17 blocks are now answered, each from one read. A node that lacks an earlier attestation copies in any case. One peer may have eight
-messages in the queue, of any kind, and its link then waits. `TestAskingForAnOldBlockCostsNoRead` shows the first. The bound on the queue has no test
-of its own.
+messages in the queue, of any kind, and its link then waits. `TestAskingForAnOldBlockCostsNoRead` shows the first. `TestOnePeerCannotFillTheDriversQueue`
+shows the second.

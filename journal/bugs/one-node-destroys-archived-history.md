@@ -8,5 +8,6 @@ dropped too. My first rule for that counted only the siblings that lack a span, 
 By default such a ledger's disks grow as if it had no archive. Blocks that an earlier release dropped come back from the archive, oldest first, so that the store's
 files grow as they always do (`TestBlocksThatAnEarlierReleaseDroppedSurviveAFaultyNode`). A disk that was sized for an archive could fill that way and halt the ledger, so a node stops
 while its history could no longer double, and warns. What does not fit, or has not come back yet, is as exposed as before.
-That is open, since those blocks have nowhere else to go, and `TestDroppedBlocksThatNoDiskHasRoomForSurviveAFaultyNode` shows it.
+No fix is possible for what does not fit. Its only copy is an object that the faulty node's credentials may overwrite, and that node need not run Ferry's code to do so. Only a second copy, or a store that keeps versions, could save it,
+and the case is that there is neither. So a node takes back all that fits, and fails `doctor` until the disk or the bucket is mended. `TestDroppedBlocksComeBackFromAnArchiveWithNoVersionsOrAreTold` shows that.
 `TestNodesKeepWhatOneOfThemCouldDestroy` and `TestANodeThatKeepsAllFetchesWhatItsSiblingsStillHave` show it.

@@ -29,6 +29,6 @@ A read of a span that is lost for good takes 2 s longer while a sibling hangs.
 `TestP3NoForgeryTakesThePlaceOfALostCopy` tries the forgeries, and `TestFailedReadsCauseFewSearches` the bounds. Four validators with MinIO lost two spans, and gave `HISTORY_LOST` before the fix. With it they
 listed all 265 calls: after new disks, after new machines, and after one writer and all that it had sealed for were replaced with no read between.
 
-**Still open.** A copy next to a block that is lost for good is refused whole, unless enough nodes have pinned it. Without the block after it nothing ties it to this history, and without the block before it a liar could
-change its first block's events. `TestANewCopyIsReadBesideASpanThatIsLostForGood` shows that, as an expected failure. By reading, a new machine could also overwrite the only manifest of the new copy before another node has
+**What cannot be fixed.** The catalog has since come to prove each block by itself. In a span from before rules 5 that it has yet to enter, a copy next to a block that is lost for good is refused whole, unless enough nodes have pinned it. Without the block after it nothing ties it to this history, and without the block before it a liar could
+change its first block's events. No attested byte is left that tells the true copy from that forgery, so refusing both is the only right answer. By reading, a new machine could also overwrite the only manifest of the new copy before another node has
 read it, if it takes over the slot of the only node that pinned it. In both cases the lost object must be restored from the bucket's versions.

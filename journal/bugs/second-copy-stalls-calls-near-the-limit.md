@@ -13,3 +13,4 @@ A worker on the bare API that gives no signs still has a slow call begun again, 
 
 `TestASecondCopyLosesNoCallThatTheFirstAnswersInTimeW2` was seen to fail without the signs. Its first copy is now a Go worker: the former one was silent, like those that other tests want replaced.
 A first version with two Go workers passed without the fix, since the second took the slow call first. `TestASecondCopyTakesOverFromAHandlerThatHangsW2` holds the other side.
+`TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` shows what is left, as an expected failure.

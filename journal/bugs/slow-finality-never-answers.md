@@ -7,4 +7,4 @@ at 2 minutes and the Python example's was 40 s, which did the same. Both now gro
 
 The cost is that a client which has sat through a long halt is as slow to leave a gateway that answers pings but no calls.
 
-`TestARequestWaitsOutItsLedgersFinality` and `TestPatienceGrowsToAnyLedgersFinality` show it. The Python change has no test, which would take minutes.
+`TestARequestWaitsOutItsLedgersFinality` and `TestPatienceGrowsToAnyLedgersFinality` show it. `TestARequestThatTimesOutIsGivenTwiceAsLong` shows the Python change.

@@ -6,4 +6,6 @@ A node cannot tell whether a relay carries, but it knows how often that relay's 
 time. The last relay alive surveys more often too, so whoever did so last is in every wave. The cost is more prompted sweeps when a small
 part of a large roster is alive. Enough faulty keys to make up a fleet's rate of surveys still hold the prompts off.
 `TestARelayThatOnlySurveysKeepsNoOtherFromBeingPrompted_R16` shows it.
-`TestManyRelaysThatOnlySurveyKeepNoOtherFromBeingPrompted_R16` shows what is left, as an expected failure.
+
+Summonses have since replaced prompts, and no relay's word puts one off (`TestR16ManyFaultyRelaysKeepNoOtherFromBeingSummoned`). But a node can summon only the relays that attend it.
+`TestR16ALastSoundRelaySoonFindsTheOneLedgerWhoseRelaysCarryNothing` shows what is left, as an expected failure.

@@ -6,3 +6,6 @@ An outcome says that it was settled, and not who signed. Nothing can stop admins
 So `verify` now says what the proof shows: the source's admins entered this outcome, and it proves neither what the destination did nor that its admin agreed. It still exits 0, since the outcome is the source's.
 
 The test of settlements in `harness/sites/settle_test.go` shows it.
+
+**Still open.** A third member could tell the two apart if the outcome named its signer, and `verify` compared that with its own record of the gone member. That changes what blocks state and what proofs hold, and has not been built.
+`TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify` shows it, as an expected failure.

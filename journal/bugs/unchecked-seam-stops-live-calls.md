@@ -11,3 +11,6 @@ It costs no speed. A false block of the same height and millisecond, as two halv
 If the span is lost for good, the node answers, and goes on warning. `seams` has one more field, and no release has written that file.
 
 I saw `TestANodeGoesByItsLastBlocksTimeUntilTheArchiveAnswers` fail without the fix. The tester's case now saves calls.
+
+The catalog has since ended that window. A node compares its block with that block's line, which needs no archive, and goes by the time only for a span from before rules 5 that has no line yet.
+`TestTheCatalogExposesAFalseBlockOfTheSameTimeWhileTheArchiveIsDown` shows it.

@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/wire/kv"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const lastOwn, copiedHeight = 12, 150
@@ -150,5 +152,28 @@ func TestTheBlockThatWasCopiedAfterASeamProvesIt(t *testing.T) {
 	// It has no peer to ask, as if they had all let go of those blocks.
 	if holds, _, err := (&session{Node: nodes[0].Node}).bearsOut(t.Context(), seams[0], false); !holds {
 		t.Errorf("it does not hold: %v", err)
+	}
+}
+
+// listed is a catalog that has one block's line.
+type listed struct {
+	Past
+	block *ledgerv1.Block
+}
+
+func (l listed) Leaf(context.Context, uint64) (route.Hash, error) { return catalog.Leaf(l.block), nil }
+
+func TestTheCatalogExposesAFalseBlockOfTheSameTimeWhileTheArchiveIsDown(t *testing.T) {
+	for _, isFalse := range []bool{true, false} {
+		nodes := copiedOver(t, newChain(), isFalse)
+		node := nodes[0]
+		own, errOwn := node.store.Block(lastOwn)
+		kept, errKept := archiveUpTo(t, nodes)(t.Context(), lastOwn)
+		must(t, errors.Join(errOwn, errKept))
+		node.Node.config.Past = listed{block: kept}
+		node.Node.config.Dated = func(context.Context, uint64) (int64, error) { return own.GetTimeUnixMs(), nil }
+		if err := node.Backfill(t.Context()); (err != nil) != isFalse {
+			t.Errorf("its blocks are false: %v, and it gives %v", isFalse, err)
+		}
 	}
 }

@@ -18,10 +18,13 @@ func (c *cluster) forgetAll(node int) {
 // forgetWrites leaves a stopped node its history and no log, so that its peers can only copy its state.
 func (c *cluster) forgetWrites(node int) {
 	c.keepOnlyState(node, func(whole, short *store.Store) {
+		var records []*ledgerv1.Block
 		for height := uint64(1); height < whole.Attested(); height++ {
 			record, err := whole.Block(height)
-			c.check(errors.Join(err, short.Backfill([]*ledgerv1.Block{record})))
+			c.check(err)
+			records = append(records, record)
 		}
+		c.check(short.Backfill(records))
 	})
 }
 

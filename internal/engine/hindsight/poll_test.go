@@ -119,7 +119,10 @@ func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
 	for delay, most := range map[time.Duration]time.Duration{far: 15 * time.Second, never: time.Minute} {
 		onNode(t, func(n *node) {
 			n.tip.Continuity = watermark.Unbroken
-			sources := append(manyMembers(showing("", delay).Ask), of("bank", 1, showing("bank", 0)))
+			sources := manyMembers(showing("", delay).Ask)
+			if delay == never {
+				sources = append(sources, of("bank", 1, showing("bank", 0))) // No start goes on without any member.
+			}
 			if _, took := n.start(sources...); took > most {
 				n.t.Errorf("with answers after %v it went on after %v", delay, took)
 			}

@@ -1,10 +1,13 @@
 package submit
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // A gateway learns of an overload only from blocks, which then come late themselves. If the calls that it has taken
@@ -30,6 +33,11 @@ func TestAStarvedLedgersGatewayKeepsNoMoreThanItsClientsWaitFor(t *testing.T) {
 	if took := m.now.Sub(began); took > patience || kept > capacity*int(patience/time.Second) {
 		t.Errorf("after %v it refused all but %d calls, which take its ledger %d s", took, kept, kept/capacity)
 	}
+	var wrong error
+	if m.mostHeld > capacity*int(patience/time.Second) {
+		wrong = fmt.Errorf("it came to hold %d calls, which take its ledger %d s", m.mostHeld, m.mostHeld/capacity)
+	}
+	openbug.Shows(t, "The first seconds of a surge are saved, and may expire", wrong)
 }
 
 func TestOneSlowBlockLimitsASurgeButNotWhatAPauseLeftR8(t *testing.T) {

@@ -2,8 +2,10 @@ package mempool
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -47,4 +49,19 @@ func TestR19RotationsThatTheLedgerHasDoNotCountAgainstTheTerms(t *testing.T) {
 	if size := len(l.offered()[0].Raw); size > len(whole)/2 {
 		t.Errorf("a block would get %d bytes", size)
 	}
+}
+
+// Rules 3 kept a peer's key without the rotations that had proved it.
+func TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3(t *testing.T) {
+	before, restarted := newLedger(t, "a"), newLedger(t, "a")
+	before.expect(announcement(t, 2), Accepted)
+	last, _ := before.Route("a")
+	restarted.setReceiver(func(r *route.Receiver) {
+		r.Root, r.Key = rootOf(validator+1), route.HeldKey{Key: route.Key{Public: last.Key.Public}}
+	})
+	var wrong error
+	if restarted.Admit(announcement(t, 1)).Admission == Accepted {
+		wrong = errors.New("it took the earlier key")
+	}
+	openbug.Shows(t, "After rules 3 a faulty relay can bring back a peer's retired encryption key", wrong)
 }

@@ -14,9 +14,9 @@ func TestCallsListsBothEnds(t *testing.T) {
 	o.OK("call", "port/echo", "customs/echo", "tea", "--key", "paid\x1b[2J")
 	o.Expect("call port/echo customs/nobody tea --key lost", 1, "rolled back")
 
-	o.Eventually("calls port/echo --since 1h --peer customs", `index 1 executed key "paid\x1b[2J"`,
+	o.Succeeds("calls port/echo --since 1h --peer customs", `index 1 executed key "paid\x1b[2J"`,
 		`rolled back: unknown service key "lost"`)
-	o.Eventually("calls customs/echo --incoming", "port/echo -> customs/echo index 1 executed")
+	o.Succeeds("calls customs/echo --incoming", "port/echo -> customs/echo index 1 executed")
 	var call inspect.EndedCall
 	if o.Decode(o.OK("calls", "port/echo", "--verdict", "rolled-back", "--json"), &call); call.Key != "lost" ||
 		call.Time.IsZero() {

@@ -24,7 +24,8 @@ import (
 )
 
 const mendArchive = "check that `archive` is this ledger's, and that the network file and the nodes' keys are the " +
-	"latest; then put back what the archive lacks, from its versions or a replica"
+	"latest; then put back what the archive lacks, from its versions, a replica, or its former place if it was " +
+	"being moved"
 
 // ErrFormerSet refuses an order for validators that have held office before.
 var ErrFormerSet = comet.ErrFormerSet

@@ -33,4 +33,15 @@ func TestP7ANodeThatHasLeftReadsNothingLater(t *testing.T) {
 			t.Errorf("a node that should get %v read %v: %v", want, got, err)
 		}
 	}
+	listed, err := departed.Span(1, spanKey).List(t.Context(), false)
+	if must(t, err); listed.IsEmpty() {
+		t.Fatal("the span has no part")
+	}
+	for _, p := range listed.parts {
+		_, err := departed.openPart(t.Context(), p, spanKey[:], nil)
+		must(t, err)
+		if _, err := departed.openPart(t.Context(), p, departed.shared, nil); !errors.Is(err, ErrDamaged) {
+			t.Errorf("with the shared secret, %s gives %v", p.name, err)
+		}
+	}
 }

@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // An attached ledger lists no validators.
@@ -36,11 +38,19 @@ func TestOneOfTwoAdaptersIsNotBelieved(t *testing.T) {
 	}
 }
 
-// The fault model trusts it, as it does its member's gateways.
 func TestALedgersOnlyAdapterIsEnough(t *testing.T) {
 	nodes := serve(t, attached, says(7, "truth"))
 	response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{})
 	if string(response.GetRegistry()) != "truth" {
 		t.Errorf("got %q: %v", response.GetRegistry(), err)
 	}
+}
+
+func TestALedgersOnlyAdapterIsNotBelieved(t *testing.T) {
+	nodes := serve(t, attached, says(7, "lie"))
+	var wrong error
+	if response, err := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{}); err == nil {
+		wrong = fmt.Errorf("the read gives %q", response.GetRegistry())
+	}
+	openbug.Shows(t, "A Cosmos chain's only adapter is believed", wrong)
 }

@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/transport/wake"
+)
+
+func TestQuickCallsThatTurnSlowDoNotStallW6(t *testing.T) {
+	const limit, long = 5 * time.Second, 16
+	t.Parallel()
+	n, port := start(t)
+	setStallLimit(n, limit)
+	first, slowed := uint64(0), make(chan struct{})
+	order(n, port, slowLane, 1000)
+	var once sync.Once
+	serve(t, n, client.Worker{Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		if len(run.Offers) >= long {
+			once.Do(func() {
+				first = run.Offers[0].Index
+				close(slowed)
+				wake.Sleep(ctx, time.Duration(len(run.Offers))*limit/4)
+			})
+		}
+		return accept(run)
+	}})
+	select {
+	case <-slowed:
+	case <-n.Ctx.Done():
+		t.Fatal("the worker got no long run")
+	}
+	status, err := port.LookupIndex(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane}, first)
+	n.Must(err)
+	var wrong error
+	if reasonOf(n, port, client.Saved{Key: status.Key, Index: first}) == ferryv1.Reason_REASON_STALLED {
+		wrong = fmt.Errorf("call %d took a quarter of the limit, and stalled", first)
+	}
+	openbug.Shows(t, "A Go worker can stall calls when quick ones turn slow", wrong)
+}
+
+// Every vote is cast before the block with the first is final.
+func TestSlowFinalityKeepsNoHandlerIdle(t *testing.T) {
+	const calls = 300
+	t.Parallel()
+	n, port := start(t, func(l *netfile.LedgerPlan) {
+		if l.Name == "bank" {
+			l.FinalityMS = 8000
+		}
+	})
+	order(n, port, quickLane, calls)
+	var voted, early atomic.Int64
+	serve(t, n, client.Worker{
+		MaxRun: 1,
+		Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+			voted.Add(1)
+			return accept(run)
+		},
+		Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
+			if len(decisions) > 0 {
+				early.CompareAndSwap(0, voted.Load())
+			}
+			return nil
+		},
+	})
+	n.Until("a verdict is final", func() bool { return early.Load() > 0 })
+	if early.Load() < calls {
+		t.Errorf("by the first verdict, the handler had voted on %d calls of %d", early.Load(), calls)
+	}
+}
