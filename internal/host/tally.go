@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	tallyv1 "tidewater.example/ferry/api/ferry/tally/v1"
+	"tidewater.example/ferry/broker"
 )
 
 const (
@@ -27,6 +28,15 @@ type lastSearch struct {
 	mu    sync.Mutex
 	due   time.Time
 	found []*tallyv1.Unanswered
+
+	// The search for long calls bounds its own reads, so it has no rest.
+	longMu sync.Mutex
+	long   broker.LongWatch
+}
+
+// ageMs is how long ago the block was cut. A ledger that rests makes none, so what waits grows old by the node's clock.
+func (p *Publication) ageMs() int64 {
+	return max(0, time.Now().UnixMilli()-p.block.GetCutUnixUs()/1000)
 }
 
 func (s tallyService) Recent(ctx context.Context, _ *tallyv1.RecentRequest) (*tallyv1.RecentResponse, error) {
@@ -35,7 +45,7 @@ func (s tallyService) Recent(ctx context.Context, _ *tallyv1.RecentRequest) (*ta
 	}
 	return read(service(s), func(r reading) (*tallyv1.RecentResponse, error) {
 		recent := s.tally.Recent(time.Now())
-		recent.Unanswered = s.unanswered(r.Publication)
+		recent.Unanswered, recent.LongRoutes = s.unanswered(r.Publication), s.longRoutes(r)
 		return recent, nil
 	})
 }
@@ -48,8 +58,7 @@ func (h *Host) unanswered(p *Publication) []*tallyv1.Unanswered {
 	if began.Before(last.due) {
 		return last.found
 	}
-	// A ledger that rests makes no block, so its calls grow old by the node's clock.
-	nowMs := p.block.GetTimeUnixMs() + max(0, began.UnixMilli()-p.block.GetCutUnixUs()/1000)
+	nowMs := p.block.GetTimeUnixMs() + p.ageMs()
 	var found []*tallyv1.Unanswered
 	for after, more := uint64(0), true; more; more = after != 0 {
 		var page []*tallyv1.Unanswered
@@ -64,6 +73,12 @@ func (h *Host) unanswered(p *Publication) []*tallyv1.Unanswered {
 	}))
 	last.due = began.Add(searchShare * time.Since(began))
 	return last.found
+}
+
+func (h *Host) longRoutes(r reading) []*tallyv1.LongRoute {
+	h.lastSearch.longMu.Lock()
+	defer h.lastSearch.longMu.Unlock()
+	return h.lastSearch.long.Look(r.View, r.ClockMs(r.block.GetTimeUnixMs())+r.ageMs())
 }
 
 func (h *Host) count(p *Publication) { h.tally.Add(p.block, time.Now(), p.roles.services) }
