@@ -39,7 +39,7 @@ func TestAnEndlessQueryIsRefusedRunsOnceAndLetsItsNodeStop(t *testing.T) {
 			if why := "the Query handler of desk has not returned"; len(nodes(o)) == 1 {
 				o.Expect("query customs/desk hang", 1, why)
 			} else {
-				o.RunsOut("query customs/desk hang --wait 3s", why) // One node's refusal is not final.
+				o.Expect("query customs/desk hang --wait 8s", 1, why) // One node's refusal is not final.
 			}
 		}
 		o.Expect("query customs/desk behave", 0, "answered")

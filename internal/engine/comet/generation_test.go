@@ -202,6 +202,30 @@ func TestAClaimHoldsNoEmptiedNodeOnceTheGenerationHasGoneOn(t *testing.T) {
 	c.audit(2, c.save(2))
 }
 
+func TestALaterBlockHoldsNoEmptiedNodeOnceTheGenerationHasGoneOn(t *testing.T) {
+	c := newCluster(t, 4, whenIdle)
+	c.twins = true
+	c.settle()
+	c.stop(c.all()...)
+	early := []func(){c.snapshot(0), c.snapshot(1), c.snapshot(2)}
+	c.start(c.all()...)
+	c.save(3)
+	c.stop(c.all()...)
+	for _, putBack := range early {
+		putBack()
+	}
+	c.sent-- // That call is given up.
+	c.restore(slices.DeleteFunc(c.latestFirst(), func(node int) bool { return node == 3 })...)
+	c.start(0, 1, 2)
+	c.save(0)
+	c.stop(0, 1, 2)
+	c.check(os.RemoveAll(c.data(2)))
+	c.start(2, 3)
+	c.wantHeld(2, "has a later block")
+	c.start(0, 1)
+	c.audit(2, c.save(2))
+}
+
 // latestFirst lists the stopped nodes, beginning with one that has the most blocks.
 func (c *cluster) latestFirst() []int {
 	reach := func(node int) uint64 {
