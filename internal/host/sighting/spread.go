@@ -1,7 +1,6 @@
 package sighting
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,9 +20,9 @@ type own struct {
 	untold wake.Signal
 
 	mu sync.Mutex
-	// first and height are those of this run's first and last blocks, and latest is the last that did work.
-	first, height uint64
-	latest        *sightingv1.Handover
+	// height is that of the last block, and latest is the last that did work.
+	height uint64
+	latest *sightingv1.Handover
 	// rotations are the heights at which the validators changed.
 	rotations []uint64
 
@@ -38,7 +37,7 @@ func (b *Book) Published(block *ledgerv1.Block, rotations []uint64) {
 	defer b.own.mu.Unlock()
 	// The first block after a start or a copy stands for those before it.
 	follows := b.own.latest != nil && block.GetHeight() == b.own.height+1
-	b.own.first, b.own.height = cmp.Or(b.own.first, block.GetHeight()), block.GetHeight()
+	b.own.height = block.GetHeight()
 	if follows && !didWork(block) && len(rotations) == len(b.own.rotations) {
 		return
 	}
@@ -66,10 +65,15 @@ func handoverOf(block *ledgerv1.Block) *sightingv1.Handover {
 }
 
 // Spread leaves the ledger's handovers with its keepers after each block that does work, until ctx ends.
-// See journal/cold-starts.md.
+// Meanwhile it leaves those of other ledgers in its archive. See journal/cold-starts.md.
 func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.Block, error)) {
 	if b.config.Keepers == nil {
 		return
+	}
+	if b.config.Shelf != nil {
+		var shelving sync.WaitGroup
+		defer shelving.Wait()
+		shelving.Go(func() { b.shelve(ctx) })
 	}
 	t := &teller{Book: b, posts: map[ledger.Node]*post{}, replies: make(chan telling)}
 	t.run(ctx, func() *sightingv1.KeepRequest { return b.list(block) })

@@ -93,7 +93,6 @@ unless you trust that one to name the rest. To edit your terms or services first
 				count(len(roll.Entries), "other member"), a.layout().Keys)
 			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
 				approveLine(l, own))
-			fmt.Fprintf(w, "A member on the fourth release needs this fingerprint:\t%s\n", own.ExactFingerprint())
 		})
 	}
 	return cmd
@@ -198,6 +197,10 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 	if err != nil {
 		return hint.Next(err, "nothing was written: run this again once its nodes are up, all with the same "+
 			"`archive`; if the ledger was ever reseated, add its present --validators")
+	}
+	// The machine may belong to another ledger after all. Its node must then ask, and not take it that there is none.
+	for i := range network.Ledgers {
+		network.Ledgers[i].Archive = netfile.WithheldArchive
 	}
 	l.Archive = archive.Place
 	_, err = create(path, network, roll)
