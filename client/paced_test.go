@@ -11,6 +11,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -187,14 +188,19 @@ func TestAVoteBesideACommitSeesItsStockAsReserved(t *testing.T) {
 
 func TestACallThatExpiresInABacklogIsNotOfferedW4(t *testing.T) {
 	t.Parallel()
-	n, port := start(t)
-	// A new stream's pass follows its worker's first vote. A block that comes between the two starts another round.
-	for lane := range uint8(8) {
+	// A new stream's pass follows its worker's first vote. A block that comes between the two starts another round, so
+	// blocks are rare here.
+	n, port := start(t, func(l *netfile.LedgerPlan) { l.BlockMS = 400 })
+	const tries = 8
+	single := 0
+	for lane := range uint8(tries) {
 		if roundsPastALateCall(t, n, port, lane) == 1 {
-			return
+			single++
 		}
 	}
-	t.Error("the late call ended its round each time")
+	if single < tries/2 {
+		t.Errorf("the late call ended its round in %d tries of %d", tries-single, tries)
+	}
 }
 
 // roundsPastALateCall has a new worker serve three calls, of which the second has expired and must not be offered.

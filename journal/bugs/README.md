@@ -8,6 +8,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [absent-spares-keep-ledger-halted](absent-spares-keep-ledger-halted.md): Three validators of four stayed halted for want of their spares.
 - [absent-validator-blocks-the-first-block](absent-validator-blocks-the-first-block.md): One absent validator kept a new ledger from its first block.
 - [absent-validator-costs-many-turns-on-slow-disks](absent-validator-costs-many-turns-on-slow-disks.md): On slow disks, one absent validator cost seven rounds.
+- [accepted-loss-is-undone-by-the-gateway](accepted-loss-is-undone-by-the-gateway.md): A gateway stopped a ledger whose loss had been accepted.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
 - [adapter-keeps-its-key-in-force](adapter-keeps-its-key-in-force.md): One of two adapters could hold up a Cosmos chain's incoming routes for good.
@@ -38,6 +39,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [approver-does-not-check-an-upgrade](approver-does-not-check-an-upgrade.md): An approver did not check an upgrade.
 - [archive-grows-unnoticed-if-nodes-may-not-delete](archive-grows-unnoticed-if-nodes-may-not-delete.md): An archive grew without end, and only the log said so.
 - [archive-lacks-one-blocks-attestation](archive-lacks-one-blocks-attestation.md): The archive lacked one block's attestation, and restored nothing.
+- [archive-lacks-the-peers-lists](archive-lacks-the-peers-lists.md): A ledger that came back from its archive was no witness any more.
 - [archive-outage-stops-a-restarted-connector](archive-outage-stops-a-restarted-connector.md): An archive's outage stopped a connector that restarted.
 - [archive-reader-ignores-the-buckets-versions](archive-reader-ignores-the-buckets-versions.md): Some readers ignored the bucket's versions.
 - [archive-refuses-true-data](archive-refuses-true-data.md): A false history kept the true data from starting.
@@ -53,6 +55,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-from-before-a-vouch-gets-through](backup-from-before-a-vouch-gets-through.md): A backup from before a vouch got past the machine's memory.
 - [backup-from-before-the-first-peer-waits-for-nobody](backup-from-before-the-first-peer-waits-for-nobody.md): A backup from before the first peer waited for nobody.
 - [backup-keeps-an-abandoned-history](backup-keeps-an-abandoned-history.md): `ferry backup` passed an abandoned history as whole.
+- [backup-obeys-a-former-admin](backup-obeys-a-former-admin.md): A backup obeyed an admin who had since been replaced.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
 - [batch-of-payments-is-stalled-by-its-own-commits](batch-of-payments-is-stalled-by-its-own-commits.md): A batch's own commits stalled the next payment.
@@ -183,6 +186,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [full-node-spends-its-adapters-coins](full-node-spends-its-adapters-coins.md): An adapter took the price of a byte on its full node's word, and only once.
 - [full-node-with-two-names-counts-twice](full-node-with-two-names-counts-twice.md): A full node with two names counted twice for a trust root.
 - [full-share-refuses-cancels](full-share-refuses-cancels.md): A service whose calls filled its share could not vote, cancel or withdraw.
+- [gateway-answers-from-a-block-that-it-has-not-noted](gateway-answers-from-a-block-that-it-has-not-noted.md): A gateway answered from blocks of which it was no witness.
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
@@ -242,6 +246,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
 - [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
 - [late-approval-restores-a-stolen-record-key](late-approval-restores-a-stolen-record-key.md): A late approval undid a later change.
+- [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
 - [legs-count-twice-as-unsettled](legs-count-twice-as-unsettled.md): `status` counted a leg twice until its receipt came.
@@ -280,6 +285,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
 - [many-slow-services-hold-up-ledger](many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [map-order-passes-tests](map-order-passes-tests.md): A contract that ranged over a map passed its tests.
+- [member-added-by-file-is-no-witness](member-added-by-file-is-no-witness.md): `member add` made a newcomer the only witness.
 - [member-publishes-in-every-block](member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
@@ -406,6 +412,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [reentered-key-jams-its-pair](reentered-key-jams-its-pair.md): A row that was entered again jammed its pair, or lost its follow-up payment.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
+- [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
@@ -477,6 +484,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restored-by-the-dba-locks-the-connector-out](restored-by-the-dba-locks-the-connector-out.md): An upgrade by the superuser locked the connector out.
 - [restored-callers-call-is-never-offered](restored-callers-call-is-never-offered.md): A restored caller's call was never offered.
 - [restored-database-pays-twice](restored-database-pays-twice.md): A restored database paid a fee twice.
+- [restored-ledger-ignores-its-archive](restored-ledger-ignores-its-archive.md): After a restore, a start no longer saw the archive's later blocks.
 - [restored-service-gets-offers-during-its-replay](restored-service-gets-offers-during-its-replay.md): A restored HTTP service got new offers during its replay.
 - [restored-validator-votes-twice-under-rules-2](restored-validator-votes-twice-under-rules-2.md): Under rules 2, a validator that was put back voted twice.
 - [resume-strands-calls-to-a-retired-peer](resume-strands-calls-to-a-retired-peer.md): Resuming a suspended peer that had retired saved calls that never ended.
@@ -497,6 +505,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
+- [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
 - [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.
 - [second-adapter-locks-its-ledger](second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
@@ -532,6 +541,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
+- [site-lost-during-a-move-of-the-archive](site-lost-during-a-move-of-the-archive.md): Neither place restored a ledger that was lost during a move of its archive.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
 - [skip-of-a-rested-send-never-ends](skip-of-a-rested-send-never-ends.md): A skip of a rested Send said "not skipped yet" for ever.
 - [skip-reports-another-handler](skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.

@@ -121,6 +121,6 @@ func TestRestoreFillsAGapFromALog(t *testing.T) {
 	o.Start()
 	o.Eventually("call port/echo customs/echo next --key next", "executed", "index 3")
 	proof := filepath.Join(t.TempDir(), "proof")
-	o.Eventually("proof port/echo invoice --out " + proof)
-	o.Eventually("verify " + proof)
+	o.Succeeds("proof port/echo invoice --out " + proof)
+	o.Succeeds("verify " + proof)
 }
