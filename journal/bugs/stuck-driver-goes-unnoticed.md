@@ -7,4 +7,4 @@ A watchdog now ends the process with every goroutine's stack after 120 s without
 that is reported stuck, which `admin skip` deals with. A disk that hangs has ended the run long before. It counts its own one-second waits, so a
 paused process is not taken for stuck.
 
-It costs one wake-up a second. `TestOnlyADriverThatNeitherTurnsNorWaitsForHandlersIsStuck` tests the judgement. No test has a real driver hang.
+It costs one wake-up a second. `TestOnlyADriverThatNeitherTurnsNorWaitsForHandlersIsStuck` tests the judgement. `TestADriverThatHangsEndsItsProcessWithEveryStack` hangs a real one, with a shorter limit.

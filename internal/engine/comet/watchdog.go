@@ -10,7 +10,7 @@ import (
 )
 
 // stuckBeats is far past any turn of a driver that is only starved, and past the limit on a disk that hangs.
-const stuckBeats = int(2 * time.Minute / wake.Beat)
+var stuckBeats = int(2 * time.Minute / wake.Beat)
 
 // watchdog tells a driver that is stuck from one that waits for handlers. A stuck one would go on answering from its
 // last block, and its peers would go on counting it as a signer.

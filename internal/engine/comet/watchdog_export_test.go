@@ -1,0 +1,4 @@
+package comet
+
+// HurryWatchdog is for a process that runs one test.
+func HurryWatchdog() { stuckBeats = 3 }
