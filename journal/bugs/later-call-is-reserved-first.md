@@ -4,5 +4,5 @@ An independent tester, a model, crashed a ledger after its gateway had passed ov
 and refused for want of what a later call had reserved.
 
 Such a call is now refused without asking the app. The later reservation cannot be released instead, since its vote may count. A webhook's copy knows
-only of its own offers since it started, so it [waits for such a pass](webhook-offers-cross-between-copies.md) instead.
+only of its own offers since it started, so across copies the order of offers [can still break](webhook-offers-cross-between-copies.md).
 `TestACallIsNotReservedAfterALaterOneOfItsPair` and `TestACallThatWasPassedOverIsNotOfferedAfterALaterOne` show it.

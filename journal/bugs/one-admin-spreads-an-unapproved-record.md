@@ -3,7 +3,7 @@
 A developer, a model, noted it when [readers were shut out](withdrawn-retirement-retires-the-member.md). A proposed record was already signed, so any admin could copy one that was withdrawn, and so could any reader of a Cosmos chain.
 
 Under rules 6 a command now proposes the record with a blank signature. The broker keeps that draft waiting however many have signed it, and makes it when an admin brings the same record with a sound signature.
-The command sends that only once it sees enough approvals. If it has ended by then, its admin's next command that publishes anything signs the approved draft first.
+The command sends that only once it sees enough approvals. If it has ended by then, a repeat drafts the same record, and signs it.
 
 | Option | Judgement |
 |---|---|

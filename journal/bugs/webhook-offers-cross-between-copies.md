@@ -1,10 +1,17 @@
-# A webhook's offers came out of order when its pair changed copies
+# A webhook's offers can come out of order when its pair changes copies
 
-A developer, a model, found it by reading. A gateway passed over call 1 and offered call 2, and failed before the pass counted. Another copy was then offered call 1, and
-could not know that the service had reserved for call 2.
+A developer, a model, found it by reading. A gateway passes over call 1 and offers call 2, and fails before the pass counts. Another copy is then offered call 1, and
+cannot know that the service has reserved for call 2. Copies share nothing but the ledger, so either the later offer waits for the pass to be final, or there must be no such pass. Both were built.
 
-An offer now names the last call that was passed before its deadline, and the connector waits for that verdict. So the service sees a call only when each earlier one has been offered, has ended or has expired.
-Waiting at every gap in the indexes would need no new field. But a backlog in which every other call has expired would then move by one call for each verdict's round trip.
-The cost is one such round trip after each early pass. A gateway of the fifth release names none, so the fault stays until the gateways are upgraded.
+An independent tester, a model, wrote two loads of 40 calls a second with timeouts of 2 to 6 s. In one the service does 25 a second. In the other it is quick, but for one answer of 3 s.
 
-`TestAnOfferNamesTheLastPassThatCouldStillBeOfferedW4` and `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy` show it.
+| Calls executed | Overloaded, of 1,600 | After the slow answer, of 800 |
+|---|---|---|
+| As it is | about 900 | 800 |
+| Each offer names the last call that was passed before its deadline, and waits for that verdict | 190 to 266 | 60 |
+| The gateway passes only calls that have expired, in one run | 484 | 800 |
+
+The wait was merged, and then undone. Each pass cost a round trip, which made more passes, so a pair never recovered. Without early passes an overloaded service does about half as much, in every overload, to prevent a misorder that also takes a gateway's failure.
+A misordered offer is still reserved against what is left, so it promises nothing twice. The fault stays open.
+
+`TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy` shows it, as an expected failure.

@@ -3472,10 +3472,7 @@ type Offer struct {
 	// The vote may defer the call.
 	Long bool `protobuf:"varint,6,opt,name=long,proto3" json:"long,omitempty"`
 	// Set for a deal's leg, which the vote must prepare, defer or refuse. To accept it fails it.
-	Deal *Deal `protobuf:"bytes,7,opt,name=deal,proto3" json:"deal,omitempty"`
-	// If set, the last earlier call that was passed over before its deadline. Until its verdict has come, any copy of the
-	// worker may be offered it after all.
-	Passed        uint64 `protobuf:"varint,8,opt,name=passed,proto3" json:"passed,omitempty"`
+	Deal          *Deal `protobuf:"bytes,7,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3557,13 +3554,6 @@ func (x *Offer) GetDeal() *Deal {
 		return x.Deal
 	}
 	return nil
-}
-
-func (x *Offer) GetPassed() uint64 {
-	if x != nil {
-		return x.Passed
-	}
-	return 0
 }
 
 // Vote is a worker's answer to one offer.
@@ -4689,7 +4679,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
 	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\x12!\n" +
-	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xf1\x01\n" +
+	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xd9\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
@@ -4697,8 +4687,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x12\n" +
 	"\x04long\x18\x06 \x01(\bR\x04long\x12\"\n" +
-	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x16\n" +
-	"\x06passed\x18\b \x01(\x04R\x06passed\"\xbc\x01\n" +
+	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xbc\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +

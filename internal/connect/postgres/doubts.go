@@ -3,7 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"regexp"
 	"slices"
 	"sync"
@@ -24,7 +24,8 @@ const (
 	lookUpsAtOnce = 64
 )
 
-// drawnKey matches the default key of a row that the app's code made for one of the connector's events.
+// drawnKey matches the default key of a row that the app's code made for one of the connector's events, as
+// ferry.is_drawn does.
 var drawnKey = regexp.MustCompile(`^[0-9a-f]{44}$`)
 
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
@@ -70,19 +71,17 @@ func (l *line) review(ctx context.Context) error {
 	if err == nil {
 		err = l.awaitTaken(ctx, &l.outcomes)
 	}
-	var lost *string
+	var doubt *string
 	if err == nil {
-		err = l.work.QueryRow(ctx, "SELECT ferry.unexplained($1, $2, $3, $4)", l.id, l.name, open, drawnKey.String()).
-			Scan(&lost)
+		err = l.work.QueryRow(ctx, "SELECT ferry.doubt($1, $2, $3, $4)", l.id, l.name, l.doubted, open).Scan(&doubt)
 	}
 	switch {
 	case err != nil:
-	case lost == nil:
+	case doubt == nil:
 		l.doubted = ""
 		l.explained.Store(true)
-	default:
-		l.report(ctx, l.doubt, fmt.Errorf("call %s waits, since it may repeat call %s, whose row is lost: if it does, "+
-			"cancel it, and in any case enter the lost row again or delete its stray", l.doubted, *lost))
+	case *doubt != "":
+		l.report(ctx, l.doubt, errors.New(*doubt))
 	}
 	return err
 }

@@ -250,7 +250,7 @@ func (l *line) await(ctx context.Context, most int) ([]row, error) {
 	case <-l.woken:
 		return l.read(ctx, most)
 	case <-due:
-		if err := l.review(ctx); err != nil || l.doubted != "" {
+		if err := l.review(ctx); err != nil || l.doubted != "" && l.recalls.Load().longestWait() == 0 {
 			return nil, err
 		}
 		return nil, errOutdated

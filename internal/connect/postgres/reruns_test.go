@@ -139,6 +139,15 @@ func TestARowInDoubtWaitsForACallThatIsStillOpenAndLeavesOnceThatIsExplained(t *
 	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('later', 'north/bank')")
 	b.exec(`INSERT INTO ferry.calls (key, destination, payload)
 		SELECT $1, destination, payload FROM ferry.calls WHERE lane = 0 AND key <> 'later'`, key)
+	// Entering the lost row releases nothing, since the row that waits may be its repeat.
+	b.Until("the row still waits, or has left", func() bool {
+		return b.saved("north/bank") > 1 || b.show("SELECT kind FROM ferry.problems WHERE message ~ 'by hand'") != ""
+	})
+	b.is("SELECT lost FROM ferry.doubts", key)
+	if paid := b.saved("north/bank"); paid != 1 {
+		t.Fatalf("the ledger has %d calls before the operator has released any", paid)
+	}
+	b.exec("DELETE FROM ferry.doubts")
 	b.becomes("SELECT index, key = 'later' FROM ferry.calls WHERE lane = 0 ORDER BY 1", "1 false, 2 false, 3 true")
 	b.becomes(problems, "")
 }

@@ -54,8 +54,8 @@ func (p *pair) inTurn(ctx context.Context, request func() error) error {
 	}
 }
 
-// admit notes an offer, or else says why the service must not see it. A gateway that is behind another may offer a call
-// which that one has passed over as expired.
+// admit notes an offer, or else says why the service must not see it. A gateway passes over calls that are about to
+// expire, and offers them after all if its passes are lost.
 func (p *pair) admit(index uint64) (objection string) {
 	decided := p.decided.Load()
 	open, _ := slices.BinarySearch(p.offered, decided+1)
@@ -103,12 +103,6 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 	p, offer := k.pair(s.Pair), run.Offers[0]
 	if !k.awaitReplay(ctx) {
 		return nil, ctx.Err()
-	}
-	// Another copy could still be offered that call, and would not know that the service has had a later one.
-	for p.decided.Load() < offer.Passed {
-		if !connect.Sleep(ctx, behindPause) {
-			return nil, ctx.Err()
-		}
 	}
 	for enough := p.delivered.Load() + deliveriesPerOffer; p.delivered.Load() < enough; {
 		if since := p.owedSince.Load(); since == nil || time.Since(*since) <= lag {

@@ -190,7 +190,7 @@ func (s *stream) runOf(o *offered, pair *ferryv1.Pair, calls []*ferryv1.WaitingC
 	offers, h := make([]ferryv1.Offer, len(calls)), &handed{pair: o, round: run.Round}
 	for i, call := range calls {
 		offers[i].Index, offers[i].DeadlineUnixMs, offers[i].Payload = call.Index, call.DeadlineUnixMs, call.Payload
-		offers[i].Long, offers[i].Deal, offers[i].Passed = call.Long, call.Deal, o.earlyBefore(call.Index)
+		offers[i].Long, offers[i].Deal = call.Long, call.Deal
 		run.Offers, h.open = append(run.Offers, &offers[i]), append(h.open, call.Index)
 		h.bytes += len(call.Payload)
 	}

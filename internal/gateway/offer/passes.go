@@ -39,9 +39,6 @@ type expiries struct {
 	// doubledMs doubles with each block in which calls expire while the worker is voting, until a vote decides one. The
 	// last such block was at doubledAtMs.
 	doubledMs, doubledAtMs int64
-	// early has the undecided calls that were passed before their deadlines, in order. If a pass is lost, such a call
-	// is offered after all.
-	early []uint64
 }
 
 type offerTime struct {
@@ -49,15 +46,7 @@ type offerTime struct {
 	timeMs  int64
 }
 
-func (e *expiries) restart() { e.passBeforeMs, e.offeredAt, e.early = e.provenMs, nil, nil }
-
-// earlyBefore returns the last early pass before a call, or 0.
-func (e *expiries) earlyBefore(index uint64) uint64 {
-	if place, _ := slices.BinarySearch(e.early, index); place > 0 {
-		return e.early[place-1]
-	}
-	return 0
-}
+func (e *expiries) restart() { e.passBeforeMs, e.offeredAt = e.provenMs, nil }
 
 func (e *expiries) noteOffers(through uint64, timeMs int64) {
 	if last := len(e.offeredAt) - 1; last >= 0 && e.offeredAt[last].timeMs == timeMs {
@@ -131,9 +120,6 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		}
 		if passing && deadlineMs < max(nowMs, min(o.passBeforeMs, latestMs)) {
 			passes = append(passes, txn.Cast{Index: call.Index, Answer: txn.Passes})
-			if deadlineMs >= nowMs {
-				o.early = append(o.early, call.Index)
-			}
 			continue
 		}
 		bytes += len(call.Payload) + proto.Size(call.Deal)
@@ -150,7 +136,6 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		passes = slices.DeleteFunc(passes, func(pass txn.Cast) bool { return pass.Index > through })
 	}
 	o.read = max(o.read, through)
-	o.early = slices.DeleteFunc(o.early, func(index uint64) bool { return index <= o.decided || index > o.read })
 	if len(offers) > 0 {
 		o.noteOffers(through, nowMs)
 	}

@@ -142,24 +142,6 @@ func TestCallsThatNoVoteCouldReachArePassedWhileOthersExpireW4(t *testing.T) {
 	}
 }
 
-func TestAnOfferNamesTheLastPassThatCouldStillBeOfferedW4(t *testing.T) {
-	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, MaxRun: 10}, 7)
-	inbox := &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{Received: 7}, Through: 7}
-	for i, left := range []int64{-1, 60, 1, 1, 60, -1, 60} {
-		call := &ferryv1.WaitingCall{Index: uint64(i + 1), DeadlineUnixMs: streamTimeMs + 1000*left}
-		inbox.Calls = append(inbox.Calls, call)
-	}
-	o.voting = true
-	var named []uint64
-	_, runs := reads(t, s, inbox)
-	for _, offer := range runs[0].Offers {
-		named = append(named, offer.Passed)
-	}
-	if !slices.Equal(named, []uint64{0, 4, 4}) {
-		t.Errorf("the offers of calls 2, 5 and 7 name %v", named)
-	}
-}
-
 func TestNoCallIsPassedForAnExpiryBehindItW4(t *testing.T) {
 	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, MaxRun: 10}, 9)
 	reads(t, s, &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{Received: 9}, Through: 3, Calls: []*ferryv1.WaitingCall{

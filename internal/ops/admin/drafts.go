@@ -2,9 +2,9 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -38,25 +38,18 @@ func isApproved(current *registry.Registry, entry registry.LogEntry) bool {
 	return enough
 }
 
-// FinishDraft enters a record that this admin has proposed under a key, and that has been approved since. A repeat of
-// its command might draft another, as when an endorsement would now end later. The height is zero if there is none.
-func (a *Admin) FinishDraft(ctx context.Context, key ed25519.PrivateKey) (uint64, error) {
+// Drafts lists the ledger's own records that wait with this admin's signature.
+func (a *Admin) Drafts(ctx context.Context) (drafts []*member.Record, _ error) {
 	current, err := a.Current(ctx)
 	if err != nil || !takesDrafts(current) {
-		return 0, err
+		return nil, err
 	}
 	acts, err := a.acts(ctx)
 	for _, own := range acts {
-		if own.Standing != registry.Waiting || !own.change.IsDraft(a.Ledger.Name) ||
-			!isApproved(current, own.LogEntry) || own.change.SetMember.Key != identity.Public(key) ||
-			!own.SignedBy(registry.Key(identity.Public(a.Key()))) {
-			continue
-		}
-		// One that no longer passes the checks lapses with the record that this run makes.
-		if signed, err := a.approval(ctx, current, own); err == nil {
-			signed.SetMember.Sign(key)
-			return a.Admin(ctx, signed)
+		if own.Standing == registry.Waiting && own.change.IsDraft(a.Ledger.Name) &&
+			own.SignedBy(registry.Key(identity.Public(a.Key()))) {
+			drafts = append(drafts, own.change.SetMember)
 		}
 	}
-	return 0, err
+	return drafts, err
 }

@@ -132,18 +132,31 @@ func TestG1OneAdminCannotSpreadARecordThatWaits(t *testing.T) {
 		t.Error("the log shows an admin a record that any peer would take")
 	}
 
-	// Whichever record comes next, the one that was approved is made first.
-	number = propose(port, "admin relay add port.far --key "+anyKey())
+	// Only the command that drafted a record signs it.
+	number = propose(port, "member retire port")
 	approver.Expect("admin approve port "+number, 0, "is approved")
-	next := propose(port, "admin relay add port.near --key "+anyKey())
-	port.Must(loggedRecord(approver, number).Verify())
-	if record := loggedRecord(approver, next); len(record.Relays) != 3 || record.Verify() == nil {
-		t.Errorf("the next draft is %+v", record)
+	propose(port, "member retire port --undo")
+	if loggedRecord(approver, number).Verify() == nil {
+		t.Error("the command that undoes a retirement has published it")
 	}
-	port.Expect("admin approve port "+next+" --withdraw", 0)
-	last, err := strconv.Atoi(next)
-	port.Must(err)
-	approved(port, "admin relay remove port.far", strconv.Itoa(last+1), " --keys "+approver.Layout.Keys)
+	port.Expect("admin approve port "+number+" --withdraw", 0)
+	approver.Expect("admin approve port "+number+" --withdraw", 0)
+	var log struct{ Entries []registry.LogEntry }
+	port.Decode(port.OK("admin", "log", "port", "--json"), &log)
+	approved(port, "admin relay add port.far", strconv.Itoa(len(log.Entries)+1), " --keys "+approver.Layout.Keys)
+}
+
+func TestG1AnEndorsementThatWasApprovedLateIsFinishedThoughAMemberHasPublishedSince(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Expect("member add "+initMember(testnet.New(t), "mint", "--relays", "0"), 0)
+	approver := requireApprover(port)
+	const endorse = "member endorse port mint"
+	approver.Expect("admin approve port "+propose(port, endorse), 0, "is approved")
+	bank.Expect("admin relay add bank.far", 0)
+	port.Eventually("admin show port", "bank.far")
+	if number := propose(port, endorse); number != "" {
+		t.Errorf("the repeat proposes change %s", number)
+	}
 }
 
 func TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals(t *testing.T) {

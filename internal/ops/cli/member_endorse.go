@@ -48,6 +48,19 @@ Withdrawing one does not remove the newcomer from a ledger that has admitted it.
 		if err != nil {
 			return err
 		}
+		seen := map[string]uint64{}
+		for _, record := range s.network.Records() {
+			if record.Name != own && record.Number > 0 {
+				seen[record.Name] = record.Number
+			}
+		}
+		if err := s.asAdmin(own, func(client *admin.Admin) error {
+			drafts, err := client.Drafts(ctx)
+			endorsement, seen = asDrafted(drafts, endorsement, seen)
+			return err
+		}); err != nil {
+			return err
+		}
 		s.result.Details["until"] = time.UnixMilli(endorsement.UntilMs).UTC().Format(time.RFC3339)
 		s.result.Next = fmt.Sprintf("see who has admitted it with `ferry member approvals%s %s`", a.pathFlags(), name)
 		return s.publish(ctx, own, "endorse "+name, func(next *draftRecord) error {
@@ -58,15 +71,27 @@ Withdrawing one does not remove the newcomer from a ledger that has admitted it.
 			} else {
 				next.Endorsements[at] = endorsement
 			}
-			next.Seen = map[string]uint64{}
-			for _, record := range s.network.Records() {
-				if record.Name != own && record.Number > 0 {
-					next.Seen[record.Name] = record.Number
-				}
-			}
+			next.Seen = seen
 			return nil
 		})
 	})
+}
+
+// asDrafted gives an endorsement the end and the seen records that it has in a waiting draft. A repeat of the command
+// then makes the record that was approved, though that may have taken hours.
+func asDrafted(
+	drafts []*member.Record, e member.Endorsement, seen map[string]uint64,
+) (member.Endorsement, map[string]uint64) {
+	for _, draft := range drafts {
+		appendix := draft.Appendix()
+		for _, drafted := range appendix.Endorsements {
+			if drafted.Record.ID() == e.Record.ID() && drafted.Root.Equal(e.Root) && drafted.Accepts == e.Accepts &&
+				e.UntilMs-drafted.UntilMs <= (registry.ProposalLife+time.Hour).Milliseconds() {
+				return drafted, appendix.Seen
+			}
+		}
+	}
+	return e, seen
 }
 
 // endorsementOf describes a member as the own ledger has it. Its end is a whole hour, so that running the command

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -215,7 +214,7 @@ func (s *session) publishUnder(ctx context.Context, keyFile, name, change string
 		return err
 	}
 	peers := s.inquiry(s.network, name).Trusting(ctx) // The record may move the nodes.
-	if err := s.enter(ctx, record, key, change); err != nil {
+	if err := s.enter(ctx, record, change); err != nil {
 		return err
 	}
 	if err := s.keep(record); err != nil {
@@ -234,7 +233,7 @@ var errOvertaken = errors.New("the ledger has a later record")
 
 // enter makes a record final on its member's own ledger, whose nodes may be at their old addresses or their new.
 // It leaves out an adapter that the record removes: the others will be believed without it, and it may be gone.
-func (s *session) enter(ctx context.Context, record *member.Record, key ed25519.PrivateKey, change string) error {
+func (s *session) enter(ctx context.Context, record *member.Record, change string) error {
 	if s.network.Ledger(record.Name) == nil {
 		return nil
 	}
@@ -256,14 +255,7 @@ func (s *session) enter(ctx context.Context, record *member.Record, key ed25519.
 		return registry.Change{SetMember: record}, nil
 	}
 	return s.onEach([]*netfile.Ledger{&l}, change, func(client *admin.Admin) (uint64, error) {
-		return patiently(ctx, func() (uint64, error) {
-			finished, err := client.FinishDraft(ctx, key)
-			if err != nil {
-				return 0, err
-			}
-			height, err := client.Apply(ctx, unlessOvertaken)
-			return cmp.Or(height, finished), err
-		})
+		return patiently(ctx, func() (uint64, error) { return client.Apply(ctx, unlessOvertaken) })
 	})
 }
 

@@ -109,6 +109,10 @@ BEGIN
   ELSIF TG_OP = 'UPDATE' THEN
     PERFORM ferry.post_cancel(line, NEW.key);
   ELSE
+    IF ferry.is_drawn(NEW.key)
+      AND concat(current_setting('ferry.ran', true), current_setting('ferry.event', true)) = '' THEN
+      PERFORM ferry.cast_doubt(line, NEW);
+    END IF;
     INSERT INTO ferry.outbox (pair, ordinal, verb, key, size)
     VALUES (line, ferry.ordinal((extract(epoch FROM NEW.made_at - now()) * 1000000)::bigint), 'call', NEW.key,
       coalesce(octet_length(NEW.payload::text), octet_length(NEW.bytes), octet_length(NEW.legs::text), 0));

@@ -65,6 +65,9 @@ BEGIN
     DELETE FROM ferry.outbox WHERE pair = line AND ordinal = ordinals[i] RETURNING verb, key INTO answered;
     CONTINUE WHEN NOT FOUND OR answered.verb <> 'call';
     c.key := answered.key;
+    IF ferry.is_drawn(c.key) THEN
+      DELETE FROM ferry.doubts WHERE pair = line AND key = c.key;
+    END IF;
     c.index := indexes[i];
     -- Whoever sets the cancel after this lock finds the index, and posts the cancel itself.
     SELECT cancel INTO c.cancel FROM ferry.calls WHERE source = c.source AND key = c.key FOR NO KEY UPDATE;
