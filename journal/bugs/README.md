@@ -373,6 +373,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [pending-calls-delay-timers](pending-calls-delay-timers.md): Many pending calls that ended together delayed their service's timers and deals.
 - [pending-prints-no-json-object](pending-prints-no-json-object.md): `ferry pending --json` printed a list.
 - [postgres-bank-mints-money-from-echo](postgres-bank-mints-money-from-echo.md): The example's bank made money from nothing.
+- [postgres-test-server-takes-a-minute-to-start](postgres-test-server-takes-a-minute-to-start.md): A test's PostgreSQL server took a minute to start.
 - [power-loss-after-first-start-renames-the-network](power-loss-after-first-start-renames-the-network.md): A loss of power after the first start made a node refuse its network.
 - [program-that-works-before-main-loses-its-queries](program-that-works-before-main-loses-its-queries.md): A program that did something before `node.Main` lost its queries.
 - [proof-of-an-ended-call-says-pending](proof-of-an-ended-call-says-pending.md): The proof of an ended call's verdict said pending.

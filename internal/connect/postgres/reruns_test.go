@@ -204,3 +204,30 @@ func TestAReplayedReserveKnowsThatItsCallWasLong(t *testing.T) {
 	}
 	openbug.Shows(t, "A restore forgets that a call was long, if it was accepted at once", wrong)
 }
+
+func TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt(t *testing.T) {
+	b := south(t)
+	// Which outcome comes last decides the key, so the table stands in for that.
+	b.exec("CREATE TABLE last AS SELECT 'a' AS key")
+	b.prefix("settle", "IF NEW.key = (TABLE last) THEN PERFORM bank.pay('ann', 'north/echo', '', 10); END IF;")
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/echo', 1), ('b', 'north/echo', 2)")
+	backup := b.server.Backup()
+	b.connect()
+	b.becomes(accounts, "ann 990 0, bob 1000 0")
+	key := b.show("SELECT key FROM ferry.calls WHERE lane = 0")
+	payload := b.show("SELECT payload::text FROM ferry.calls WHERE lane = 0")
+
+	b.fallBack(backup)
+	b.exec("UPDATE last SET key = 'b'; UPDATE bank.accounts SET held = 10 WHERE name = 'ann'")
+	b.exec("INSERT INTO ferry.calls (key, destination, payload) VALUES ($1, 'north/echo', $2)", key, payload)
+	b.connect()
+	b.Until("the payment is made again, or waits", func() bool {
+		return b.saved("north/echo") > 1 || b.show("SELECT kind FROM ferry.problems WHERE kind = 'doubt'") != ""
+	})
+	var wrong error
+	if paid := b.saved("north/echo"); paid != 1 {
+		wrong = fmt.Errorf("the ledger has %d payments for one order", paid)
+	}
+	openbug.Shows(t, "A trigger that waits for several pairs can pay twice if its lost row is entered too early", wrong)
+}

@@ -3,6 +3,7 @@ package pgtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,6 +37,10 @@ func New(t testing.TB, settings ...string) *Server {
 	s := prepare(t, settings)
 	s.run(filepath.Join(s.Programs, "initdb"), "--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8",
 		"--locale=C", "data")
+	conf, err := os.OpenFile(filepath.Join(s.Dir, "data", "postgresql.conf"), os.O_APPEND|os.O_WRONLY, 0)
+	s.must(err)
+	_, err = fmt.Fprintf(conf, "include_if_exists '../%s'\n", startingConf)
+	s.must(errors.Join(err, conf.Close()))
 	s.Start()
 	return s
 }
@@ -98,10 +103,16 @@ func (s *Server) run(program string, args ...string) {
 	}
 }
 
-// Start returns once the server serves.
+// startingConf has the settings of a server while it starts.
+const startingConf = "starting.conf"
+
+// Start returns once the server serves, and syncs its writes. It does not sync while it starts: after a crash or from a
+// backup it would do so for each of a thousand files in turn, which takes a minute on a busy disk.
 func (s *Server) Start() {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
+	starting := filepath.Join(s.Dir, startingConf)
+	s.must(os.WriteFile(starting, []byte("fsync = off\n"), 0o644))
 	for {
 		// A server does not start while a process of the last is still dying.
 		if !s.runs() {
@@ -110,6 +121,10 @@ func (s *Server) Start() {
 		conn, err := pgx.Connect(ctx, s.Database())
 		if err == nil || ctx.Err() != nil {
 			s.must(err)
+			s.must(os.Remove(starting))
+			for syncs := false; !syncs; {
+				s.must(conn.QueryRow(ctx, "SELECT pg_reload_conf() AND current_setting('fsync')::bool").Scan(&syncs))
+			}
 			s.must(conn.Close(ctx))
 			return
 		}

@@ -40,7 +40,8 @@ BEGIN
   PERFORM ferry.fence(copy);
   RETURN coalesce(
     'call ' || waiting || ' and the later rows wait, since any of them may repeat call ' || ferry.unexplained(line, open)
-      || ', whose row is lost: enter that row again, or if none of them repeats it, delete its stray',
+      || ', whose row is lost: enter that row again, or if none of them repeats it, delete its stray, '
+      || 'which it has once it has ended',
     (SELECT CASE WHEN c.cancel THEN '' ELSE format('call %s waits, since it may repeat call %s, which was entered by '
         || 'hand: cancel each row in ferry.doubts that repeats such a call, and delete the others from there',
         d.key, d.lost) END
