@@ -7,6 +7,7 @@
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
 //	oOWNER.VALIDATOR                       one validator's mark, which says whose it is and whether it has moved
+//	wNODE                                  what a node keeps for other ledgers, which package sighting writes
 //
 // Invariants:
 //   - A checkpoint counts only on the signatures of over a third of the validators, so one is honest.
