@@ -221,13 +221,11 @@ func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
 	}
 	w.Start(nodes...)
 	w.OK("proceed", "port", "--without", "bank,port.archive")
-	w.Until("a block waits for the archive", func() bool {
-		w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")
-		said, _, _ := w.Try("doctor")
-		return strings.Contains(said, "to copy block")
-	})
 	w.Must(os.Rename(archive+".away", archive))
-	w.Until("a node ends", func() bool { return w.hasLogged("the archive has copies of another block", nodes...) })
+	w.Until("a node ends", func() bool {
+		w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")
+		return w.hasLogged("the archive has copies of another block", nodes...)
+	})
 	w.destroy(false)
 	w.OK("restore", "port", "--without", "bank")
 	w.Start()

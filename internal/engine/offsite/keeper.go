@@ -80,8 +80,8 @@ type Keeper struct {
 	arrears     arrears
 	seat        atomic.Pointer[Seat]
 	seated      wake.Signal
-	// unrivalled is set once checkUnrivalled has passed.
-	unrivalled atomic.Bool
+	// lastAtStart is nil until checkUnrivalled has read the archive.
+	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.

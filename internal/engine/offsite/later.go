@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // Later returns a block after a height that an honest validator has run, or zero if there is none. It fails if it
@@ -45,20 +46,43 @@ func (r *Reader) overlooked(by generation.Generation) (uint64, error) {
 		if f.generation.Number >= by.Number || f.generation.VouchedMs != by.VouchedMs || by.Height == 0 {
 			continue
 		}
-		// A reseating is the base, in the place of the first block that the data lacked.
-		last, err := r.lastFinding(f, by.Height-1)
+		last, err := r.lastFinding(f, by.Height)
+		if err == nil && last.Height == 0 {
+			last.Attested, err = r.attestedInPlaceOf(f, by)
+		}
 		switch {
 		case err != nil:
 			return 0, err
-		case last.isProof() && last.Commitment != by.Commitment:
+		case last.isProof():
 			return last.Height, nil
-		case last.Height > by.Height:
+		case last.unknown != nil:
 			return 0, fmt.Errorf("it may have a block %d: %w", last.Height, last.unknown)
 		case f.generation.Lossy:
 			return 0, nil
 		}
 	}
 	return 0, nil
+}
+
+// attestedInPlaceOf returns a folder's other block of a generation's base, or zero. A reseating takes the place of the
+// first block that its data lacked. Copies alone do not count, since validators that disagreed have left two results.
+func (r *Reader) attestedInPlaceOf(f folder, g generation.Generation) (other route.Attested, failure error) {
+	for _, height := range []uint64{g.Height, g.Height + 1} {
+		listed, err := r.listing(f.blocksPrefix(height / folderBlocks))
+		failure = cmp.Or(failure, err)
+		for _, o := range listed[height] {
+			c, err := f.getBlock(r.ctx, o, height)
+			if isSilence(err) {
+				return other, err
+			} else if err != nil {
+				continue
+			}
+			if said, _ := r.attestedIn(c); said.Height == g.Height && said.Commitment != g.Commitment {
+				return said, nil
+			}
+		}
+	}
+	return other, failure
 }
 
 // CheckUnclaimed fails if one of the validators has left a copy of a block. That proves nothing, but if the archive

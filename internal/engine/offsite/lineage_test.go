@@ -6,9 +6,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
@@ -129,6 +131,41 @@ func TestJunkNeitherCastsADoubtNorHidesABlock(t *testing.T) {
 		}
 	}
 	h.wantRebuilt(nil, 0, "3")
+}
+
+// The third and fourth validators have other contracts.
+func TestAnotherResultOfOneDecisionIsNoOtherHistory(t *testing.T) {
+	h := newHistory(t)
+	odd := h.rival()
+	odd.keys = slices.Concat(h.keys[2:], h.keys[:2])
+	h.add("sound", 1)
+	odd.add("odd", 2)
+	k := NewKeeper(Config{Site: *h.Site, Verifiers: attest.NewVerifiers(), Rival: func(uint64) {}})
+	h.must(k.checkUnrivalled(t.Context(), Seat{h.root, h.keys[0]}, h.last))
+	h.recover()
+	if later, err := h.read(h.root).Later(1, h.generation); later != 0 || err != nil {
+		t.Errorf("after the base comes %d: %v", later, err)
+	}
+	// That result has been attested, or a reseating is in its place.
+	h.must(odd.putBlock(t.Context(), odd.keys[0], Block{Record: odd.last}))
+	if later, err := h.read(h.root).Later(1, h.generation); later != 1 {
+		t.Errorf("beside an attestation, the later block is %d: %v", later, err)
+	}
+}
+
+// Promise 1: the old data ends with a block that it has yet to sign.
+func TestAValidatorComparesEachBlockThatTheArchiveHadAtItsStart(t *testing.T) {
+	h, rivals := newHistory(t), 0
+	h.addMany(1)
+	own := h.last
+	h.addMany(1)
+	k := NewKeeper(Config{Site: *h.Site, Verifiers: attest.NewVerifiers(), Rival: func(uint64) { rivals++ }})
+	seat := Seat{h.root, h.keys[0]}
+	h.must(k.checkUnrivalled(t.Context(), seat, own))
+	next := &ledgerv1.Block{Height: 2, TimeUnixMs: h.last.GetTimeUnixMs() + 1}
+	if err := k.checkUnrivalled(t.Context(), seat, next); err == nil || rivals != 1 {
+		t.Errorf("another block 2 gives %v", err)
+	}
 }
 
 func TestALoneCopyIsNoProofAndNoDenial(t *testing.T) {

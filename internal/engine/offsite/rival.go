@@ -6,30 +6,44 @@ import (
 	"fmt"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// checkUnrivalled comes before the first copy that a node writes in order to sign. Its start may have gone on without
-// the archive, from old data, and that copy would take the place of the true one.
+// checkUnrivalled comes before a copy that a node writes in order to sign. Its start may have gone on without the
+// archive, from old data, and that copy would take the place of the true one. So it compares each block with the
+// archive's, up to the last that the archive had at the first look.
 func (k *Keeper) checkUnrivalled(ctx context.Context, seat Seat, record *ledgerv1.Block) error {
-	if k.config.Rival == nil || k.unrivalled.Load() {
+	height, last := record.GetHeight(), k.lastAtStart.Load()
+	if k.config.Rival == nil || last != nil && height > *last {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, err := Read(ctx, *k.Site, k.config.Verifiers, []route.TrustRoot{seat.Root})
-	var found finding
-	if err == nil {
-		found, err = r.judge(k.folder, record.GetHeight(), false)
-	}
-	switch {
-	case err != nil && !errors.Is(err, ErrEmpty):
+	if errors.Is(err, ErrEmpty) {
+		k.lastAtStart.Store(new(uint64))
+		return nil
+	} else if err != nil {
 		return err
-	case found.isProof() && found.Height == record.GetHeight() && found.Commitment != event.CommitmentOf(record):
-		k.config.Rival(found.Height)
-		return fmt.Errorf("it has another block %d", found.Height)
 	}
-	k.unrivalled.Store(true)
-	return nil
+	if last == nil {
+		last = new(uint64)
+		for found := range r.findings(k.folder, height-1, false, &err) {
+			if found.isProof() {
+				*last = found.Height
+				break
+			}
+		}
+		if err != nil {
+			return err
+		}
+		k.lastAtStart.Store(last)
+	}
+	// A block of the same time is the same decision, of which validators with other contracts have another result.
+	found, err := r.judge(k.folder, height, false)
+	if found.isProof() && found.Height == height && found.TimeMs != record.GetTimeUnixMs() {
+		k.config.Rival(height)
+		return fmt.Errorf("it has another block %d", height)
+	}
+	return err
 }
