@@ -139,6 +139,15 @@ func TestARowInDoubtWaitsForACallThatIsStillOpenAndLeavesOnceThatIsExplained(t *
 	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('later', 'north/bank')")
 	b.exec(`INSERT INTO ferry.calls (key, destination, payload)
 		SELECT $1, destination, payload FROM ferry.calls WHERE lane = 0 AND key <> 'later'`, key)
+	// Entering the lost row releases nothing, since the row that waits may be its repeat.
+	b.Until("the row still waits, or has left", func() bool {
+		return b.saved("north/bank") > 1 || b.show("SELECT kind FROM ferry.problems WHERE message ~ 'by hand'") != ""
+	})
+	b.is("SELECT lost FROM ferry.doubts", key)
+	if paid := b.saved("north/bank"); paid != 1 {
+		t.Fatalf("the ledger has %d calls before the operator has released any", paid)
+	}
+	b.exec("DELETE FROM ferry.doubts")
 	b.becomes("SELECT index, key = 'later' FROM ferry.calls WHERE lane = 0 ORDER BY 1", "1 false, 2 false, 3 true")
 	b.becomes(problems, "")
 }
@@ -194,4 +203,31 @@ func TestAReplayedReserveKnowsThatItsCallWasLong(t *testing.T) {
 		wrong = fmt.Errorf("the books have become %s, and no problem says so", books)
 	}
 	openbug.Shows(t, "A restore forgets that a call was long, if it was accepted at once", wrong)
+}
+
+func TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt(t *testing.T) {
+	b := south(t)
+	// Which outcome comes last decides the key, so the table stands in for that.
+	b.exec("CREATE TABLE last AS SELECT 'a' AS key")
+	b.prefix("settle", "IF NEW.key = (TABLE last) THEN PERFORM bank.pay('ann', 'north/echo', '', 10); END IF;")
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/echo', 1), ('b', 'north/echo', 2)")
+	backup := b.server.Backup()
+	b.connect()
+	b.becomes(accounts, "ann 990 0, bob 1000 0")
+	key := b.show("SELECT key FROM ferry.calls WHERE lane = 0")
+	payload := b.show("SELECT payload::text FROM ferry.calls WHERE lane = 0")
+
+	b.fallBack(backup)
+	b.exec("UPDATE last SET key = 'b'; UPDATE bank.accounts SET held = 10 WHERE name = 'ann'")
+	b.exec("INSERT INTO ferry.calls (key, destination, payload) VALUES ($1, 'north/echo', $2)", key, payload)
+	b.connect()
+	b.Until("the payment is made again, or waits", func() bool {
+		return b.saved("north/echo") > 1 || b.show("SELECT kind FROM ferry.problems WHERE kind = 'doubt'") != ""
+	})
+	var wrong error
+	if paid := b.saved("north/echo"); paid != 1 {
+		wrong = fmt.Errorf("the ledger has %d payments for one order", paid)
+	}
+	openbug.Shows(t, "A trigger that waits for several pairs can pay twice if its lost row is entered too early", wrong)
 }
