@@ -15,15 +15,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, testnet.Troublesome()) }
 
 func program(t *testing.T, name string, args ...string) *exec.Cmd {
-	if _, err := exec.LookPath(name); err != nil {
-		t.Skipf("%s is not on PATH", name)
-	}
+	need.Program(t, name)
 	return exec.CommandContext(t.Context(), name, args...)
 }
 

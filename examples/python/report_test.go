@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/need"
 )
 
 // restart runs the worker's tasks on a stored cursor and no new verdict, until they would wait.
@@ -25,9 +27,7 @@ print(gateway.ask.call_args_list)
 `
 
 func TestARestartedWorkerReportsWhatItHasApplied(t *testing.T) {
-	if exec.Command(python, "-c", "import psycopg").Run() != nil {
-		t.Skip("install Debian's python3-psycopg")
-	}
+	need.Tool(t, exec.Command(python, "-c", "import psycopg").Run() == nil, "install Debian's python3-psycopg")
 	asked, err := exec.Command(python, "-B", "-c", restart).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, asked)

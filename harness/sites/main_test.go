@@ -21,6 +21,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -61,9 +62,7 @@ func books() contract.Contract {
 
 // startMinIO runs a server with one bucket until the test ends, and returns the bucket's URL and a client.
 func startMinIO(t *testing.T) (string, *minio.Client) {
-	if _, err := exec.LookPath("minio"); err != nil {
-		t.Skip("this needs the MinIO server on PATH, as in .ci/run")
-	}
+	need.Program(t, "minio")
 	address, password := ports.Reserve(t), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	server := exec.Command("minio", "server", "--quiet", "--address", address, t.TempDir())
 	server.Env = []string{

@@ -279,5 +279,5 @@ func TestR16FaultyRelaysDoNotKeepTheLastSoundOneFromALedger(t *testing.T) {
 	if visits() > 0 {
 		wrong = errors.New("only its regular visits can bring it there")
 	}
-	openbug.Shows(t, "Faulty relays can keep the last sound one from a ledger", wrong)
+	openbug.Shows(t, "Faulty relays can keep the last sound one from a ledger for minutes", wrong)
 }

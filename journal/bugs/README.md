@@ -69,6 +69,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-backs-deadlock-while-terms-are-raised](call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
+- [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
@@ -81,6 +82,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cancels-summon-no-relay](cancels-summon-no-relay.md): Cancels, greetings and thaws summoned no relay.
 - [change-of-nodes-restarts-them-all](change-of-nodes-restarts-them-all.md): A change to a ledger's list of nodes restarts them all at once.
 - [checker-misses-a-margin](checker-misses-a-margin.md): The checker took a lawful stall for a wrong verdict.
+- [claimed-port-is-given-twice](claimed-port-is-given-twice.md): Two test networks were given the same port.
 - [client-prove-denies-saved-call](client-prove-denies-saved-call.md): The Go client's Prove denied a call that it had saved.
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
@@ -128,6 +130,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [deleted-row-comes-back-as-a-stray](deleted-row-comes-back-as-a-stray.md): A row that was deleted as it ended came back as a stray.
 - [deleted-table-goes-unnoticed](deleted-table-goes-unnoticed.md): A node went on confirming calls after one of its files was deleted.
 - [deployed-services-are-open-to-every-member](deployed-services-are-open-to-every-member.md): Services on real hosts were open to every member.
+- [disagreeing-validators-never-come-back](disagreeing-validators-never-come-back.md): After an even split, neither cure brought the ledger back.
 - [disk-error-says-delete-last-signed](disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
 - [disk-stall-rests-a-sound-service](disk-stall-rests-a-sound-service.md): A stall of the disk rested a sound service for good.
 - [distant-gateway-never-ends-a-listing](distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.

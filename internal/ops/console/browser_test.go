@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -46,10 +46,7 @@ type browser struct {
 // browse opens a page in a window of a small laptop's size.
 func browse(o *testnet.Operator, url string) browser {
 	o.Helper()
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		o.Skip("chromium is not on PATH")
-	}
+	path := need.Program(o, "chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Env("TZ=Asia/Tokyo"), chromedp.WSURLReadTimeout(patience))
