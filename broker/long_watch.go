@@ -17,7 +17,8 @@ const (
 )
 
 // LongWatch tells operators how a source's long calls stand. No list of those is stored, so it sweeps through each
-// pair's calls from the newest, and a look that runs out of reads leaves its place to the next. No block depends on it.
+// pair's calls from the newest, and a look that runs out of reads leaves its place to the next. Every look also reads
+// each pair's first pending call, which the sweep comes to last. No block depends on it.
 // The zero value has seen nothing, and it is for one goroutine.
 type LongWatch struct {
 	// The sweep has passed so many pairs. On the next, it has yet to read the calls up to index, among which so many
@@ -54,10 +55,32 @@ func (w *LongWatch) Look(v *View, nowMs int64) (routes []*tallyv1.LongRoute) {
 		return nil
 	}
 	w.sweep(v, nowMs)
+	firsts := overdueFirsts(v, nowMs)
 	for _, r := range open {
-		routes = append(routes, w.describe(v, r, nowMs))
+		routes = append(routes, w.describe(v, r, firsts[r.peer.Name], nowMs))
 	}
 	return routes
+}
+
+// overdueFirsts lists, by peer, the overdue calls among those that the pairs' tallies name as their first.
+func overdueFirsts(v *View, nowMs int64) map[string][]overdueCall {
+	overdue := map[string][]overdueCall{}
+	for number := range min(v.memory().pairs, lookReads) {
+		p := v.pairByID(v.reader.Get(v.keys.numbered(tagPairNumber, nil, number+1)))
+		if v.longTally(p.calleeID()).open == 0 {
+			continue
+		}
+		first, peer := v.longTally(p.longID()).first, p.routes.peer.Name
+		if c, kept := v.pendingCall(p, first); kept && c.isOverdue(nowMs) {
+			overdue[peer] = earliest(append(overdue[peer], overdueCall{p.name, first, c.call.deadlineMs}))
+		}
+	}
+	return overdue
+}
+
+// isOverdue is false for a leg, since the source keeps a deal's deadline itself.
+func (c *pendingCall) isOverdue(nowMs int64) bool {
+	return c.reason == contract.Pending && !c.call.leg && c.call.deadlineMs < nowMs
 }
 
 func (w *LongWatch) sweep(v *View, nowMs int64) {
@@ -104,8 +127,7 @@ func (w *LongWatch) read(v *View, p *pair, nowMs int64) {
 		return
 	}
 	found.cancelled = found.cancelled || c.call.cancelSent
-	// The source keeps a deal's deadline itself.
-	if w.pending -= min(1, w.pending); !c.call.leg && c.call.deadlineMs < nowMs {
+	if w.pending -= min(1, w.pending); c.isOverdue(nowMs) {
 		found.overdue = earliest(append(found.overdue, overdueCall{p.name, w.index, c.call.deadlineMs}))
 	}
 }
@@ -126,10 +148,9 @@ func earliest(calls []overdueCall) []overdueCall {
 }
 
 // describe reads again each call that it lists, since an earlier look may have found it.
-func (w *LongWatch) describe(v *View, r *peerRoutes, nowMs int64) *tallyv1.LongRoute {
+func (w *LongWatch) describe(v *View, r *peerRoutes, overdue []overdueCall, nowMs int64) *tallyv1.LongRoute {
 	peer := r.peer.Name
 	shown := &tallyv1.LongRoute{Peer: peer}
-	var overdue []overdueCall
 	for _, sweep := range []map[string]*longCalls{w.found, w.last} {
 		if found := sweep[peer]; found != nil {
 			shown.InOrder, overdue = found.inOrder, append(overdue, found.overdue...)

@@ -1,11 +1,13 @@
 package broker_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -29,7 +31,7 @@ func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t
 	for _, c := range []struct {
 		after time.Duration
 		want  []uint64
-	}{{0, nil}, {0, nil}, {2 * time.Hour, nil}, {2 * time.Hour, []uint64{1}}, {2 * time.Hour, []uint64{1}}} {
+	}{{0, nil}, {0, nil}, {2 * time.Hour, []uint64{1}}, {2 * time.Hour, []uint64{1}}, {2 * time.Hour, []uint64{1}}} {
 		overdue, inOrder := look(c.after)
 		f.equal([]any{overdue, inOrder}, []any{c.want, uint64(1)})
 	}
@@ -38,6 +40,30 @@ func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t
 	if overdue, _ := look(2 * time.Hour); len(overdue) > 0 && overdue[0] == 1 {
 		t.Error("a call that has ended is still listed")
 	}
+}
+
+func TestAWatchFindsALaterPendingCallOfABusyPairAtItsFirstLook(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	f.a.Do(f.long(2)...)
+	f.roundTrip()
+	f.b.Do(f.invocation("end 1"))
+	for range 400 {
+		f.a.Do(f.calls(0, many("x", 100)...)...)
+		f.roundTrip()
+	}
+	var watch broker.LongWatch
+	look := func() (overdue []uint64) {
+		for _, call := range watch.Look(f.a.View(), f.a.Env.Time.Add(2*time.Hour).UnixMilli())[0].Overdue {
+			overdue = append(overdue, call.Index)
+		}
+		return overdue
+	}
+	var wrong error
+	if len(look()) == 0 {
+		wrong = errors.New("the first look lists no overdue call")
+	}
+	f.equal(look(), []uint64{2})
+	openbug.Shows(t, "Doctor can be late to report a stuck long call on a busy pair", wrong)
 }
 
 func TestAWatchAwaitsNoAnswerToACancelThatCameTooLate(t *testing.T) {

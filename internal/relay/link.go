@@ -134,10 +134,10 @@ func (l *link) serve(reached func()) error {
 		defer close(written)
 		s.write(carry)
 	}()
-	greeting := time.AfterFunc(greetingTimeout+silenceStrains*l.relay.strained(l.relay.now()),
-		func() { cancel(errSilent) })
+	greeting, greeted := context.WithCancel(ctx)
+	go s.expectGreeting(greeting)
 	defer func() {
-		greeting.Stop()
+		greeted()
 		cancel(nil)
 		carry.Close()
 		<-written
@@ -163,7 +163,7 @@ func (l *link) serve(reached func()) error {
 			return err
 		}
 		if l.stream.Load() == nil {
-			greeting.Stop()
+			greeted()
 			reached()
 			l.setStream(s)
 		}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -8,23 +9,25 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/ledger"
 )
 
-// A throttle stands before a node. While it is on, each connection brings 100 KiB a second from there.
+// A throttle stands before a node. While it is on, each connection brings 2 KiB from there in each pause.
 type throttle struct {
-	on atomic.Bool
+	pause time.Duration
+	on    atomic.Bool
 	// passed counts the bytes since then.
 	passed atomic.Int64
 }
 
-func (n *network) throttle(node *ledger.Node) *throttle {
+func (n *network) throttle(node *ledger.Node, kibPerSecond int) *throttle {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		n.t.Fatal(err)
 	}
 	n.t.Cleanup(func() { listener.Close() })
-	th, behind := new(throttle), node.Address
+	th, behind := &throttle{pause: 2 * time.Second / time.Duration(kibPerSecond)}, node.Address
 	node.Address = listener.Addr().String()
 	n.running.Go(func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
@@ -45,7 +48,7 @@ func (th *throttle) pass(to io.Writer, from io.Reader) {
 		count, err := from.Read(buffer)
 		if th.on.Load() {
 			th.passed.Add(int64(count))
-			time.Sleep(20 * time.Millisecond)
+			time.Sleep(th.pause)
 		}
 		if _, failed := to.Write(buffer[:count]); err != nil || failed != nil {
 			return
@@ -53,8 +56,8 @@ func (th *throttle) pass(to io.Writer, from io.Reader) {
 	}
 }
 
-// News of the small segments waits behind the large one, at whichever node.
-func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
+// slowSource has a relay carry from a to b, and then slows its connections to a's four nodes.
+func slowSource(t *testing.T, kibPerSecond int) (*network, []*throttle) {
 	n := newNetwork(t, 1)
 	n.nodes = 4
 	n.addLedger(t, "a")
@@ -62,13 +65,20 @@ func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
 	source := n.ledgers["a"]
 	var throttles []*throttle
 	for i := range source.nodes {
-		throttles = append(throttles, n.throttle(&source.nodes[i]))
+		throttles = append(throttles, n.throttle(&source.nodes[i], kibPerSecond))
 	}
 	n.start("relay-0")
 	n.awaitCarrying("relay-0")
 	for _, th := range throttles {
 		th.on.Store(true)
 	}
+	return n, throttles
+}
+
+// News of the small segments waits behind the large one, at whichever node.
+func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
+	n, throttles := slowSource(t, 100)
+	source := n.ledgers["a"]
 	const size = 1 << 20
 	var large uint64
 	n.do(func() {
@@ -89,4 +99,25 @@ func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
 	if len(whole) > 1 {
 		t.Errorf("%d nodes have sent all of it", len(whole))
 	}
+}
+
+// On one link, two copies get 3 KiB/s each, and the relay gives up a connection that is so slow.
+func TestAReadThatMovesForOverHalfAMinuteIsLeftToItsNode(t *testing.T) {
+	n, throttles := slowSource(t, 6)
+	n.do(func() {
+		n.ledgers["a"].seal("b", make([]byte, 300<<10))
+		n.ledgers["a"].push("b")
+	})
+	var wrong error
+	for deadline, carried := time.Now().Add(2*time.Minute), false; !carried && wrong == nil; {
+		if <-time.After(100 * time.Millisecond); time.Now().After(deadline) {
+			t.Fatal("the segment is neither carried nor read twice")
+		}
+		n.do(func() { carried = n.ledgers["b"].receiver("a").Cursor.Segment >= n.ledgers["a"].head("b").GetSegment() })
+		idle := func(th *throttle) bool { return th.passed.Load() < 24<<10 }
+		if len(slices.DeleteFunc(slices.Clone(throttles), idle)) > 1 {
+			wrong = errors.New("a second node is sending the segment")
+		}
+	}
+	openbug.Shows(t, "A large call may never cross a link of under 8 KiB/s", wrong)
 }

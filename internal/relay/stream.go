@@ -152,6 +152,21 @@ func (s *stream) queued(bytes int) {
 	wake.Raise(s.wake)
 }
 
+// expectGreeting gives the stream up unless ctx ends in time. The greeting may wait behind a large read, so bytes
+// that move earn it more time, but no more than echoTimeout.
+func (s *stream) expectGreeting(ctx context.Context) {
+	const every = time.Second
+	patience := greetingTimeout + silenceStrains*s.strain(s.now())
+	allowance := mux.NewAllowance(patience, s.moved())
+	for waited := every; wake.Sleep(ctx, every); waited += every {
+		// The few bytes of a handshake do not earn another round.
+		if allowance.Spend(every, s.moved()) < every || waited >= patience+echoTimeout {
+			s.abort(errSilent)
+			return
+		}
+	}
+}
+
 // heard notes a response, and the time at which the request that it echoes was sent. It reports whether that can be
 // true: no request was sent before the stream's first or after its last, and echoes come in order.
 func (s *stream) heard(echo time.Duration) (echoed bool) {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -81,5 +82,23 @@ func TestAStreamIsGivenUpOnlyWhenItsConnectionStops(t *testing.T) {
 	}
 	if s.ctx.Err() == nil {
 		t.Error("it outlasted its silence")
+	}
+}
+
+// R16: so may the greeting. A node that sends other bytes for ever does not keep the relay.
+func TestAGreetingIsAwaitedForLongerWhileItsConnectionMoves(t *testing.T) {
+	for moving, want := range map[time.Duration]time.Duration{
+		0:                greetingTimeout,
+		40 * time.Second: 40*time.Second + greetingTimeout,
+		time.Hour:        greetingTimeout + echoTimeout,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := idleStream(t), time.Now()
+			s.moved = func() int64 { return int64(min(time.Since(began), moving).Seconds()) * 5 << 10 }
+			s.expectGreeting(s.ctx)
+			if took := time.Since(began); took != want || s.ctx.Err() == nil {
+				t.Errorf("with bytes for %v, it waited for %v, and ended with %v", moving, took, s.ctx.Err())
+			}
+		})
 	}
 }

@@ -136,6 +136,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [doctor-forgets-a-dead-worker](doctor-forgets-a-dead-worker.md): `doctor` forgot a dead worker between its calls.
 - [doctor-misses-a-dead-worker](doctor-misses-a-dead-worker.md): `doctor` missed a dead worker whose calls all expired.
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
+- [doctor-misses-a-stuck-long-call-on-a-busy-pair](doctor-misses-a-stuck-long-call-on-a-busy-pair.md): `doctor` missed a stuck long call on a busy pair.
 - [doctor-misses-a-stuck-long-call](doctor-misses-a-stuck-long-call.md): `doctor` missed a stuck long call.
 - [doctor-takes-cancels-for-a-stall](doctor-takes-cancels-for-a-stall.md): `doctor` took a few cancels for a stall.
 - [doubt-names-only-one-row](doubt-names-only-one-row.md): An operator who followed each doubt still paid twice.
@@ -238,6 +239,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [lagging-spare-keeps-ledger-halted](lagging-spare-keeps-ledger-halted.md): A spare that was behind kept three validators of four halted.
 - [lanes-starve-a-worker](lanes-starve-a-worker.md): One caller's lanes starved a worker's other callers.
 - [large-block-never-crosses-slow-link](large-block-never-crosses-slow-link.md): A node never caught up past a block that took over 40 s to cross.
+- [large-call-never-crosses-a-very-slow-link](large-call-never-crosses-a-very-slow-link.md): A large call never crossed a very slow link.
 - [large-certificates-exhaust-node-memory](large-certificates-exhaust-node-memory.md): A stranger's certificate took 10 MiB of a node for each idle connection.
 - [large-log-stops-grpc-readers](large-log-stops-grpc-readers.md): A large log stopped gRPC readers for good.
 - [large-record-ends-state-sync](large-record-ends-state-sync.md): One large block could end a Cosmos chain's state sync for good.
