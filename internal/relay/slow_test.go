@@ -108,14 +108,26 @@ func TestAReadThatMovesForOverHalfAMinuteIsLeftToItsNode(t *testing.T) {
 		n.ledgers["a"].seal("b", make([]byte, 300<<10))
 		n.ledgers["a"].push("b")
 	})
+	// An audit may move the relay in the first seconds, so only what follows the first third counts.
+	var reader *throttle
+	n.await("a third of the segment has come", func() bool {
+		for _, th := range throttles {
+			if th.passed.Load() >= 100<<10 {
+				reader = th
+			}
+		}
+		return reader != nil
+	})
+	for _, th := range throttles {
+		th.passed.Store(0)
+	}
 	var wrong error
 	for deadline, carried := time.Now().Add(2*time.Minute), false; !carried && wrong == nil; {
 		if <-time.After(100 * time.Millisecond); time.Now().After(deadline) {
 			t.Fatal("the segment is neither carried nor read twice")
 		}
 		n.do(func() { carried = n.ledgers["b"].receiver("a").Cursor.Segment >= n.ledgers["a"].head("b").GetSegment() })
-		idle := func(th *throttle) bool { return th.passed.Load() < 24<<10 }
-		if len(slices.DeleteFunc(slices.Clone(throttles), idle)) > 1 {
+		if slices.ContainsFunc(throttles, func(th *throttle) bool { return th != reader && th.passed.Load() >= 24<<10 }) {
 			wrong = errors.New("a second node is sending the segment")
 		}
 	}
