@@ -106,6 +106,10 @@ func TestAReadThatMovesForOverHalfAMinuteIsLeftToItsNode(t *testing.T) {
 	n, throttles := slowSource(t, 6)
 	n.do(func() {
 		n.ledgers["a"].seal("b", make([]byte, 300<<10))
+		// With so many behind it, it is read as a backlog, and not as a tail.
+		for range 20 {
+			n.ledgers["a"].seal("b", []byte("call"))
+		}
 		n.ledgers["a"].push("b")
 	})
 	// An audit may move the relay in the first seconds, so only what follows the first third counts.
@@ -127,7 +131,8 @@ func TestAReadThatMovesForOverHalfAMinuteIsLeftToItsNode(t *testing.T) {
 			t.Fatal("the segment is neither carried nor read twice")
 		}
 		n.do(func() { carried = n.ledgers["b"].receiver("a").Cursor.Segment >= n.ledgers["a"].head("b").GetSegment() })
-		if slices.ContainsFunc(throttles, func(th *throttle) bool { return th != reader && th.passed.Load() >= 24<<10 }) {
+		repeats := func(th *throttle) bool { return th != reader && th.passed.Load() >= 24<<10 }
+		if slices.ContainsFunc(throttles, repeats) {
 			wrong = errors.New("a second node is sending the segment")
 		}
 	}
