@@ -102,7 +102,7 @@ func TestALargeSegmentCrossesASlowLinkWhileSmallOnesFollow(t *testing.T) {
 }
 
 // On one link, two copies get 3 KiB/s each, and the relay gives up a connection that is so slow.
-func TestAReadThatMovesForOverHalfAMinuteIsLeftToItsNode(t *testing.T) {
+func TestASlowBacklogComesFromOneNodeAtATime(t *testing.T) {
 	n, throttles := slowSource(t, 6)
 	n.do(func() {
 		n.ledgers["a"].seal("b", make([]byte, 300<<10))
