@@ -121,11 +121,13 @@ func (b *Block) replaceRoot(peer *registry.Peer) {
 }
 
 func (b *Block) setRegistry(next *registry.Registry, field string) {
+	closed := b.settings.closed
 	saveRegistry(b.store, b.settings.stored, *next)
 	b.settings, b.lastService = b.broker.settings(b.store), nil
 	for name, r := range b.routes {
 		r.peer = b.settings.peers[name]
 	}
+	b.noteReopened(closed)
 	b.notice(event.Changed, "", field)
 }
 

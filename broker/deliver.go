@@ -254,7 +254,7 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	case message.kind == route.Word:
 		_, err := route.DecodeDealWord(message.body)
 		return err
-	case size > terms.PayloadBytes:
+	case countedBytes(message.body, message.leg, b.settings.features()) > terms.PayloadBytes:
 		problem, kind = "is over the size in the terms", errTerms
 	case message.kind == route.Ending: // One for a call that is not pending has no effect.
 	case message.kind == route.Cancel:

@@ -1,6 +1,9 @@
 package broker
 
 import (
+	"maps"
+	"slices"
+
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -14,8 +17,16 @@ import (
 // mostRaises bounds how often a peer's word rewrites the registry. No admin raises terms with one peer so often.
 const mostRaises = 100
 
-// ownFeatures are what a ledger reads. A later feature must wait for the rules that bring it.
-const ownFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
+// firstFeatures are those of rules 5.
+const firstFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
+
+// features are what the ledger reads. A later one must wait for the rules that bring it.
+func (s *settings) features() route.Features {
+	if s.mended() {
+		return firstFeatures | route.ReadsFullLegs
+	}
+	return firstFeatures
+}
 
 // acquaintance is what two peers have told each other.
 type acquaintance struct {
@@ -51,10 +62,24 @@ func (v *View) PeerReads(peer string) route.Features {
 }
 
 // introduceToAll follows an upgrade. It has End look at each route, and tell the peers that this ledger deals with.
-func (b *Block) introduceToAll() {
+func (b *Block) introduceToAll(before route.Features) {
 	for _, peer := range b.settings.Peers {
-		if r := b.routesWith(peer.Name); r.told.reads != 0 || b.owesGreeting(r) {
-			r.dirty = true
+		r := b.routesWith(peer.Name)
+		if r.told.greeted && r.told.stated == 0 && before != b.settings.features() {
+			r.told.stated, r.dirty = before, true // That is what the greeting said.
+		}
+		r.dirty = r.dirty || r.told.reads != 0 || b.owesGreeting(r)
+	}
+}
+
+// noteReopened has End look at each route that was closed and no longer is.
+func (b *Block) noteReopened(closed map[string]string) {
+	if !b.settings.mended() {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(closed)) {
+		if b.settings.closed[name] == "" {
+			b.routesWith(name).dirty = true
 		}
 	}
 }
@@ -67,16 +92,19 @@ func (b *Block) owesGreeting(r *peerRoutes) bool {
 // stateTerms adds them to the route's draft, if the peer reads that and lacks them. However often a peer greets, it is
 // answered once.
 func (b *Block) stateTerms(r *peerRoutes) {
-	if !r.told.reads.Has(route.ReadsTerms) || r.told.stated == ownFeatures {
+	own := b.settings.features()
+	if !r.told.reads.Has(route.ReadsTerms) || r.told.stated == own {
 		return
 	}
 	// Terms that tell the peer nothing new are not worth a block of the peer's, and wait for a message to go with.
-	if r.told.answered && !r.told.hasNews && r.told.stated == 0 && b.draftOf(r).messages == 0 {
+	// So do new features on a closed route, whose peer may have left and would never take them.
+	needless := r.told.stated == 0 && !r.told.hasNews || r.told.stated != 0 && b.settings.closed[r.peer.Name] != ""
+	if r.told.answered && needless && b.draftOf(r).messages == 0 {
 		return
 	}
-	stated := route.Stated{Reads: ownFeatures, Accepts: r.peer.Accept.Stated()}
+	stated := route.Stated{Reads: own, Accepts: r.peer.Accept.Stated()}
 	b.draftOf(r).add(&outgoing{message: route.Message{Kind: route.Terms, Body: stated.Encode()}})
-	r.told.stated = ownFeatures
+	r.told.stated = own
 }
 
 // greet cuts the route's one greeting, once it has had a call. Nothing may follow a rotation in its block (R14).
@@ -86,7 +114,7 @@ func (b *Block) greet(r *peerRoutes, out *Output) {
 		return
 	}
 	r.told.greeted = true
-	b.cut(r, &openSegment{body: route.Greeting(ownFeatures), greeting: true}, out)
+	b.cut(r, &openSegment{body: route.Greeting(b.settings.features()), greeting: true}, out)
 }
 
 // hearGreeting begins the vetting of a segment.

@@ -17,7 +17,8 @@ func (f *fixture) upgrade(l *brokertest.Ledger) {
 	l.Step()
 }
 
-const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals
+const allFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | route.ReadsLong | route.ReadsDeals |
+	route.ReadsFullLegs
 
 // know checks what a and b have heard of each other, and that neither is frozen.
 func (f *fixture) know(want route.Features) {

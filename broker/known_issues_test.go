@@ -1,9 +1,7 @@
 package broker_test
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -45,15 +42,6 @@ func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
 		wrong = fmt.Errorf("%d calls are overdue", overdue)
 	}
 	openbug.Shows(t, "Two ledgers' handlers can wait for each other's long places", wrong)
-}
-
-func TestD1OneLegMayHaveAllOfADealsPayload(t *testing.T) {
-	f := newDealing(t, brokertest.Terms(), 2)
-	var wrong error
-	if result := f.source.Do(f.deal(strings.Repeat("x", limit.PayloadBytes), ""))[0]; result.Code == event.TooLarge {
-		wrong = errors.New(result.Detail)
-	}
-	openbug.Shows(t, "A leg of nearly 256 KiB is refused", wrong)
 }
 
 // The Callback of a's first call to b makes a call to c, which a has suspended, and returns the error.

@@ -144,13 +144,13 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	b, size := h.block, uint64(len(op.Body))
 	routes := b.routesWith(op.Peer.Ledger)
-	switch {
-	case routes == nil:
+	if routes == nil {
 		return contract.Call{},
 			refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
-	case size > routes.peer.Send.PayloadBytes:
-		return contract.Call{}, refuse(event.TooLarge, "the payload is %d bytes, and %s takes %d at most", size,
-			op.Peer.Ledger, routes.peer.Send.PayloadBytes)
+	}
+	switch tooLarge := routes.refuseSize(op, b.mayRead(routes)); {
+	case tooLarge.Code.Refusal():
+		return contract.Call{}, tooLarge
 	case b.settings.closed[op.Peer.Ledger] != "":
 		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
 	case routes.gone():

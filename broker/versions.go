@@ -110,7 +110,7 @@ func (b *Block) adoptVersions() {
 	if err := b.broker.mayRun(b.settings.Registry, b.env.Height); err != nil {
 		panic(kv.Failure{Err: err})
 	}
-	next := *b.settings.Registry
+	next, features := *b.settings.Registry, b.settings.features()
 	var raised registry.Versions
 	if due {
 		raised, next.Upgrade = upgrade.Versions, nil
@@ -124,7 +124,7 @@ func (b *Block) adoptVersions() {
 		b.noteMoved(peer.Name)
 	}
 	b.startGrouping()
-	b.introduceToAll()
+	b.introduceToAll(features)
 	b.notice(event.Upgraded, "", raised.String())
 }
 

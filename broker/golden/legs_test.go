@@ -51,7 +51,6 @@ func largestDeals(w *world) {
 	s := w.stage("abc", handlers).acquainted()
 	s.mends(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 0, 1)
 	s.is(last(s.a).Results[1].Detail, "payload_too_large")
-	// A leg and its manifest must fit the peer's terms together.
 	lopsided := s.long("", time.Minute)
 	lopsided.SetLegs([]contract.Leg{
 		{To: txn.AddressOf("b/app"), Payload: []byte(half + half)}, {To: txn.AddressOf("c/app")},
@@ -59,7 +58,7 @@ func largestDeals(w *world) {
 	s.step(s.a, s.a.Sign("gateway", s.deal(half, time.Minute, "b/app", "c/app"), lopsided))
 	s.step(s.a, s.a.Sign("gateway", s.deal(half+"1", time.Minute, "b/app", "c/app")))
 	s.rounds(5)
-	s.mends(reasons(s.a), "[]", "[executed executed]")
+	s.mends(reasons(s.a), "[]", "[executed executed executed]")
 	s.is(routeOf(s.b, s.a).Frozen, "")
 }
 

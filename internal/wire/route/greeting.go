@@ -23,6 +23,8 @@ const (
 	ReadsLong
 	// ReadsDeals is for legs, and messages of kind Word.
 	ReadsDeals
+	// ReadsFullLegs is for a leg whose payload is within the terms, though its manifest takes it past them.
+	ReadsFullLegs
 )
 
 // Has reports whether the set includes all of another.
