@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // proveEvery is how often a quiet ledger's nodes must sign that they are in office. In between, their word will do.
 const proveEvery = light.ReviewEvery / 2
 
-// watchContact tells a quiet ledger from one that this gateway cannot reach. Cut off, the gateway refuses
+// watchContact tells a quiet ledger from one that this gateway cannot reach or follow. The gateway then refuses
 // new operations and ends the requests that wait for blocks, so that their apps turn to another.
 // Operations that it has accepted stay open.
 func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
@@ -23,15 +24,24 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-g.lagging:
+			g.standAside(ctx)
+			continue
 		case <-quiet.C:
 		}
 		height := g.feed.Height()
-		probe, cancel := context.WithTimeout(ctx, probeWait)
-		var err error
-		if !failing.since.IsZero() || time.Since(proved) > proveEvery || !g.ledger.Reaches(probe, height) {
-			proved, err = time.Now(), g.proveContact(probe, height)
+		if height != failing.height {
+			failing = failedProbes{height: height}
 		}
-		cancel()
+		err := g.unlessStuck(func() error {
+			probe, cancel := context.WithTimeout(ctx, probeWait)
+			defer cancel()
+			if failing.isEmpty() && time.Since(proved) <= proveEvery && g.restsAt(probe, height) {
+				return nil
+			}
+			proved = time.Now()
+			return g.proveContact(probe, height)
+		})
 		if err == nil || g.feed.Height() > height {
 			failing = failedProbes{}
 			g.setContact(nil)
@@ -39,15 +49,37 @@ func (g *gateway) watchContact(ctx context.Context, quiet *time.Timer) {
 			quiet.Reset(time.Until(wake.BeatAfter(time.Now().Add(g.quietWait() - wake.Beat))))
 			continue
 		}
-		if failing.add(time.Now()) && ctx.Err() == nil {
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errBehind):
+			if g.outage.Load() != nil && g.keepsUp(ctx) {
+				g.setContact(nil) // Every probe of a busy ledger may find a block on its way.
+			} else if failing.addBehind(time.Now()) {
+				g.standAside(ctx)
+			}
+		case failing.add(time.Now()):
 			g.setContact(err)
 		}
 		quiet.Reset(lastRetry)
 	}
 }
 
-// failedProbes are those since the last that succeeded.
-type failedProbes struct{ since time.Time }
+// failedProbes are those since the last that succeeded, or the last block.
+type failedProbes struct {
+	height uint64
+	// since is when the ledger ceased to answer them, and behind when one first found it past that height.
+	since, behind time.Time
+}
+
+func (f *failedProbes) isEmpty() bool { return f.since.IsZero() && f.behind.IsZero() }
+
+// addBehind reports whether the next block has had its time.
+func (f *failedProbes) addBehind(now time.Time) bool {
+	if f.since = (time.Time{}); f.behind.IsZero() {
+		f.behind = now
+	}
+	return now.Sub(f.behind) >= behindWait
+}
 
 // add reports whether they make an outage. The first may only mean that this process was paused. Others fail at once
 // while one node starts beside another that lies, so they must last as long as a silent ledger is given.
@@ -58,10 +90,17 @@ func (f *failedProbes) add(now time.Time) bool {
 	return now.Sub(f.since) >= probeWait
 }
 
+// restsAt reports whether the nodes say that a block is their last.
+func (g *gateway) restsAt(ctx context.Context, height uint64) bool {
+	return !g.ledger.Reaches(ctx, height+1) && g.ledger.Reaches(ctx, height)
+}
+
 func (g *gateway) proveContact(ctx context.Context, height uint64) error {
 	info, err := g.ledger.Info(ctx, &ledgerv1.InfoRequest{})
 	if err == nil && info.Height < height {
 		return fmt.Errorf("it is at block %d, though it has finalized block %d", info.Height, height)
+	} else if err == nil && info.Height > height {
+		return errBehind
 	}
 	return err
 }
@@ -71,17 +110,32 @@ func (g *gateway) quietWait() time.Duration { return outageGrace + g.limits.Inte
 
 // setContact records why the ledger cannot be reached, or nil if it can.
 func (g *gateway) setContact(trouble error) {
-	if !g.feed.SetLost(trouble != nil) {
+	if trouble != nil {
+		g.turnAway(g.cannotReach(), "error", trouble)
 		return
 	}
-	g.ready(trouble == nil)
-	if trouble == nil {
-		g.submitter.SetOutage(nil)
-		g.metrics.unreachable.Set(0)
-		g.log.Info("reached the ledger again", "ledger", g.name)
+	if g.outage.Swap(nil) == nil {
 		return
 	}
+	g.feed.SetLost(false)
+	g.submitter.SetOutage(nil)
+	g.metrics.unreachable.Set(0)
+	g.ready(true)
+	g.explain("")
+	g.log.Info("reached the ledger again", "ledger", g.name)
+}
+
+// turnAway begins an outage, or gives it another reason. Only the log gets the details.
+func (g *gateway) turnAway(reason string, details ...any) {
+	if former := g.outage.Swap(&reason); former != nil && *former == reason {
+		return
+	}
+	g.feed.SetLost(true)
 	g.submitter.SetOutage(g.unreachable())
 	g.metrics.unreachable.Set(1)
-	g.log.Warn("cannot reach the ledger; refusing new calls", "ledger", g.name, "error", trouble)
+	g.explain(reason)
+	g.ready(false)
+	g.log.With("ledger", g.name, "reason", reason).Warn("not following the ledger; refusing new calls", details...)
 }
+
+func (g *gateway) cannotReach() string { return "the gateway cannot reach ledger " + g.name }

@@ -13,3 +13,12 @@ func TestProbesThatFailAtOnceStartNoOutageSoonerThanSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowSyncStartsNoOutage(t *testing.T) {
+	var failing failedProbes
+	for began, sync := time.Now(), outageGrace; sync <= 10*time.Second; sync += lastRetry {
+		if outage := failing.addBehind(began.Add(sync)); outage != (sync == 10*time.Second) {
+			t.Errorf("after a sync of %v, there is an outage: %v", sync, outage)
+		}
+	}
+}

@@ -73,7 +73,10 @@ func readUntilDone[Request any, Response interface{ GetHeight() uint64 }](
 }
 
 func (g *gateway) unreachable() *ferryv1.Failure {
-	return cause.Unavailable("the gateway cannot reach ledger " + g.name)
+	if reason := g.outage.Load(); reason != nil {
+		return cause.Unavailable(*reason)
+	}
+	return cause.Unavailable(g.cannotReach())
 }
 
 func readRefusal(err error) *ferryv1.Failure {

@@ -30,6 +30,7 @@ import (
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -50,7 +51,9 @@ type Config struct {
 	Limits submit.Limits
 	// Ready, if set, hears whenever the ledger is found or lost. If it is not found at the start, Ready
 	// hears true and at once false, so that a launcher need not wait for a ledger on another machine.
-	Ready   func(bool)
+	Ready func(bool)
+	// Explain, if set, hears why the gateway is not ready, and "" once it is.
+	Explain func(reason string)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -63,6 +66,11 @@ type gateway struct {
 	// askedAfter is the last block after which it has asked for another.
 	askedAfter atomic.Uint64
 	witness    *Witness
+	// noting is set while a block waits for the witness.
+	noting atomic.Bool
+	// outage is why apps are turned away, or nil. Only watchContact changes it, and lagging asks it to.
+	outage  atomic.Pointer[string]
+	lagging wake.Signal
 
 	// life ends when the gateway stops.
 	life    context.Context
@@ -75,6 +83,7 @@ type gateway struct {
 	log      *slog.Logger
 	metrics  *metrics
 	ready    func(bool)
+	explain  func(string)
 
 	// started is closed, and access set, once the ledger has first been reached.
 	started                  chan struct{}
@@ -99,6 +108,10 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		network: cfg.Network, name: cfg.Ledger, ledger: client, log: log, started: make(chan struct{}),
 		limits: cfg.Limits, pageWait: answerWait, waiters: await.New(), lookups: newLookups(),
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
+		lagging: wake.NewSignal(), explain: func(string) {},
+	}
+	if cfg.Explain != nil {
+		g.explain = cfg.Explain
 	}
 	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
@@ -151,6 +164,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return server.Serve(running, cfg.Listener, services, g.strangerCharge, wrap) })
 	group.Go(func() error {
 		launched := sync.OnceFunc(func() { g.ready(true) })
+		g.explain("the gateway has yet to reach ledger " + g.name + ", and to note its last block on disk")
 		err := persist(running, g.start, func(err error) {
 			launched()
 			g.ready(false)
@@ -161,6 +175,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		close(g.started)
 		g.ready(true)
+		g.explain("")
 		log.Info("reached the ledger", "ledger", cfg.Ledger, "height", g.feed.Height())
 		group.Go(func() error { g.submitter.Run(running); return nil })
 		group.Go(func() error { g.submitter.Confirm(running, client.Forwarding()); return nil })

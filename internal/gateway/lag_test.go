@@ -32,6 +32,7 @@ type narrowLink struct {
 	// gateway is the one at its near end.
 	gateway client.Gateway
 	metrics *prometheus.Registry
+	ready   atomic.Bool
 }
 
 type gatedWriter struct {
@@ -86,7 +87,7 @@ func behindNarrowLink(n *testnet.Net) *narrowLink {
 			Network: n.Network.Name, Ledger: l.Name, Nodes: live.Of(nodes), Key: key, Listener: apps,
 			Front:  front.Options{Host: "127.0.0.1"},
 			Limits: gateway.LimitsFor(l.BlockSteps, l.BlockBytes(), l.Interval(), l.Finality()),
-			Logger: slog.New(slog.DiscardHandler), Metrics: link.metrics,
+			Logger: slog.New(slog.DiscardHandler), Metrics: link.metrics, Ready: link.ready.Store,
 		})
 		if err != nil {
 			n.Error(err)
@@ -129,6 +130,7 @@ func TestAGatewayThatCannotKeepUpEndsItsStreamsUntilItCan(t *testing.T) {
 		})
 	}
 	err = drain(receive)
+	n.Until("it is not ready", func() bool { return !link.ready.Load() })
 	stop()
 	sender.Wait()
 	wantUnavailable(t, err)

@@ -66,24 +66,28 @@ func (g *gateway) levelNow(ctx context.Context) *ferryv1.Failure {
 }
 
 // watchLag ends the streams and waits of a gateway that gets blocks and yet cannot catch up, as it refuses new ones.
-// They would otherwise fall ever further behind, and their apps would never turn to another gateway.
+// They would otherwise fall ever further behind, and their apps would never turn to another gateway. If that does
+// not help, it has the gateway stand aside.
 func (g *gateway) watchLag(ctx context.Context) {
 	for height, failures := g.feed.Height(), 0; wake.Sleep(ctx, lagEvery); {
 		before := height
 		if height = g.feed.Height(); height == before {
-			_, _ = g.feed.Await(ctx, height+1) // A ledger that sends no block is for watchContact.
+			_, _ = g.feed.Await(ctx, height+1) // A feed that stands still is for watchContact.
 			continue
 		}
-		if g.level(ctx) == nil {
+		if g.level(ctx) == nil || g.outage.Load() != nil {
 			failures = 0
 			continue
 		}
 		// One failure may only mean that this process was paused.
-		if failures++; failures > 1 && ctx.Err() == nil {
+		switch failures++; {
+		case failures == 1, ctx.Err() != nil:
+		case failures == 2:
 			g.feed.EndWaits()
-			if failures == 2 {
-				g.log.Warn("cannot keep up with the ledger; ending streams and waits", "ledger", g.name)
-			}
+			g.log.Warn("cannot keep up with the ledger; ending streams and waits", "ledger", g.name)
+		default:
+			failures = 0
+			wake.Raise(g.lagging)
 		}
 	}
 }

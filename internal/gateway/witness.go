@@ -29,6 +29,8 @@ func (g *gateway) note(block *ledgerv1.Block) error {
 	if g.witness == nil {
 		return nil
 	}
+	g.noting.Store(true)
+	defer g.noting.Store(false)
 	err := g.witness.Note(block)
 	block.Statements, block.Attestation = nil, nil
 	return unwitnessed(err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,9 +26,10 @@ type ordinaryCertificate struct {
 	preferred bool
 	log       *slog.Logger
 
-	mu      sync.Mutex
-	current *tls.Certificate
-	read    time.Time
+	current atomic.Pointer[tls.Certificate]
+	// mu guards read, and is held while the files are. No other handshake waits for that, since their disk may hang.
+	mu   sync.Mutex
+	read time.Time
 }
 
 func (c *ordinaryCertificate) load() error {
@@ -36,14 +38,14 @@ func (c *ordinaryCertificate) load() error {
 	if err != nil {
 		return fmt.Errorf("certificate %s with key %s: %w", c.certificateFile, c.keyFile, err)
 	}
-	if c.current == nil || !c.current.Leaf.Equal(loaded.Leaf) {
+	if former := c.current.Load(); former == nil || !former.Leaf.Equal(loaded.Leaf) {
 		if names := c.withheld(loaded.Leaf); len(names) > 0 {
 			c.log.Warn("tools that come by these names get the gateway's own certificate, and not the --certificate",
 				"names", strings.Join(names, ","),
 				"next", "add --prefer-certificate if no client trusts the gateway's own, or give tools another name")
 		}
 	}
-	c.current = &loaded
+	c.current.Store(&loaded)
 	return nil
 }
 
@@ -65,22 +67,28 @@ func (c *ordinaryCertificate) withheld(leaf *x509.Certificate) (names []string) 
 // choose returns the certificate for a client that cannot use the gateway's own, or that asks for one
 // of this one's names that is not withheld. Other clients get nil.
 func (c *ordinaryCertificate) choose(hello *tls.ClientHelloInfo) *tls.Certificate {
-	c.mu.Lock()
+	c.refresh()
+	if c.servedAt(hello.ServerName) || !slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
+		return c.current.Load()
+	}
+	return nil
+}
+
+func (c *ordinaryCertificate) refresh() {
+	if !c.mu.TryLock() {
+		return
+	}
 	defer c.mu.Unlock()
 	if time.Since(c.read) > certificateAge {
 		if err := c.load(); err != nil {
 			c.log.Warn("cannot read the certificate again; serving the last one", "error", err)
 		}
 	}
-	if c.servedAt(hello.ServerName) || !slices.Contains(hello.SignatureSchemes, tls.Ed25519) {
-		return c.current
-	}
-	return nil
 }
 
 func (c *ordinaryCertificate) servedAt(name string) bool {
 	if name == "" {
-		return c.preferred && len(c.current.Leaf.IPAddresses) > 0
+		return c.preferred && len(c.current.Load().Leaf.IPAddresses) > 0
 	}
-	return (c.preferred || !strings.EqualFold(name, c.host)) && c.current.Leaf.VerifyHostname(name) == nil
+	return (c.preferred || !strings.EqualFold(name, c.host)) && c.current.Load().Leaf.VerifyHostname(name) == nil
 }

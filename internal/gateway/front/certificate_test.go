@@ -12,7 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 )
 
 func writeCertificateAndKey(t *testing.T, template *x509.Certificate) (file string) {
@@ -63,5 +65,28 @@ func TestEachNameOfAnOrdinaryCertificateIsServedOrLogged(t *testing.T) {
 		if once := strings.Count(log.String(), "names=192.0.2.1,host.example.com ") == 1; once == preferred {
 			t.Errorf("preferred: %v; the log has %q", preferred, log.String())
 		}
+	}
+}
+
+func TestACertificateWhoseDiskHangsHoldsUpNoOtherHandshake(t *testing.T) {
+	file := writeCertificateAndKey(t, &x509.Certificate{})
+	c := &ordinaryCertificate{certificateFile: file, keyFile: file, log: slog.New(slog.DiscardHandler)}
+	if err := c.load(); err != nil {
+		t.Fatal(err)
+	}
+	c.certificateFile, c.read = file+".pipe", time.Time{}
+	if err := syscall.Mkfifo(c.certificateFile, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	go c.choose(&tls.ClientHelloInfo{})
+	writer, err := os.OpenFile(c.certificateFile, os.O_WRONLY, 0) // It waits for the reader.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	_ = os.Remove(c.certificateFile) // No later read waits.
+	heal := time.AfterFunc(30*time.Second, func() { _ = writer.Close() })
+	if c.choose(&tls.ClientHelloInfo{}) == nil || !heal.Stop() {
+		t.Error("no certificate was served while the disk hung")
 	}
 }

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
 	"os"
 	"time"
 
@@ -65,7 +67,11 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 			defer log.Flush(time.Second)
 			config.Layout, config.LoadNetwork = a.layout(), a.network
 			config.Contracts, config.Engines, config.Verifiers = a.Contracts, a.Engines, a.verifiers()
-			return process.Run(cmd.Context(), role, args[0], *config)
+			run := func() error { return process.Run(cmd.Context(), role, args[0], *config) }
+			if role == netfile.RoleGateway {
+				return stopAnyway(cmd.Context(), config.Logger.With("process", args[0]), run)
+			}
+			return run()
 		},
 	}
 	if role != netfile.RoleRelay {
@@ -82,3 +88,25 @@ func (a *app) processCommand(role netfile.Role, short string, config *process.Co
 
 // verifiers returns Ferry's own and the binary's.
 func (a *app) verifiers() *broker.Verifiers { return chain.NewVerifiers(a.Verifiers) }
+
+// gatewayStopWait is well past the time that a gateway gives its requests to end.
+const gatewayStopWait = 5 * time.Second
+
+// stopAnyway returns soon after ctx ends, even if run waits for a file, which nothing can interrupt. It is for a process
+// that is about to exit, and loses nothing by doing so at any moment.
+func stopAnyway(ctx context.Context, log *slog.Logger, run func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- run() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(gatewayStopWait):
+		log.Warn("stopped without waiting any longer; its disk may hang", "waited", gatewayStopWait)
+		return nil
+	}
+}

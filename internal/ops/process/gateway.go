@@ -39,7 +39,7 @@ func runGateway(ctx context.Context, p *process) error {
 			PreferCertificate: p.PreferCertificate, Origins: p.Origins,
 		},
 		Limits: limits, Witness: witnessOf(p),
-		Ready: p.Ready, Logger: p.Logger, Metrics: p.Metrics,
+		Ready: p.Ready, Explain: p.Waiting, Logger: p.Logger, Metrics: p.Metrics,
 	})
 	if errors.Is(err, gateway.ErrOtherHistory) {
 		return hint.Next(err,
