@@ -49,17 +49,24 @@ func (c *Client) traceCompletion(
 			end, err = c.endOf(ctx, req, void.Height, c.heard.Load())
 		case state == ferryv1.LegState_LEG_STATE_UNSPECIFIED:
 			err = errors.New("the call was deferred only after the last attempt")
-		case state != ferryv1.LegState_LEG_STATE_ROLLED_BACK && !req.Refuse:
+		case state == ferryv1.LegState_LEG_STATE_ROLLED_BACK:
+			err = errDealRolledBack
+		case !req.Refuse:
 			return &ferryv1.CompleteResponse{Height: void.Height}, nil
 		}
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if end == nil || !fulfils(end, req) {
-		return void, nil
+	case end != nil && fulfils(end, req):
+		return &ferryv1.CompleteResponse{Height: end.Height}, nil
+	case end.GetDealId() != "" && !req.Refuse:
+		return nil, errDealRolledBack
 	}
-	return &ferryv1.CompleteResponse{Height: end.Height}, nil
+	return void, nil
 }
+
+var errDealRolledBack = errors.New("the deal is rolled back, and its verdict does not tell whether the leg was prepared")
 
 // names takes a call to the completion's own service.
 func names(req *ferryv1.CompleteRequest, pair *ferryv1.Pair, index uint64) bool {

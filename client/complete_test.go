@@ -3,8 +3,10 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +24,8 @@ type losing struct {
 	failover.Link
 	rival *ferryv1.CompleteRequest
 	lost  bool
+	// meanwhile, if set, runs before the loss is known.
+	meanwhile func()
 }
 
 func (l *losing) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*ferryv1.CompleteResponse, error) {
@@ -31,7 +35,9 @@ func (l *losing) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*f
 	sent := cmp.Or(l.rival, req)
 	sent.Pair, sent.Index = req.Pair, req.Index
 	_, err := l.Link.Complete(ctx, sent)
-	l.lost = err == nil
+	if l.lost = err == nil; l.lost && l.meanwhile != nil {
+		l.meanwhile()
+	}
 	return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 }
 
@@ -41,11 +47,7 @@ func TestACompletionIsVoidOnlyIfNoneOfItsAttemptsTookEffectL3(t *testing.T) {
 	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("bank", clerk), testnet.Ledger("customs", clerk))
 	port, bank, gateway := n.Client("port"), n.Client("bank"), n.Gateways("bank")[0]
 	for _, ledger := range []string{"bank", "customs"} {
-		serveWith(t, n, n.Client(ledger), client.Worker{
-			Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-				return slices.Repeat([]client.Vote{{Defer: true}}, len(run.Offers)), nil
-			},
-		})
+		serveWith(t, n, n.Client(ledger), client.Worker{Vote: deferEach})
 	}
 	link, err := failover.Dial(gateway.Address, gateway.Key, n.Token("bank"))
 	n.Must(err)
@@ -83,6 +85,45 @@ func TestACompletionIsVoidOnlyIfNoneOfItsAttemptsTookEffectL3(t *testing.T) {
 			t.Errorf("%s is answered with %v: %v", name, res, err)
 		}
 	}
+}
+
+// The leg's verdict is the same whether or not it was prepared first.
+func TestAnUnansweredConsentToADealThatIsThenRolledBackIsUnknownL3(t *testing.T) {
+	t.Parallel()
+	clerk := [2]string{"clerk", "worker"}
+	n := testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("bank", clerk), testnet.Ledger("customs", clerk))
+	bank, customs, gateway := n.Client("bank"), n.Client("customs"), n.Gateways("bank")[0]
+	for _, c := range []*client.Client{bank, customs} {
+		serveWith(t, n, c, client.Worker{Vote: deferEach})
+	}
+	_, err := n.Client("port").Send(n.Ctx,
+		client.Call{From: "echo", Legs: []client.Leg{{To: "bank/clerk"}, {To: "customs/clerk"}}})
+	n.Must(err)
+	pendingAt := func(c *client.Client) *ferryv1.CompleteRequest {
+		for call, err := range c.ListPending(n.Ctx, "clerk") {
+			n.Must(err)
+			return &ferryv1.CompleteRequest{Pair: call.Pair, Index: call.Index, Refuse: c == customs}
+		}
+		return nil
+	}
+	n.Until("the legs are deferred", func() bool { return pendingAt(bank) != nil && pendingAt(customs) != nil })
+
+	link, err := failover.Dial(gateway.Address, gateway.Key, n.Token("bank"))
+	n.Must(err)
+	defer link.Close()
+	lossy := failover.Link{Conn: link.Conn, GatewayServiceClient: &losing{Link: link, meanwhile: func() {
+		_, err := customs.Complete(n.Ctx, pendingAt(customs))
+		n.Must(err)
+		n.Until("the deal is rolled back", func() bool { return pendingAt(bank) == nil })
+	}}}
+	res, err := client.Through(n.Ctx, lossy).Complete(n.Ctx, pendingAt(bank))
+	if !errors.Is(err, client.ErrUnknown) || !strings.Contains(err.Error(), "rolled back") {
+		t.Errorf("the consent is answered with %v: %v", res, err)
+	}
+}
+
+func deferEach(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+	return slices.Repeat([]client.Vote{{Defer: true}}, len(run.Offers)), nil
 }
 
 // failing is a link that loses the answer to each call's first completion. It counts listings, and answers none until
