@@ -1,9 +1,11 @@
 package submit
 
 import (
+	"fmt"
 	"maps"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/event"
 )
 
@@ -72,4 +74,59 @@ func (p *peerFlow) hear(q event.Queue, now time.Time, limits Limits) {
 		}
 		return unnamed && callee.jam == nil
 	})
+}
+
+// countOutcomes takes a block's ended calls out of the flows that its notices, which were heard at the same time, have
+// left out. A block gives no notice of a flow with only a few calls, so nothing else tells of the last ones.
+func (a *admission) countOutcomes(block *ledgerv1.Block, now time.Time) error {
+	if len(block.Outcomes) == 0 || !a.hasUntold(now) {
+		return nil
+	}
+	ended := map[*remoteFlow]int{}
+	end := func(at event.Place) {
+		if peer := a.peers[at.Peer]; peer != nil {
+			for _, f := range [...]*remoteFlow{&peer.remoteFlow, peer.callees[at.Pair.To]} {
+				if f.isUntold(now) {
+					ended[f]++
+				}
+			}
+		}
+	}
+	for outcome, err := range event.Outcomes(block.Outcomes) {
+		if err != nil {
+			return fmt.Errorf("outcomes of block %d: %w", block.Height, err)
+		}
+		end(outcome.Place)
+		for leg := 1; outcome.Deal != nil && leg < len(outcome.Deal.Legs); leg++ {
+			end(outcome.Deal.Place(leg))
+		}
+	}
+	for f, calls := range ended {
+		f.open = max(f.unsaved, f.open-calls)
+		// A call may end with no word from the peer, so this is a reading only if too few are left to be a queue.
+		if f.jam != nil && f.open-f.unsaved <= leastLimit/2 {
+			f.read(now, reading{passed: calls}, a.limits)
+		}
+	}
+	return nil
+}
+
+// hasUntold spares most blocks of a busy ledger a pass over their outcomes.
+func (a *admission) hasUntold(now time.Time) bool {
+	for _, peer := range a.peers {
+		if peer.isUntold(now) {
+			return true
+		}
+		for _, callee := range peer.callees {
+			if callee.isUntold(now) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isUntold reports whether a flow has saved calls, and has had no notice at this time. A nil flow has none.
+func (f *remoteFlow) isUntold(now time.Time) bool {
+	return f != nil && f.open > f.unsaved && !f.heard.Equal(now)
 }

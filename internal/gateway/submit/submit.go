@@ -270,6 +270,9 @@ func (s *Submitter) Settle(block *ledgerv1.Block, results []byte) error {
 	if err := s.admission.observe(block, own, now); err != nil {
 		return err
 	}
+	if err := s.admission.countOutcomes(block, now); err != nil {
+		return err
+	}
 	if surplus := s.admission.surplus(now); surplus > 0 {
 		shed := s.queue.backlog.shed(surplus, int(sparable(s.admission.ledger.limit(now))))
 		s.fail(shed, s.admission.refusal(&s.admission.ledger), s.metrics.refusedByGateway)
