@@ -17,10 +17,28 @@ const behindWait = 7 * time.Second
 // errBehind fails a probe of a ledger that has a block which the gateway has not passed on.
 var errBehind = errors.New("the gateway is behind its ledger")
 
+// A stint lasts until the gateway next stands aside.
+type stint struct {
+	context.Context
+	end context.CancelCauseFunc
+}
+
+func newStint() *stint {
+	ctx, end := context.WithCancelCause(context.Background())
+	return &stint{ctx, end}
+}
+
+// letGo is turnAway for a fault of the gateway's own. It also ends the waits of the operations that it has accepted,
+// since another gateway can tell how they went.
+func (g *gateway) letGo(reason string) {
+	g.turnAway(reason)
+	g.stint.Swap(newStint()).end(errors.New(reason))
+}
+
 // standAside turns apps away until the gateway has caught up. One more block is not enough, or a gateway that crawls
 // would take them back at each.
 func (g *gateway) standAside(ctx context.Context) {
-	for g.turnAway(g.whyBehind()); ctx.Err() == nil; wake.Sleep(ctx, lastRetry) {
+	for g.letGo(g.whyBehind()); ctx.Err() == nil; wake.Sleep(ctx, lastRetry) {
 		if g.keepsUp(ctx) {
 			g.setContact(nil)
 			return
@@ -59,6 +77,6 @@ func (g *gateway) unlessStuck(probe func() error) error {
 		case <-time.After(lagEvery):
 		}
 	}
-	g.turnAway(fmt.Sprintf("the gateway is stuck in a check of ledger %s, so its own disk may hang", g.name))
+	g.letGo(fmt.Sprintf("the gateway is stuck in a check of ledger %s, so its own disk may hang", g.name))
 	return <-done
 }

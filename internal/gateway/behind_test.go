@@ -71,3 +71,17 @@ func TestAGatewayWhoseDiskHangsEndsOnSIGTERM(t *testing.T) {
 	n.Must(n.Process("port.gateway0").Signal(syscall.SIGTERM))
 	wantEnded(n, t, "port.gateway0", "stopped without waiting")
 }
+
+func TestAGatewayWhoseDiskHangsLetsGoOfTheCallsThatItHasAccepted(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	stream, err := port.CallStream(n.Ctx)
+	n.Must(err)
+	defer stream.Close()
+	n.Must(errorOf(stream.Receive()))
+	hangDisk(n)
+	_ = stream.Send(&ferryv1.CallStreamRequest{Calls: echoes("k", 1)}) // Receive has the error.
+	if err := drain(stream.Receive); !strings.Contains(err.Error(), "waits for its own disk") {
+		t.Errorf("the stream ended with %v", err)
+	}
+}

@@ -138,6 +138,7 @@ func (h *habit) doze(now time.Time, wantPlan bool, hold func(time.Time) time.Dur
 }
 
 func (s *callStream) answer(ctx context.Context) error {
+	stint := s.stint.Load()
 	for answered := int64(0); answered != s.total.Load() || s.waits.Any(); {
 		var lost <-chan struct{}
 		if s.waits.Any() {
@@ -147,6 +148,8 @@ func (s *callStream) answer(ctx context.Context) error {
 		case <-s.box.Wake:
 		case <-lost:
 			s.waits.GiveUp()
+		case <-stint.Done():
+			return cause.Error(cause.Unanswered(context.Cause(stint).Error()))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

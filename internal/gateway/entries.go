@@ -67,9 +67,11 @@ func (g *gateway) await(ctx context.Context, entries ...submit.Entry) []submit.R
 func (g *gateway) enter(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply) {
 	box := submit.NewMailbox(&grantOf(ctx).held)
 	g.vet(ctx, entries)
+	stint := g.stint.Load()
 	return g.submitter.Add(box, 0, entries), func() []submit.Reply {
 		ctx, cancel := context.WithTimeout(ctx, answerWait+g.limits.Interval+g.limits.Finality)
 		defer cancel()
+		defer context.AfterFunc(stint, cancel)()
 		return box.Collect(ctx, len(entries))
 	}
 }

@@ -71,6 +71,7 @@ type gateway struct {
 	// outage is why apps are turned away, or nil. Only watchContact changes it, and lagging asks it to.
 	outage  atomic.Pointer[string]
 	lagging wake.Signal
+	stint   atomic.Pointer[stint]
 
 	// life ends when the gateway stops.
 	life    context.Context
@@ -110,6 +111,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		leveling: leveling{turn: make(chan struct{}, 1)}, queries: queryTurns{all: make(chan struct{}, maxQueries)},
 		lagging: wake.NewSignal(), explain: func(string) {},
 	}
+	g.stint.Store(newStint())
 	if cfg.Explain != nil {
 		g.explain = cfg.Explain
 	}
