@@ -116,7 +116,9 @@ func (v *View) recountPair(all balances, p *pair) {
 	case p.early == nil:
 		all.count(p.id, recordsUnder(tagWaitlisted), p.waitlisted())
 		all.find(r.id, "saved calls", p.outbound)
-		if !r.gone() {
+		if r.gone() {
+			all.find(r.id, "pairs with a waitlist", min(p.withheld, 1))
+		} else {
 			all.find(r.id, "pairs with a waitlist", min(p.waitlisted(), 1))
 		}
 		v.findShares(p, r.peer.Name)

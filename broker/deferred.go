@@ -113,6 +113,7 @@ func (b *Block) keepDeferred(p *pair, call *route.Message, ruled *ruling) (deal 
 	if service := b.service(p.name.To); b.settings.mended() && !service.isWorker() {
 		d.spared = service.spares(call.Leg)
 	}
+	p.overfilled = nil // It is within its quota again, or the call would not be pending.
 	d.number = b.enrol(p, call.Index, b.inBlockTime(d.deadlineMs))
 	b.noteForWorker(p)
 	b.editLongTally(p.routes.id, func(t *longTally) { t.deferred++ })
@@ -199,7 +200,7 @@ func (b *Block) runAbandon(p *pair, index uint64, d *deferred) *failure {
 	h := b.openAside(Run{Service: service.Name, Handler: "Abandon", Pair: b.addresses(p), Index: index}, true)
 	h.asideParent = event.AppendParent(nil, p.place(index), true)
 	outcome := contract.Outcome{Pair: b.addresses(p), Index: index, Reason: b.whyAbandoned(d)}
-	return h.run(func() error { return service.handlers.Abandon(h, outcome) })
+	return h.runOwed(p, func() error { return service.handlers.Abandon(h, outcome) })
 }
 
 // ending is the last verdict on a pending call.
@@ -313,6 +314,11 @@ func (b *Block) complete(op *txn.Op) event.Result {
 func (h *handlerContext) Defer() error {
 	if !h.mayDefer {
 		return contract.ErrNotLong
+	}
+	var overfilled *pair
+	h.inBrokerDo(func() { overfilled = h.block.listOverfilledBy(h.stepping) })
+	if overfilled != nil {
+		return contract.ErrBusy
 	}
 	h.defers = true
 	return nil

@@ -31,6 +31,9 @@ func (b *Block) thaw(peer string) error {
 	}
 	r.frozen, r.dirty = "", true
 	b.noteMoved(r.peer.Name)
+	if b.settings.mended() {
+		b.wakeWaitlist(r)
+	}
 	b.notice(event.Thawed, peer, "")
 	return nil
 }

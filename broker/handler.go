@@ -47,6 +47,7 @@ type handlerContext struct {
 	mayDefer, defers bool
 	// callBytes is the size of the call that an Execute is for.
 	callBytes uint64
+	insistence
 
 	writes []write
 	// latest finds the last write to a key, once there are over fewWrites.
@@ -80,11 +81,17 @@ type failure struct {
 // open starts a run, which ends with commit or discard.
 func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
-	h.service, h.queued, h.logsFrom, h.keysFrom = service, queued, len(b.events.Logs), b.brokerKeys
-	h.writes, h.sends, h.written, h.sentBytes = h.writes[:0], h.sends[:0], 0, 0
-	h.latest, h.endings, h.timers = nil, nil, nil
+	h.service, h.queued = service, queued
 	h.aside.Handler, h.mayDefer, h.defers = "", false, false
+	h.begin()
 	return h
+}
+
+// begin forgets what the last run did.
+func (h *handlerContext) begin() {
+	h.logsFrom, h.keysFrom = len(h.block.events.Logs), h.block.brokerKeys
+	h.writes, h.sends, h.written, h.sentBytes = h.writes[:0], h.sends[:0], 0, 0
+	h.latest, h.endings, h.timers, h.insistence = nil, nil, nil, insistence{}
 }
 
 // openAside is open for an Abandon, an Invoke or a Timer.

@@ -104,7 +104,8 @@ func (b *Block) ruleOnLeg(p *pair, call *route.Message, service *service, m *rem
 	if !sound {
 		return ruling{reason: contract.Failed, result: []byte(codeInvalidRequest)}
 	}
-	if !b.mayDefer(p, call) || b.longTally(p.routes.id).legBytes > p.routes.peer.Accept.RouteBytes {
+	if !b.mayDefer(p, call) || b.longTally(p.routes.id).legBytes > p.routes.peer.Accept.RouteBytes ||
+		b.listOverfilledBy(p) != nil {
 		return ruling{reason: contract.Failed, result: []byte(codeWindowFull)}
 	}
 	for _, other := range body.Manifest.Legs {
@@ -288,11 +289,14 @@ func (b *Block) runForLeg(
 ) *failure {
 	h := b.openAside(Run{Service: p.name.To, Handler: name, Pair: b.addresses(p), Index: index}, true)
 	h.asideParent = event.AppendParent(nil, p.place(index), true)
+	payload := b.store.Get(b.keys.plain(tagLegPayload, l.id[:]))
 	call := contract.Call{
-		Pair: b.addresses(p), Index: index, Payload: h.lend(b.store.Get(b.keys.plain(tagLegPayload, l.id[:]))),
-		Deadline: time.UnixMilli(b.inBlockTime(l.DeadlineMs)).UTC(), Long: true, Deal: l.Deal(),
+		Pair: b.addresses(p), Index: index, Deadline: time.UnixMilli(b.inBlockTime(l.DeadlineMs)).UTC(), Long: true,
 	}
-	return h.run(func() error { return handler(h, call) })
+	return h.runOwed(p, func() error {
+		call.Payload, call.Deal = h.lend(payload), l.Deal()
+		return handler(h, call)
+	})
 }
 
 // dropLeg forgets a leg that has ended, and returns its payload.

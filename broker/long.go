@@ -100,7 +100,7 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 		whyFull = h.fullLongWindow
 	}
 	if why := whyFull(p, op); why != "" {
-		refusal = event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
+		refusal = b.refuseAsFull(why)
 	}
 	return refusal
 }

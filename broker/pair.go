@@ -44,6 +44,10 @@ type pair struct {
 	carried [pairSlots][]byte
 	unacked [pairSlots]unacked
 	runs    runs
+	// withheld counts the last of a source's waitlisted calls, which wait for more than room in its windows.
+	withheld uint64
+	// overfilled is the id of the last pair whose waitlist the handlers of this one took past its quota.
+	overfilled []byte
 
 	// The rest lasts for one block.
 	dirty, settling bool

@@ -11,6 +11,8 @@ import (
 const (
 	holdBits, settledBits = 4, 8
 	fieldsFollow          = 1<<holdBits - 1
+	// insistedBit is beside those of the slots, and says that withheld and overfilled follow.
+	insistedBit = 1 << pairSlots
 )
 
 func (p *pair) appendStanding(out []byte) []byte {
@@ -20,13 +22,20 @@ func (p *pair) appendStanding(out []byte) []byte {
 			slots |= 1 << i
 		}
 	}
-	return codec.AppendUints(out, fieldsFollow, hold, slots, settled, allowedMs)
+	if p.withheld == 0 && len(p.overfilled) == 0 {
+		return codec.AppendUints(out, fieldsFollow, hold, slots, settled, allowedMs)
+	}
+	out = codec.AppendUints(out, fieldsFollow, hold, slots|insistedBit, settled, allowedMs, p.withheld)
+	return codec.AppendBytes(out, p.overfilled)
 }
 
 func (p *pair) readStanding(r *codec.Reader) (slots uint64) {
 	packed := r.Uint()
 	if packed == fieldsFollow {
 		p.hold, slots, p.runs.settled, p.allowedMs = ferryv1.Hold(r.Uint()), r.Uint(), uint8(r.Uint()), r.Int()
+		if slots&insistedBit != 0 {
+			p.withheld, p.overfilled = r.Uint(), r.Bytes()
+		}
 		return slots
 	}
 	p.hold, p.runs.settled = ferryv1.Hold(packed%(1<<holdBits)), uint8(packed>>(holdBits+pairSlots))

@@ -3,11 +3,13 @@ package broker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -24,11 +26,18 @@ type send struct {
 	id      keyID
 	digest  route.Hash
 	parent  []byte
-	// A waitlisted call has no slots.
-	waitlisted bool
-	gain       gain
+	berth
+	gain gain
 	// deal is set for a leg.
 	deal *deal
+}
+
+// berth is where a new call will wait, if it must.
+type berth struct {
+	// A waitlisted call has no slots, and one that is withheld too has no long place.
+	waitlisted, withheld bool
+	// overfills is the pair whose list is past its quota with this call, or may be with its outcome.
+	overfills *pair
 }
 
 // target is what an operation is about: its key, and a Send's pair, which may not have been read yet.
@@ -151,11 +160,11 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	switch tooLarge := routes.refuseSize(op, b.mayRead(routes)); {
 	case tooLarge.Code.Refusal():
 		return contract.Call{}, tooLarge
-	case b.settings.closed[op.Peer.Ledger] != "":
+	case b.settings.closed[op.Peer.Ledger] != "" && (b.isParting(routes) || h.balks()):
 		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: b.settings.closed[op.Peer.Ledger]}
 	case routes.gone():
 		return contract.Call{}, event.Result{Code: event.PeerClosed, Detail: goneForGood(routes)}
-	case routes.frozen != "":
+	case routes.frozen != "" && h.balks():
 		return contract.Call{},
 			event.Result{Code: event.PeerFrozen, Detail: op.Peer.Ledger + " is frozen: " + whyFrozen(routes.frozen)}
 	}
@@ -165,25 +174,17 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 			return contract.Call{}, event.Result{Code: event.AfterMissing, Detail: why}
 		}
 	}
-	if op.Long {
-		if refusal := h.refuseLong(p, op); refusal.Code.Refusal() {
-			t.refusedAsLong = true
-			return contract.Call{}, refusal
-		}
-	}
-	full := b.fullWindow(p, size, h.claimant())
-	if full == "" && p.waitlisted() > 0 {
-		full = fmt.Sprintf("the pair to %s has %d calls that wait for a place", routes.peer.Name, p.waitlisted())
-	}
-	waitlisted := full != ""
-	if waitlisted && !h.mayWaitlist(p, size) {
-		return contract.Call{}, event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: full}
+	at, refusal := h.findBerth(p, op, t)
+	if refusal.Code.Refusal() {
+		return contract.Call{}, refusal
 	}
 	if b.env.Proposal.DiskLow && !h.queued {
 		return contract.Call{}, shortOfDisk
 	}
-	p.outbound++
-	if waitlisted {
+	if p.outbound++; at.withheld {
+		p.withheld++
+	}
+	if at.waitlisted {
 		p.list(size)
 	} else {
 		b.takePlace(p, size)
@@ -195,11 +196,52 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 	}
 	shown := h.showGain(size)
 	h.sends = append(h.sends,
-		send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), waitlisted, shown, t.deal})
+		send{p, message, op.Key, op.Mark(), t.key, op.Digest, h.parent(), at, shown, t.deal})
 	return contract.Call{
 		Pair: b.addresses(p), Index: p.outbound, Key: op.Key, Payload: op.Body, Long: op.Long,
 		Deadline: time.UnixMilli(b.inBlockTime(deadlineMs)).UTC(),
 	}, event.Result{}
+}
+
+// findBerth refuses a call for which there is no room, unless the run may have it wait.
+func (h *handlerContext) findBerth(p *pair, op *txn.Op, t *target) (at berth, refusal event.Result) {
+	b, r, size := h.block, p.routes, uint64(len(op.Body))
+	at.withheld = p.withheld > 0 || r.peer.Suspended || r.frozen != ""
+	if op.Long {
+		refusal := h.refuseLong(p, op)
+		if refusal.Code.Refusal() && (refusal.Code != event.Full || h.balks()) {
+			t.refusedAsLong = true
+			return at, refusal
+		}
+		at.withheld = at.withheld || refusal.Code == event.Full
+	}
+	if at.overfills = b.listOverfilledBy(p); at.overfills != nil && h.balks() {
+		t.pair = at.overfills
+		return at, b.refuseForList(at.overfills)
+	}
+	full := b.fullWindow(p, size, h.claimant())
+	if full == "" && (p.waitlisted() > 0 || at.withheld) {
+		full = fmt.Sprintf("the pair to %s has %d calls that wait for a place", r.peer.Name, p.waitlisted())
+	}
+	if at.waitlisted = full != ""; at.waitlisted && !h.mayWaitlist(p, size) {
+		if h.balks() {
+			return at, b.refuseAsFull(full)
+		}
+		at.overfills = p
+	}
+	return at, event.Result{}
+}
+
+func (b *Block) refuseAsFull(why string) event.Result {
+	return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: why}
+}
+
+// isParting reports whether either member of a route has begun to leave, which its open calls would keep it from.
+func (b *Block) isParting(r *peerRoutes) bool {
+	return slices.ContainsFunc([]string{b.broker.config.Ledger, r.peer.Name}, func(name string) bool {
+		record := b.settings.Member(name)
+		return record != nil && record.Standing != member.Active
+	})
 }
 
 func (b *Block) deadlineOf(op *txn.Op) int64 {
@@ -220,7 +262,9 @@ func (h *handlerContext) parent() []byte {
 }
 
 func (b *Block) unreserve(s *send) {
-	s.pair.outbound--
+	if s.pair.outbound--; s.withheld {
+		s.pair.withheld--
+	}
 	if s.waitlisted {
 		s.pair.unlist(uint64(len(s.message.Body)))
 		return
@@ -237,12 +281,16 @@ func (b *Block) save(s *send) {
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
 		ahead: index - 1 - p.received, long: s.message.Long, leg: s.message.Leg,
+		placed: s.message.Long && b.settings.mended(),
 	}
 	if record.ahead == 0 {
 		b.endOldHold(p)
 	}
+	if record.placed && !s.withheld {
+		b.takeLongPlace(p, index, &record)
+	}
 	if record.long {
-		b.openLong(p, &s.message, &record)
+		b.openLong(p, record.placed)
 	}
 	b.addCall(p, index, &record)
 	if record.leg {
@@ -258,6 +306,7 @@ func (b *Block) save(s *send) {
 		b.emit(&outgoing{pair: p, message: s.message})
 	}
 	p.routes.waitlist.gain = p.routes.waitlist.gain.max(s.gain)
+	b.noteOverfilled(s)
 	if b.handler.queued {
 		b.produced += len(s.message.Body)
 	}

@@ -41,13 +41,15 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 		h := b.open(p.name.From, true)
 		h.running, h.index = name, receipt.Index
 		outcome := contract.Outcome{
-			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason,
-			Result: h.lend(receipt.Body), Agreed: agreed,
+			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Agreed: agreed,
 		}
-		if deal != nil {
-			outcome.Deal = deal.Deal()
-		}
-		if failed := h.run(func() error { return handler(h, outcome) }); failed == skipped {
+		if failed := h.runOwed(p, func() error {
+			outcome.Result = h.lend(receipt.Body)
+			if deal != nil {
+				outcome.Deal = deal.Deal()
+			}
+			return handler(h, outcome)
+		}); failed == skipped {
 			waived = true
 		} else if failed != nil {
 			b.holdUp(p, ferryv1.Hold_HOLD_HANDLER, failed.text)

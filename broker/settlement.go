@@ -67,10 +67,10 @@ func (b *Block) vetSettlement(r *peerRoutes, s *registry.Settlement) error {
 	answered := map[*pair]uint64{}
 	for _, calls := range s.Calls {
 		p := b.pair(r, true, calls.Pair())
-		last := calls.First + calls.Count - 1
-		if answered[p] = max(answered[p], p.received); calls.First > answered[p]+1 || last > p.outbound {
+		last, sent := calls.First+calls.Count-1, p.outbound-p.withheld
+		if answered[p] = max(answered[p], p.received); calls.First > answered[p]+1 || last > sent {
 			return fmt.Errorf("%s to %s, lane %d, has verdicts up to %d and calls up to %d, so %d to %d are not next",
-				calls.From, calls.To, calls.Lane, answered[p], p.outbound, calls.First, last)
+				calls.From, calls.To, calls.Lane, answered[p], sent, calls.First, last)
 		}
 		answered[p] = max(answered[p], last)
 	}
@@ -93,8 +93,11 @@ func (b *Block) closeRoutes(r *peerRoutes, field string) {
 			}
 		}
 	}
-	for r.waitlist.pairs.len() > 0 {
-		b.pop(&r.waitlist.pairs)
+	for range r.waitlist.pairs.len() {
+		if p := b.pairByID(b.pop(&r.waitlist.pairs)); p.withheld > 0 {
+			r.waitlist.pairs.push(p.id)
+			b.wakeWaitlist(r)
+		}
 	}
 	r.acked, r.ackedCalls, r.unsealedMessages, r.flight = r.head, r.sealedCalls, 0, flight{}
 	b.noteMoved(r.peer.Name)

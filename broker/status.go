@@ -158,6 +158,7 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	}
 	terms := &p.routes.peer.Send
 	if p.source {
+		status.Withheld = p.withheld
 		if status.Callback = p.done; v.longTally(p.routes.id).pending > 0 {
 			status.FirstPending = v.longTally(p.longID()).first
 		}

@@ -67,14 +67,17 @@ func (p *pair) waitlisted() uint64 {
 	return p.outbound - p.received - p.usage.calls
 }
 
-// mayWaitlist reports whether the run may save a call for which there is no room. A callee may hold no more of its
-// caller's quota than is free, so one that is stuck leaves half to the others.
+// mayWaitlist reports whether the run may save a call for which there is no room.
 func (h *handlerContext) mayWaitlist(p *pair, size uint64) bool {
+	return h.queued && !h.block.env.Proposal.DiskLow && p.withinQuota(size, h.gainWith(size))
+}
+
+// withinQuota reports whether the pair's list takes one more call. A callee may hold no more of its caller's quota than
+// is free, so one that is stuck leaves half to the others.
+func (p *pair) withinQuota(size uint64, shown gain) bool {
 	terms, caller, callee := &p.routes.peer.Send, p.caller.listed, p.callee.listed
-	shown := h.gainWith(size)
 	windows := p.routes.waitlist.gain.max(shown).max(gain{listedWindows, listedWindows})
-	return h.queued && !h.block.env.Proposal.DiskLow &&
-		caller.calls+callee.calls < 2*windows.calls*terms.RouteCalls &&
+	return caller.calls+callee.calls < 2*windows.calls*terms.RouteCalls &&
 		caller.bytes+callee.bytes+2*size <= 2*windows.bytes*terms.RouteBytes
 }
 
@@ -157,10 +160,18 @@ func (b *Block) placeWaitlisted() {
 
 // placeNext seals the pair's first waitlisted call, if it fits now.
 func (b *Block) placeNext(p *pair) bool {
+	if p.routes.gone() {
+		return b.recall(p)
+	}
 	w, index := &p.routes.waitlist, p.received+p.usage.calls+1
-	call := decodeCall(b.storedCall(p, index))
-	if b.fullWindow(p, call.size, aHandler) != "" {
+	call, withheld := decodeCall(b.storedCall(p, index)), p.withheld == p.waitlisted()
+	if b.fullWindow(p, call.size, aHandler) != "" || withheld && !b.mayRelease(p, &call) {
 		return false
+	}
+	if withheld {
+		if p.withheld--; call.long {
+			b.takeLongPlace(p, index, &call)
+		}
 	}
 	key := b.keys.numbered(tagWaitlisted, p.id, index)
 	stored := codec.NewReader(b.store.Get(key))

@@ -91,10 +91,13 @@ type Context interface {
 	Delete(key string)
 	// Send makes a call from this service, under a key that the broker chooses. Contract.Send does
 	// not run for it. Backpressure gives ErrBusy, or an error that wraps ErrNotReady. A Callback or Rollback
-	// should record any error and return nil, or one closed peer holds up all of its pair's later outcomes.
+	// should record any error and return nil, or a peer that has left holds up its pair's later outcomes. If it,
+	// or a Commit, Abort or Abandon, fails while the peer is suspended, frozen or full, it is run again at once.
+	// The call is then saved, and waits.
 	Send(Request) (Call, error)
 	// Defer leaves the long call of this Execute pending, if the handler succeeds. Its writes stay, its result is
 	// dropped, and the pair goes on. For any other call it returns ErrNotLong. In Prepare it puts off the leg's vote.
+	// It returns ErrBusy while the calls of the pair's Commit, Abort or Abandon keep a waitlist past its quota.
 	Defer() error
 	// Complete ends one of the service's pending calls, if the handler succeeds. It prepares or refuses a deferred leg.
 	Complete(Completion) error

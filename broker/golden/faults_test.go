@@ -30,6 +30,7 @@ var faults = map[string]story{
 	"callbacks make long calls":      {callbacksMakeLongCalls, smallWindows},
 	"legs that outlive their deals":  {legsThatOutliveTheirDeals, smallWindows},
 	"full long window is not busy":   {fullLongWindowIsNotBusy, smallWindows},
+	"callbacks that insist":          {play: callbacksThatInsist},
 	"gaps in a calendar":             {play: gapsInACalendar},
 	"a second that is often emptied": {play: aSecondThatIsOftenEmptied},
 	"far deadlines":                  {play: farDeadlines},

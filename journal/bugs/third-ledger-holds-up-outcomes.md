@@ -1,8 +1,7 @@
-# A third ledger can hold up a pair's outcomes
+# A third ledger could hold up a pair's outcomes
 
-This is open. A tester, a model, read it in the manual, and `TestR6ASuspendedThirdLedgerHoldsUpNoOutcome` shows it. A `Callback` that returns the error of
-`ctx.Send` has failed, and the pair's later outcomes wait behind it, as their order demands.
+A tester, a model, read it in the manual. A `Callback` that returns the error of `ctx.Send` has failed, and the pair's later outcomes waited behind it for as long as the third ledger was suspended, frozen or full.
 
-The proposed fix saves the call all the same, and then waitlists it or rolls it back. It was not built. A handler that is told nothing cannot choose
-another way, and contracts that follow the manual rely on that error: the trade example records it, and awaits a new declaration. A call that the source rolls back alone would
-also need an index that its destination never sees. Nothing is lost meanwhile, `ferry doctor` names the handler, and it runs once the third ledger is back.
+Under rules 6 the handler is run again at once, and [its call waits in its place](../insisting.md). The tests of R6 in `broker/insist_test.go` show it.
+
+**Still open** for a ledger that has left or is retiring, and for a long call to one that has never answered. `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome` shows that, as an expected failure.

@@ -869,7 +869,9 @@ type PairStatus struct {
 	// The last receipt (source) or call (destination) that arrived.
 	Received uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
 	// Messages that wait to be sealed.
-	Unsealed uint64  `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Unsealed uint64 `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
+	// Source: how many of its last calls are kept back, since the peer is suspended or frozen or a long window is full.
+	Withheld uint64  `protobuf:"varint,19,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	Window   *Window `protobuf:"bytes,9,opt,name=window,proto3" json:"window,omitempty"`
 	Hold     Hold    `protobuf:"varint,10,opt,name=hold,proto3,enum=ferry.v1.Hold" json:"hold,omitempty"`
 	// An outage of the ledger moves this on by its length.
@@ -972,6 +974,13 @@ func (x *PairStatus) GetReceived() uint64 {
 func (x *PairStatus) GetUnsealed() uint64 {
 	if x != nil {
 		return x.Unsealed
+	}
+	return 0
+}
+
+func (x *PairStatus) GetWithheld() uint64 {
+	if x != nil {
+		return x.Withheld
 	}
 	return 0
 }
@@ -1510,7 +1519,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_calls\x18\x03 \x01(\x04R\bmaxCalls\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xa4\x04\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xc0\x04\n" +
 	"\n" +
 	"PairStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x16\n" +
@@ -1520,7 +1529,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\ainbound\x18\x05 \x01(\x04R\ainbound\x12\x1a\n" +
 	"\brollback\x18\x06 \x01(\x04R\brollback\x12\x1a\n" +
 	"\breceived\x18\a \x01(\x04R\breceived\x12\x1a\n" +
-	"\bunsealed\x18\b \x01(\x04R\bunsealed\x12(\n" +
+	"\bunsealed\x18\b \x01(\x04R\bunsealed\x12\x1a\n" +
+	"\bwithheld\x18\x13 \x01(\x04R\bwithheld\x12(\n" +
 	"\x06window\x18\t \x01(\v2\x10.ferry.v1.WindowR\x06window\x12\"\n" +
 	"\x04hold\x18\n" +
 	" \x01(\x0e2\x0e.ferry.v1.HoldR\x04hold\x12+\n" +

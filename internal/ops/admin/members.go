@@ -55,7 +55,8 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 	response, err := a.Routes(ctx, &ledgerv1.RoutesRequest{})
 	open := map[string]uint64{}
 	for _, route := range response.GetRoutes() {
-		calls := max(route.GetOutbound().GetCalls()+route.GetPending(), route.GetLongCalls()) + route.GetDeferred()
+		unsettled := route.GetSaved() - route.GetSettled() // The route's window leaves out those on its waitlist.
+		calls := max(unsettled+route.GetPending(), route.GetLongCalls()) + route.GetDeferred()
 		if calls > 0 || route.GetOwesEnding() {
 			open[route.GetPeer()] = calls
 		}
@@ -66,7 +67,7 @@ func (a *Admin) Unsettled(ctx context.Context) (map[string]uint64, error) {
 // OpenCalls lists this ledger's calls to a peer for which no verdict has come. A deal has the pair and index of its
 // leg at that peer.
 func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.CallStatus, err error) {
-	err = a.eachUnanswered(ctx, peer, func(ref *ledgerv1.CallRef, _ bool, call *ferryv1.CallStatus) {
+	err = a.eachUnanswered(ctx, peer, func(ref *ledgerv1.CallRef, _ *ferryv1.PairStatus, call *ferryv1.CallStatus) {
 		if call.GetStage() == ferryv1.Stage_STAGE_SAVED {
 			call.Pair, call.Index = ref.Pair, ref.Index
 			calls = append(calls, call)
@@ -77,14 +78,14 @@ func (a *Admin) OpenCalls(ctx context.Context, peer string) (calls []*ferryv1.Ca
 
 // eachUnanswered looks up the calls to a peer that have no receipt, and those with one that may be pending.
 func (a *Admin) eachUnanswered(
-	ctx context.Context, peer string, use func(ref *ledgerv1.CallRef, answered bool, call *ferryv1.CallStatus),
+	ctx context.Context, peer string, use func(*ledgerv1.CallRef, *ferryv1.PairStatus, *ferryv1.CallStatus),
 ) error {
 	pairs, err := a.openPairs(ctx, peer)
 	if err != nil {
 		return err
 	}
 	var wanted []*ledgerv1.CallRef
-	received := map[*ferryv1.Pair]uint64{}
+	statuses := map[*ferryv1.Pair]*ferryv1.PairStatus{}
 	for chunk := range slices.Chunk(pairs, lookupsAtOnce) {
 		response, err := a.Pairs(ctx, &ledgerv1.PairsRequest{Pairs: chunk})
 		if err != nil {
@@ -95,7 +96,7 @@ func (a *Admin) eachUnanswered(
 			for index := min(first, cmp.Or(pair.GetFirstPending(), first)); index <= pair.GetOutbound(); index++ {
 				wanted = append(wanted, &ledgerv1.CallRef{Pair: pair.GetPair(), Index: index})
 			}
-			received[pair.GetPair()] = pair.GetReceived()
+			statuses[pair.GetPair()] = pair
 		}
 	}
 	for atOnce := lookupsAtOnce; len(wanted) > 0; {
@@ -109,7 +110,7 @@ func (a *Admin) eachUnanswered(
 		}
 		wanted = wanted[len(chunk):]
 		for i, call := range response.GetCalls()[:min(len(chunk), len(response.GetCalls()))] {
-			use(chunk[i], chunk[i].Index <= received[chunk[i].Pair], call)
+			use(chunk[i], statuses[chunk[i].Pair], call)
 		}
 	}
 	return nil

@@ -28,9 +28,12 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 	}
 	s := &Settlement{Network: a.network.Name, Ledger: a.Ledger.Name, Gone: peer, Calls: []SettledCall{}}
 	copy(s.Heard[:], status.GetCursorLink())
-	err = a.eachUnanswered(ctx, peer, func(ref *ledgerv1.CallRef, answered bool, call *ferryv1.CallStatus) {
+	err = a.eachUnanswered(ctx, peer, func(ref *ledgerv1.CallRef, pair *ferryv1.PairStatus, call *ferryv1.CallStatus) {
+		if ref.Index > pair.GetOutbound()-pair.GetWithheld() {
+			return // It was never sent, and the ledger rolls it back by itself.
+		}
 		// A deal's legs are all shown as the deal, which may have ended though this one has no receipt.
-		if !answered || call.GetStage() == ferryv1.Stage_STAGE_SAVED {
+		if ref.Index > pair.GetReceived() || call.GetStage() == ferryv1.Stage_STAGE_SAVED {
 			_, from, _ := strings.Cut(ref.Pair.GetFrom(), "/")
 			_, to, _ := strings.Cut(ref.Pair.GetTo(), "/")
 			s.Calls = append(s.Calls, SettledCall{

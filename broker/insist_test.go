@@ -1,0 +1,219 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// Each ledger fills its long window to the other, and each Abandon insists on a long call back.
+func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
+	callLong := func(ctx contract.Context, to contract.Address) error {
+		_, err := ctx.Send(contract.Request{To: to, Long: true})
+		return err
+	}
+	services := map[string]contract.Contract{"app": {
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Long {
+				return nil, ctx.Defer()
+			}
+			return nil, callLong(ctx, call.From)
+		},
+		Abandon: func(ctx contract.Context, o contract.Outcome) error { return callLong(ctx, o.From) },
+	}}
+	both := brokertest.New(t, smallWindows(), brokertest.Spec{Name: "a", Services: services},
+		brokertest.Spec{Name: "b", Services: services})
+	f := &dealing{fixture: &fixture{T: t}, all: both}
+	for i := range 2 * smallWindows().RouteCalls {
+		both[i%2].Do(txn.Op{Kind: txn.Send, Service: "app", Key: fmt.Sprint(i), Peer: appOf(both[1-i%2].Name)})
+		f.rounds(6, both...)
+	}
+	f.wait(time.Hour)
+	f.rounds(10, both...)
+	for _, l := range both {
+		r := l.View().Routes()[0]
+		f.equal([]uint64{r.Overdue, r.Unsealed, r.Deferred}, []uint64{0, 0, smallWindows().RouteCalls})
+	}
+}
+
+// insisting has ledgers a, b and c. For each call between a and c that ends, a's handler makes some calls, and returns
+// their error unless the call's result is "lenient". Long calls are deferred.
+func insisting(t *testing.T, terms registry.Terms, requests ...contract.Request) *dealing {
+	tell := func(ctx contract.Context, p contract.Pair, lenient bool) error {
+		for i := 0; i < len(requests) && (p.From == appOf("c") || p.To == appOf("c")); i++ {
+			if _, err := ctx.Send(requests[i]); err != nil && !lenient {
+				return err
+			}
+		}
+		return nil
+	}
+	ended := func(ctx contract.Context, o contract.Outcome) error {
+		return tell(ctx, o.Pair, string(o.Result) == "lenient")
+	}
+	finished := func(ctx contract.Context, call contract.Call) error { return tell(ctx, call.Pair, false) }
+	plain := contract.Contract{
+		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
+			if call.Long {
+				return nil, ctx.Defer()
+			}
+			return call.Payload, nil
+		},
+		Prepare: func(contract.Context, contract.Call) error { return nil },
+	}
+	telling := plain
+	telling.Callback, telling.Rollback, telling.Abandon = ended, ended, ended
+	telling.Commit, telling.Abort = finished, finished
+	spec := func(name string, app contract.Contract) brokertest.Spec {
+		return brokertest.Spec{Name: name, Services: map[string]contract.Contract{"app": app}}
+	}
+	all := brokertest.New(t, terms, spec("a", telling), spec("b", plain), spec("c", plain))
+	f := &dealing{fixture: &fixture{T: t, a: all[0], b: all[1], c: all[2]}, all: all}
+	for i, l := range all {
+		l.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "hello", Peer: appOf(all[(i+1)%3].Name), Long: true})
+	}
+	f.rounds(4, all...)
+	return f
+}
+
+func (f *dealing) callC(lane uint8, payload string) event.Code {
+	op := f.calls(lane, payload)[0]
+	op.Peer = appOf("c")
+	defer f.rounds(3, f.a, f.c)
+	return f.a.Do(op)[0].Code
+}
+
+var (
+	noticeToB = contract.Request{To: appOf("b"), Timeout: 24 * time.Hour}
+	longToB   = contract.Request{To: appOf("b"), Timeout: time.Hour, Long: true}
+	dealWithB = contract.Request{Legs: []contract.Leg{{To: appOf("b")}, {To: txn.AddressOf("c/echo")}}}
+)
+
+func TestR6ASuspendedOrFrozenThirdLedgerHoldsUpNoOutcomeAndGetsNoCall(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		f := insisting(t, brokertest.Terms(), noticeToB)
+		if frozen {
+			twin := insisting(t, brokertest.Terms()) // Its b acks a segment that this a never made.
+			twin.a.Do(f.calls(0, "")...)
+			twin.b.Receive(twin.a)
+			f.a.Step(twin.b.Pending(f.a)...)
+			f.equal(f.a.View().Routes()[0].Frozen != "", true)
+		} else {
+			f.setSuspended(f.a, "b", true)
+		}
+		sealed := f.a.View().Routes()[0].Head
+		for _, payload := range []string{"first", "lenient", "third"} {
+			f.equal(f.callC(0, payload), event.Saved)
+		}
+		f.equal([]any{len(f.a.Outcomes()), f.a.View().Routes()[0].Head, f.a.Step().Due}, []any{3, sealed, false})
+		f.equal(f.pair(f.a, 0).Withheld, uint64(2))
+		if frozen {
+			f.admin(f.a, registry.Change{Thaw: &registry.Thaw{Peer: "b"}})
+		} else {
+			f.setSuspended(f.a, "b", false)
+		}
+		f.rounds(3, f.all...)
+		f.reasons(contract.Executed, contract.Executed, contract.Executed, contract.Executed, contract.Executed)
+	}
+}
+
+func TestR6AFullThirdLedgerHoldsUpNoOutcomeAndStopsOnlyThatPairsNewCalls(t *testing.T) {
+	f := insisting(t, smallWindows(), noticeToB, noticeToB, noticeToB)
+	saved := 0
+	for ; saved < 20 && f.callC(0, "") == event.Saved; saved++ {
+		f.equal(len(f.a.Outcomes()), saved+1)
+	}
+	f.equal(saved, 5) // The pair's window takes two notices and its list twelve, so the fifteenth passes the quota.
+	f.equal(f.callC(1, "lenient"), event.Saved)
+	f.rounds(20, f.all...)
+	f.equal([]any{len(f.a.Outcomes()), f.callC(0, "")}, []any{4*saved + 1, event.Saved})
+}
+
+func TestR6ALegOrPendingCallEndsBesideAFullThirdLedgerAndItsPairKeepsNoMore(t *testing.T) {
+	for _, legs := range []bool{true, false} {
+		f := insisting(t, smallWindows(), noticeToB, noticeToB, noticeToB)
+		call := func() string {
+			op := f.calls(0, "")[0]
+			if op.Peer, op.Long = appOf("a"), true; legs {
+				op.SetLegs([]contract.Leg{{To: appOf("a")}, {To: txn.AddressOf("b/echo")}})
+			}
+			f.codes(f.c.Do(op), event.Saved)
+			f.rounds(10, f.all...)
+			f.wait(time.Hour)
+			f.rounds(4, f.all...)
+			outcomes := f.c.Outcomes()
+			return string(outcomes[len(outcomes)-1].Result)
+		}
+		// b's service has no turns for the notices, and its echo takes the deals' other legs.
+		f.b.Env.Allow = func(w broker.Work) broker.Allowance {
+			if w.Service == "app" {
+				return broker.Spent
+			}
+			return broker.Unlimited
+		}
+		for range 5 {
+			f.equal(call(), "")
+		}
+		f.equal(call(), map[bool]string{true: "window_full", false: "busy"}[legs])
+		f.equal([]uint64{f.pair(f.a, 0).Outbound, f.a.View().Routes()[1].Deferred}, []uint64{15, 0})
+		f.b.Env.Allow = nil
+		f.rounds(20, f.all...)
+		f.equal(call(), "")
+	}
+}
+
+func TestL1AWithheldCallTakesALongPlaceOnceOneIsFree(t *testing.T) {
+	f := insisting(t, smallWindows(), longToB, dealWithB, longToB, noticeToB)
+	for i := range 5 {
+		f.equal(f.callC(0, ""), event.Saved)
+		f.rounds(12, f.all...)
+		f.equal(f.b.View().Routes()[0].Deferred, min(2*uint64(i+1), smallWindows().RouteCalls))
+	}
+	f.equal(f.pair(f.a, 0).Withheld, uint64(8))
+	f.wait(time.Hour)
+	f.rounds(20, f.all...)
+	f.equal(len(f.a.Outcomes()), 25)
+	f.tidy(f.all...)
+}
+
+func TestR29WithheldCallsAreRolledBackBehindThoseThatASettlementLists(t *testing.T) {
+	for _, sent := range []uint64{0, 3} {
+		f := insisting(t, brokertest.Terms(), noticeToB, dealWithB, longToB)
+		if sent > 0 {
+			f.callC(0, "")
+		}
+		f.setSuspended(f.a, "b", true)
+		f.callC(0, "")
+		f.wait(time.Hour) // The first of the withheld legs outlives its deal.
+		f.callC(0, "")
+		f.rejects(f.a, withB(f.a, agreed(1, sent+1, contract.Executed)), "are not next")
+		f.admin(f.a, withB(f.a))
+		if f.rounds(2, f.a, f.c); sent > 0 {
+			f.equal(f.pair(f.a, 0).Received, uint64(0))
+			f.admin(f.a, withB(f.a, agreed(1, sent, contract.Cancelled)))
+		}
+		f.rounds(6, f.a, f.c)
+		f.equal([]uint64{f.pair(f.a, 0).Callback, f.pair(f.a, 0).Rollback}, []uint64{sent + 6, sent + 6})
+		f.equal([]any{len(f.a.Outcomes()), f.a.Step().Due}, []any{int(4 * (sent/3 + 2)), false})
+		f.equal(f.a.View().Routes()[0].LongCalls, uint64(0))
+	}
+}
+
+func TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome(t *testing.T) {
+	f := insisting(t, brokertest.Terms(), noticeToB)
+	f.settle(f.a, "b")
+	f.callC(0, "first")
+	f.callC(0, "lenient")
+	var wrong error
+	if applied := len(f.a.Outcomes()); applied < 2 {
+		wrong = fmt.Errorf("%d of the two calls to c have their outcomes", applied)
+	}
+	openbug.Shows(t, "A third ledger that has left can hold up a pair's outcomes", wrong)
+}

@@ -1,0 +1,27 @@
+# Handlers that insist on a call
+
+A `Callback`, `Rollback`, `Commit`, `Abort` or `Abandon` holds up other calls until it succeeds. One that returned the error of `ctx.Send` therefore made its pair wait for a third ledger, or two ledgers for each other.
+
+| Option | Why not |
+|---|---|
+| Never give those handlers the error | A contract that follows the manual records it and goes another way, as the trade example does. |
+| Apply later outcomes first | That breaks their order. |
+| Send a suspended peer the call with a past deadline | A suspension of a second would lose it, and a peer that is not trusted could answer *executed*. |
+| **Give the error, and if the handler then fails, run it again and save its calls** | Chosen. |
+
+A saved call must not defeat what refused it, and each of those needed its own answer.
+
+- **A suspension or a freeze.** The call is withheld on the waitlist, and nothing is sealed.
+- **A long window.** A withheld call takes its long place only as it leaves. All later calls of its pair are withheld too, or they could take the places that it waits for.
+- **The list's quota.** The pair whose handler passed it takes no new call until the list is within it again. So the list grows only by what open calls send, or by a contract's own endless chain.
+- **A settlement.** Calls are now saved after its draft. They were never sent, so the draft leaves them out and the ledger rolls them back, a block's worth at a time. Otherwise no draft would stay whole under load.
+
+## What it costs
+
+The handler runs twice. The call's timeout runs while it waits, so it may expire, where the handler once waited and made it later. Ordinary calls on a withheld call's own pair wait behind it.
+A call that is withheld for a long place also waits out a suspension that begins later.
+
+## What is left
+
+A ledger that has left will never take the call, and to roll it back at once would make a `Rollback` that sends it again spin for ever. One that is retiring could never finish. A long call to a ledger that has never answered
+would block its own pair for good if that ledger is under rules 4, and no waiver could end that. Those errors stand, as does that of a ledger's own full disk.
