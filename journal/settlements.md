@@ -32,5 +32,6 @@ The test lets each ledger of a deal of two or three legs go after each of eight 
 ## What it does not stop
 
 The survivor's admins can already make their ledger believe anything of a peer, with `peer trust` and keys of their own. They can likewise approve another record key. A settlement gives them no new power, and leaves the signer in the admins' log.
+Others are not misled, since [`verify` checks the signature itself](bugs/survivor-signs-both-sides-of-a-settlement.md).
 
 A relay may still hold a delivery of a call that was refunded. A restored ledger would execute it, which is why the gone ledger must never run again. The survivor takes nothing from it.

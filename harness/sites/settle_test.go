@@ -82,7 +82,8 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 		`cancelled key "undelivered" token app by agreement`, `executed key "by-hand" token app by agreement`)
 	proof := filepath.Join(dir, "proof")
 	w.OK("proof", "bank/echo", "by-hand", "--out", proof)
-	w.Expect("verify "+proof, 0, "executed, by a settlement", "proves neither")
+	w.Expect("verify "+proof+" --settlement "+file, 0, "executed, by a settlement", "the admin of port signed")
+	w.Expect("verify "+proof+" --settlement "+edited, 1, "not as it was signed")
 	w.Expect("call bank/echo port/echo", 1, "port is gone for good")
 	w.Eventually("doctor", "Found 0 problems")
 

@@ -2,10 +2,9 @@
 
 An independent tester, a model, had one admin approve a key of his own under a silent peer's name, and settle a call that the peer had executed as cancelled. A third member's `verify` said that it was so "by agreement".
 
-An outcome says that it was settled, and not who signed. Nothing can stop admins from misleading their own ledger, and naming the signer would need a new kind of event.
-So `verify` now says what the proof shows: the source's admins entered this outcome, and it proves neither what the destination did nor that its admin agreed. Its JSON has the same note. It still exits 0, since the outcome is the source's.
+An outcome says that it was settled, and not who signed. A first fix only had `verify` say so, and it still exited 0.
 
-The test of settlements in `harness/sites/settle_test.go` shows it.
+Naming the signer in the outcome would not do, since that is the survivor's word again. Putting the signed change in the proof would disclose up to 20,000 other calls. So `verify` now refuses such an outcome unless it is given the signed file. It checks
+the signatures under the key that the reader knows, and that the file gives the call that outcome. This changes no block, and works for the proofs of every release. `--trust-survivor` checks only what was checked before.
 
-**Still open.** A third member could tell the two apart if the outcome named its signer, and `verify` compared that with its own record of the gone member. That changes what blocks state and what proofs hold, and has not been built.
-`TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify` shows it, as an expected failure.
+A script that verifies such proofs needs one of the two flags. `TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify` and `TestASettlementBacksOnlyTheOutcomesThatWereSigned` show it.

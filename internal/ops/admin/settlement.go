@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -215,6 +217,35 @@ func (s *Settlement) Parts() ([]*registry.Settlement, error) {
 		parts[i].Signature = signature
 	}
 	return parts, nil
+}
+
+// Backs returns nil if the settlement is as its Signer signed it, and gives a call the outcome that the survivor shows.
+// A deal has no result, and may have another leg's reason, so its leg at the gone ledger need only end alike.
+func (s *Settlement) Backs(o *event.Outcome) error {
+	parts, err := s.Parts()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(parts, func(part *registry.Settlement) bool { return !part.IsSigned(s.Network, s.Ledger) }) {
+		return errors.New("the settlement is not as it was signed")
+	}
+	place := o.Place
+	if o.Deal != nil && o.Deal.Find(s.Gone) >= 0 {
+		place = o.Deal.Place(o.Deal.Find(s.Gone))
+	}
+	at := slices.IndexFunc(s.Calls, func(c SettledCall) bool {
+		return place == event.Place{Peer: s.Gone, Pair: c.pair(), Index: c.Index}
+	})
+	if at < 0 {
+		return errors.New("the settlement does not list the call")
+	}
+	call := &s.Calls[at]
+	reason, _ := call.reason() // Parts has checked it.
+	alike := (reason == contract.Executed) == (o.Reason == contract.Executed)
+	if !alike || o.Deal == nil && (reason != o.Reason || !bytes.Equal(call.Result, o.Result)) {
+		return fmt.Errorf("the settlement has the call as %s, with the result %.80q", reason, call.Result)
+	}
+	return nil
 }
 
 func byPlace(a, b SettledCall) int {

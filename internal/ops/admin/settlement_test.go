@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -141,5 +142,38 @@ func TestALockedDealIsUndecidedUntilItIsMarkedAndIsThenSentEvenAfterTheClosing(t
 	part := signedParts(t, s)[0]
 	if _, deals := s.Undecided(); deals != 0 || !s.needs(part) || openCalls().needs(part) {
 		t.Errorf("%d deals are undecided, and the part has %v", deals, part.Committed)
+	}
+}
+
+func TestASettlementBacksOnlyTheOutcomesThatWereSigned(t *testing.T) {
+	asDeal := func(_ *Settlement, o *event.Outcome) {
+		o.Peer, o.Result, o.Deal = "mint", nil, new(event.Deal)
+		o.Deal.Source.Service = "pay"
+		for _, ledger := range []string{"mint", "port"} {
+			to := contract.Address{Ledger: ledger, Service: "gate"}
+			o.Deal.Legs = append(o.Deal.Legs, route.LegEntry{To: to, Index: 1})
+		}
+	}
+	for name, change := range map[string]func(*Settlement, *event.Outcome){
+		"true call":      func(*Settlement, *event.Outcome) {},
+		"true deal":      asDeal,
+		"deal's verdict": func(s *Settlement, o *event.Outcome) { asDeal(s, o); o.Reason = contract.Failed },
+		"verdict":        func(_ *Settlement, o *event.Outcome) { o.Reason = contract.Cancelled },
+		"result":         func(_ *Settlement, o *event.Outcome) { o.Result = nil },
+		"index":          func(_ *Settlement, o *event.Outcome) { o.Index++ },
+		"peer":           func(_ *Settlement, o *event.Outcome) { o.Peer = "mint" },
+		"edited to fit":  func(s *Settlement, o *event.Outcome) { s.Calls[0].Result, o.Result = nil, nil },
+		"unsigned":       func(s *Settlement, _ *event.Outcome) { s.Signatures = nil },
+	} {
+		call := SettledCall{From: "pay", To: "gate", Index: 1, Outcome: "executed", Result: []byte("permit")}
+		s := &Settlement{Network: "test", Ledger: "bank", Gone: "port", Calls: []SettledCall{call}}
+		if err := s.Sign(identity.NewKey()); err != nil {
+			t.Fatal(err)
+		}
+		o := &event.Outcome{Place: event.Place{Peer: "port", Pair: call.pair(), Index: 1}, Result: call.Result}
+		change(s, o)
+		if err := s.Backs(o); (err == nil) != strings.HasPrefix(name, "true") {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

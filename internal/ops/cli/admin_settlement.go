@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -87,6 +88,14 @@ func readSettlement(
 	return l, s, nil
 }
 
+// settlementSigner is the key of a gone member's record, or its admin's in a network without records.
+func settlementSigner(network *netfile.Network, gone string, adminKey identity.PublicKey) identity.PublicKey {
+	if record := network.Member(gone); record != nil {
+		return record.Key
+	}
+	return adminKey
+}
+
 func (a *app) settlementApplyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "apply LEDGER FILE",
@@ -106,11 +115,7 @@ func (a *app) settlementApplyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if record := session.network.Member(gone.Name); record != nil {
-			signer = record.Key
-		} else if signer.IsZero() {
-			signer = gone.Admin
-		}
+		signer = settlementSigner(session.network, gone.Name, cmp.Or(signer, gone.Admin))
 		if s.Signer != registry.Key(signer) {
 			return hint.Next(fmt.Errorf("%s is not signed with the key %s of %s", args[1], signer, gone.Name),
 				"have its admin run `ferry admin settlement sign`")

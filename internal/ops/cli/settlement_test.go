@@ -1,11 +1,9 @@
 package cli_test
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -34,9 +32,7 @@ func TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify(t *testing.T) {
 	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest")
 	port.OK("admin", "settlement", "apply", "port", file)
 	port.Succeeds("proof port/echo payment --out " + proof)
-	var wrong error
-	if _, _, code := bank.Try("verify", proof); code == 0 {
-		wrong = errors.New("it verifies as a true settlement does")
-	}
-	openbug.Shows(t, "A survivor's admins can sign both sides of a settlement", wrong)
+	bank.Expect("verify "+proof, 1, "NOT proven", "--settlement")
+	bank.Expect("verify "+proof+" --settlement "+file, 1, "NOT proven", "is not signed with the key")
+	bank.Expect("verify "+proof+" --trust-survivor", 0, "proves neither")
 }

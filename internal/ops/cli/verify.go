@@ -72,6 +72,7 @@ func (a *app) verifyCommand() *cobra.Command {
 	cmd.Flags().StringSlice(frozenBy+"validators", nil,
 		"for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.Flags().BytesBase64(frozenBy+"root", nil, "in their place, the `data` of that ledger's trust root")
+	addSettlementFlags(cmd)
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		// An empty value, as from a script's unset variable, must not pass for a check that was made.
 		withPayload := cmd.Flags().Changed("payload")
@@ -132,8 +133,9 @@ func (a *app) verifyCommand() *cobra.Command {
 			PayloadChecked: withPayload, Deal: inspect.DealOf(proven.Deal.Status()),
 		}
 		if proven.Agreed {
-			result.Note = "the admins of " + source.Name + " entered this outcome; it proves neither what the " +
-				"destination did, nor that its admin agreed"
+			if result.Note, err = checkAgreement(cmd, network, source.Name, &proven.Outcome); err != nil {
+				return err
+			}
 		}
 		return Print(cmd, result, result.write)
 	})
