@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
@@ -122,6 +123,18 @@ func TestR19ALateRotationDoesNotBringAnEarlierKeyBack(t *testing.T) {
 	f.equal(f.b.Step(delivery...).Errors, []error{nil})
 	f.unchanged(f.b, middle, route.ErrReplay)
 	f.keyAtB(2)
+}
+
+// This leaves the very record that rules 3 kept of an honest key two rotations ahead, so no rule can protect that one.
+func TestR19AThiefsKeyBehindOneRotationGivesWay(t *testing.T) {
+	f, thief := newFixture(t, brokertest.Terms()), newFixture(t, brokertest.Terms())
+	thief.a.Env.Time, f.b.Env.Time = thief.a.Env.Time.Add(time.Minute), f.b.Env.Time.Add(time.Hour)
+	thief.rotate("the thief's")
+	f.equal(f.b.Step(thief.announce(6, thief.lastClaim(route.RotationTopic))).Errors, []error{nil})
+	f.rotate("safe")
+	f.b.Receive(f.a)
+	f.equal(f.b.Step(f.announce(1)).Errors, []error{nil})
+	f.keyAtB(1)
 }
 
 // The thief's rotations lead away from the validators who truly took over.
