@@ -31,7 +31,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
 - [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
 - [fourth-release-code](fourth-release-code.md): what was deleted with the fourth release, what had to stay, and storms beside the fifth.
-- [cosmos-fingerprint](cosmos-fingerprint.md): why a renewal still changes it, and the fix that is left to build.
+- [cosmos-fingerprint](cosmos-fingerprint.md): how one outlasts the renewal of a root.
 - [route-features](route-features.md): how a ledger learns which messages a peer reads.
 - [own-fields](own-fields.md): the formats that rules 5 straightens, and a call's series.
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.

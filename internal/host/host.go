@@ -37,6 +37,7 @@ import (
 	"tidewater.example/ferry/internal/host/outbox"
 	"tidewater.example/ferry/internal/host/query"
 	"tidewater.example/ferry/internal/host/recall"
+	"tidewater.example/ferry/internal/host/renewals"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/host/tally"
 	"tidewater.example/ferry/internal/storage/history"
@@ -141,6 +142,7 @@ type Host struct {
 	lastSearch lastSearch
 	recalled   *recall.Calls
 	sightings  *sighting.Book
+	renewals   *renewals.Log
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}
 	// mayRetire has a value when retireForEver should look.
@@ -173,7 +175,7 @@ func New(config Config) (*Host, error) {
 			Verifiers: config.Verifiers, BlockSteps: config.BlockSteps, BlockBytes: config.BlockBytes,
 			BatchBytes: config.MaxBatchBytes,
 		},
-		started: time.Now(), tally: tally.New(time.Now()),
+		started: time.Now(), tally: tally.New(time.Now()), renewals: openRenewals(config),
 		feed: feed{watchers: watchers{}, pushed: map[string]time.Time{}},
 		intake: intake{
 			watchers: watchers{}, told: map[string]mempool.Route{}, carriers: map[string]carrier{},

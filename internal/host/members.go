@@ -48,11 +48,7 @@ func (s memberService) Exchange(
 		r.roles.describeMembers(request, response)
 		if request.GetRoots() {
 			response.Archive = s.archiveFor(ctx)
-			response.Roots = map[string][]byte{s.config.Ledger: current.Root.Encode()}
-			for _, peer := range current.Peers {
-				receiver, _, _ := r.Receiver(peer.Name)
-				response.Roots[peer.Name] = receiver.Root.Encode()
-			}
+			s.describeRoots(r, request, response)
 		}
 		if attestation := request.GetAttestation(); len(attestation) > 0 {
 			response.Block = s.acknowledge(ctx, r, attestation)

@@ -167,8 +167,15 @@ func checkedRoll(ctx context.Context, address, fingerprint string, earlierWillDo
 	if err != nil {
 		return nil, err
 	}
-	matches := roll.ExactFingerprint() == fingerprint || earlierWillDo && roll.Fingerprint() == fingerprint
-	if len(roll.Entries) == 0 || !matches {
+	matches := func(r *directory.Roll) bool {
+		return r.ExactFingerprint() == fingerprint || earlierWillDo && r.Fingerprint() == fingerprint
+	}
+	if !matches(roll) {
+		if roll, err = roll.BeforeRenewals(ctx, matches); err != nil {
+			return nil, hint.Next(err, "nothing was written: run this again")
+		}
+	}
+	if roll == nil || len(roll.Entries) == 0 {
 		return nil, hint.Next(fmt.Errorf("the members that the node at %s names do not have that fingerprint", address),
 			"nothing was written: ask for the fingerprint that `ferry member list` now shows there for this command")
 	}

@@ -59,15 +59,20 @@ func fingerprint(domain string, of func(Entry) []byte, entries ...Entry) string 
 	return strings.Join(groups, "-")
 }
 
-// Find returns the entry that has a fingerprint of either kind. The roll's own ledger may have rotated since.
+// Find returns the entry that has a fingerprint of either kind. The roll's own ledger may have rotated since, and a
+// staked chain may have renewed its root.
 func (r *Roll) Find(ctx context.Context, fingerprint string) (_ Entry, found bool) {
+	has := func(e Entry) bool { return e.Fingerprint() == fingerprint || e.ExactFingerprint() == fingerprint }
 	for _, e := range r.Entries {
-		if e.Fingerprint() == fingerprint || e.ExactFingerprint() == fingerprint ||
-			e.Record.Name == r.Ledger && e.beganAs(ctx, fingerprint) {
+		if has(e) || e.Record.Name == r.Ledger && e.beganAs(ctx, fingerprint) {
 			return e, true
 		}
 	}
-	return Entry{}, false
+	earlier, err := r.BeforeRenewals(ctx, func(r *Roll) bool { return slices.ContainsFunc(r.Entries, has) })
+	if err != nil || earlier == nil {
+		return Entry{}, false
+	}
+	return earlier.Entries[slices.IndexFunc(earlier.Entries, has)], true
 }
 
 // beganAs reports whether a member had a fingerprint under its first validators, who are recent enough to be believed,

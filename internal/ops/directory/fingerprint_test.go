@@ -3,7 +3,9 @@ package directory
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/chain/cosmos"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/openbug"
@@ -42,4 +44,32 @@ func TestAFingerprintOutlastsTheRenewalOfARoot(t *testing.T) {
 		wrong = fmt.Errorf("the fingerprint went from %s to %s", sent, now)
 	}
 	openbug.Shows(t, "A Cosmos chain's fingerprint changes whenever it renews its trust root", wrong)
+}
+
+// Root n is made at second n, and lasts three. The fingerprint was sent under root 0.
+func TestOnlyARootThatWillBeRenewedInTimeStandsForThePresentOne(t *testing.T) {
+	rollAt := func(n int64) *Roll {
+		root := cosmos.Root{
+			ExpiresMs: 1000 * (n + 3), After: uint64(n), ChainID: "bank",
+			Validators: []cosmos.Validator{{Key: [32]byte{1}, Power: n + 1}},
+		}
+		return &Roll{Entries: []Entry{{&member.Record{Network: "net", Name: "bank"}, root.TrustRoot()}}}
+	}
+	former := []*memberv1.FormerRoot{
+		{Ledger: "bank", Root: []byte("junk")},
+		{Ledger: "bank", Root: route.TrustRoot{Kind: cosmos.Kind, Data: []byte("junk")}.Encode()},
+		{Ledger: "nobody", Root: rollAt(0).Entries[0].Root.Encode()},
+		{Ledger: "bank", Root: rollAt(0).Entries[0].Root.Encode()},
+	}
+	for _, c := range []struct {
+		shown, nowMs int64
+		want         bool
+	}{{1, 1000, true}, {1, 1999, true}, {2, 2010, false}, {1, 3001, false}, {0, 9000, false}} {
+		earlier := rollAt(c.shown).undo(former, time.UnixMilli(c.nowMs), func(r *Roll) bool {
+			return r.Fingerprint() == rollAt(0).Fingerprint()
+		})
+		if (earlier != nil) != c.want {
+			t.Errorf("beside root %d at %d ms, root 0 is taken: %v", c.shown, c.nowMs, !c.want)
+		}
+	}
 }

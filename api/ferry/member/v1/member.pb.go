@@ -100,7 +100,9 @@ type ExchangeRequest struct {
 	// nodes, gateways, relays and admin.
 	AfterDigest []byte `protobuf:"bytes,17,opt,name=after_digest,json=afterDigest,proto3" json:"after_digest,omitempty"`
 	// Also say whether the ledger has the block of this attestation, which its present validators have signed.
-	Attestation   []byte `protobuf:"bytes,18,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation []byte `protobuf:"bytes,18,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// With `roots`, also answer with the former ones.
+	FormerRoots   bool `protobuf:"varint,19,opt,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *ExchangeRequest) GetAttestation() []byte {
 	return nil
 }
 
+func (x *ExchangeRequest) GetFormerRoots() bool {
+	if x != nil {
+		return x.FormerRoots
+	}
+	return false
+}
+
 type ExchangeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -217,7 +226,9 @@ type ExchangeResponse struct {
 	// Stays the same for as long as all the ledger's records do.
 	Digest []byte `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The answer to `attestation`.
-	Block         Block `protobuf:"varint,9,opt,name=block,proto3,enum=ferry.member.v1.Block" json:"block,omitempty"`
+	Block Block `protobuf:"varint,9,opt,name=block,proto3,enum=ferry.member.v1.Block" json:"block,omitempty"`
+	// Expiring roots that this node has shown, and that rotations have replaced since. The last to be replaced is first.
+	FormerRoots   []*FormerRoot `protobuf:"bytes,10,rep,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +326,66 @@ func (x *ExchangeResponse) GetBlock() Block {
 	return Block_BLOCK_UNSPECIFIED
 }
 
+func (x *ExchangeResponse) GetFormerRoots() []*FormerRoot {
+	if x != nil {
+		return x.FormerRoots
+	}
+	return nil
+}
+
+// FormerRoot is a trust root that a ledger had.
+type FormerRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerRoot) Reset() {
+	*x = FormerRoot{}
+	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerRoot) ProtoMessage() {}
+
+func (x *FormerRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerRoot.ProtoReflect.Descriptor instead.
+func (*FormerRoot) Descriptor() ([]byte, []int) {
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerRoot) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *FormerRoot) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 // Archive has a ledger's `archive` and `archive_versioned`, as a network file does.
 type Archive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +398,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +410,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[2]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +423,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{2}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Archive) GetPlace() string {
@@ -387,7 +458,7 @@ type OpenPairsRequest struct {
 
 func (x *OpenPairsRequest) Reset() {
 	*x = OpenPairsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +470,7 @@ func (x *OpenPairsRequest) String() string {
 func (*OpenPairsRequest) ProtoMessage() {}
 
 func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[3]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +483,7 @@ func (x *OpenPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsRequest.ProtoReflect.Descriptor instead.
 func (*OpenPairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{3}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OpenPairsRequest) GetPeer() string {
@@ -440,7 +511,7 @@ type OpenPairsResponse struct {
 
 func (x *OpenPairsResponse) Reset() {
 	*x = OpenPairsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +523,7 @@ func (x *OpenPairsResponse) String() string {
 func (*OpenPairsResponse) ProtoMessage() {}
 
 func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[4]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +536,7 @@ func (x *OpenPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenPairsResponse.ProtoReflect.Descriptor instead.
 func (*OpenPairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{4}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenPairsResponse) GetPairs() []*v1.PairStatus {
@@ -492,7 +563,7 @@ type SkipRequest struct {
 
 func (x *SkipRequest) Reset() {
 	*x = SkipRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +575,7 @@ func (x *SkipRequest) String() string {
 func (*SkipRequest) ProtoMessage() {}
 
 func (x *SkipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[5]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +588,7 @@ func (x *SkipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipRequest.ProtoReflect.Descriptor instead.
 func (*SkipRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{5}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SkipRequest) GetOrder() []byte {
@@ -537,7 +608,7 @@ type SkipResponse struct {
 
 func (x *SkipResponse) Reset() {
 	*x = SkipResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +620,7 @@ func (x *SkipResponse) String() string {
 func (*SkipResponse) ProtoMessage() {}
 
 func (x *SkipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[6]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +633,7 @@ func (x *SkipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipResponse.ProtoReflect.Descriptor instead.
 func (*SkipResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{6}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SkipResponse) GetReleased() bool {
@@ -580,7 +651,7 @@ type ValidatorsRequest struct {
 
 func (x *ValidatorsRequest) Reset() {
 	*x = ValidatorsRequest{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +663,7 @@ func (x *ValidatorsRequest) String() string {
 func (*ValidatorsRequest) ProtoMessage() {}
 
 func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[7]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +676,7 @@ func (x *ValidatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsRequest.ProtoReflect.Descriptor instead.
 func (*ValidatorsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{7}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{8}
 }
 
 type ValidatorsResponse struct {
@@ -621,7 +692,7 @@ type ValidatorsResponse struct {
 
 func (x *ValidatorsResponse) Reset() {
 	*x = ValidatorsResponse{}
-	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +704,7 @@ func (x *ValidatorsResponse) String() string {
 func (*ValidatorsResponse) ProtoMessage() {}
 
 func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_member_v1_member_proto_msgTypes[8]
+	mi := &file_ferry_member_v1_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +717,7 @@ func (x *ValidatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorsResponse.ProtoReflect.Descriptor instead.
 func (*ValidatorsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{8}
+	return file_ferry_member_v1_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ValidatorsResponse) GetKeys() [][]byte {
@@ -674,7 +745,7 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\x85\x02\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xa8\x02\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
@@ -685,7 +756,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"digestOnly\x12\x16\n" +
 	"\x06stored\x18\x10 \x01(\bR\x06stored\x12!\n" +
 	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\x12 \n" +
-	"\vattestation\x18\x12 \x01(\fR\vattestation\"\xf6\x03\n" +
+	"\vattestation\x18\x12 \x01(\fR\vattestation\x12!\n" +
+	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\"\xb6\x04\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
@@ -695,14 +767,20 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\aaccepts\x18\x06 \x03(\v2..ferry.member.v1.ExchangeResponse.AcceptsEntryR\aaccepts\x122\n" +
 	"\aarchive\x18\a \x01(\v2\x18.ferry.member.v1.ArchiveR\aarchive\x12\x16\n" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12,\n" +
-	"\x05block\x18\t \x01(\x0e2\x16.ferry.member.v1.BlockR\x05block\x1a8\n" +
+	"\x05block\x18\t \x01(\x0e2\x16.ferry.member.v1.BlockR\x05block\x12>\n" +
+	"\fformer_roots\x18\n" +
+	" \x03(\v2\x1b.ferry.member.v1.FormerRootR\vformerRoots\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a:\n" +
 	"\fAcceptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"X\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"8\n" +
+	"\n" +
+	"FormerRoot\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"X\n" +
 	"\aArchive\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\x12\x1c\n" +
 	"\tversioned\x18\x02 \x01(\bR\tversioned\x12\x19\n" +
@@ -747,41 +825,43 @@ func file_ferry_member_v1_member_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_member_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_ferry_member_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ferry_member_v1_member_proto_goTypes = []any{
 	(Block)(0),                 // 0: ferry.member.v1.Block
 	(*ExchangeRequest)(nil),    // 1: ferry.member.v1.ExchangeRequest
 	(*ExchangeResponse)(nil),   // 2: ferry.member.v1.ExchangeResponse
-	(*Archive)(nil),            // 3: ferry.member.v1.Archive
-	(*OpenPairsRequest)(nil),   // 4: ferry.member.v1.OpenPairsRequest
-	(*OpenPairsResponse)(nil),  // 5: ferry.member.v1.OpenPairsResponse
-	(*SkipRequest)(nil),        // 6: ferry.member.v1.SkipRequest
-	(*SkipResponse)(nil),       // 7: ferry.member.v1.SkipResponse
-	(*ValidatorsRequest)(nil),  // 8: ferry.member.v1.ValidatorsRequest
-	(*ValidatorsResponse)(nil), // 9: ferry.member.v1.ValidatorsResponse
-	nil,                        // 10: ferry.member.v1.ExchangeResponse.RootsEntry
-	nil,                        // 11: ferry.member.v1.ExchangeResponse.AcceptsEntry
-	(*v1.PairStatus)(nil),      // 12: ferry.v1.PairStatus
+	(*FormerRoot)(nil),         // 3: ferry.member.v1.FormerRoot
+	(*Archive)(nil),            // 4: ferry.member.v1.Archive
+	(*OpenPairsRequest)(nil),   // 5: ferry.member.v1.OpenPairsRequest
+	(*OpenPairsResponse)(nil),  // 6: ferry.member.v1.OpenPairsResponse
+	(*SkipRequest)(nil),        // 7: ferry.member.v1.SkipRequest
+	(*SkipResponse)(nil),       // 8: ferry.member.v1.SkipResponse
+	(*ValidatorsRequest)(nil),  // 9: ferry.member.v1.ValidatorsRequest
+	(*ValidatorsResponse)(nil), // 10: ferry.member.v1.ValidatorsResponse
+	nil,                        // 11: ferry.member.v1.ExchangeResponse.RootsEntry
+	nil,                        // 12: ferry.member.v1.ExchangeResponse.AcceptsEntry
+	(*v1.PairStatus)(nil),      // 13: ferry.v1.PairStatus
 }
 var file_ferry_member_v1_member_proto_depIdxs = []int32{
-	10, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
-	11, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
-	3,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
+	11, // 0: ferry.member.v1.ExchangeResponse.roots:type_name -> ferry.member.v1.ExchangeResponse.RootsEntry
+	12, // 1: ferry.member.v1.ExchangeResponse.accepts:type_name -> ferry.member.v1.ExchangeResponse.AcceptsEntry
+	4,  // 2: ferry.member.v1.ExchangeResponse.archive:type_name -> ferry.member.v1.Archive
 	0,  // 3: ferry.member.v1.ExchangeResponse.block:type_name -> ferry.member.v1.Block
-	12, // 4: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	1,  // 5: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
-	4,  // 6: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
-	8,  // 7: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
-	6,  // 8: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
-	2,  // 9: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
-	5,  // 10: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
-	9,  // 11: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
-	7,  // 12: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 4: ferry.member.v1.ExchangeResponse.former_roots:type_name -> ferry.member.v1.FormerRoot
+	13, // 5: ferry.member.v1.OpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	1,  // 6: ferry.member.v1.MemberService.Exchange:input_type -> ferry.member.v1.ExchangeRequest
+	5,  // 7: ferry.member.v1.MemberService.OpenPairs:input_type -> ferry.member.v1.OpenPairsRequest
+	9,  // 8: ferry.member.v1.MemberService.Validators:input_type -> ferry.member.v1.ValidatorsRequest
+	7,  // 9: ferry.member.v1.MemberService.Skip:input_type -> ferry.member.v1.SkipRequest
+	2,  // 10: ferry.member.v1.MemberService.Exchange:output_type -> ferry.member.v1.ExchangeResponse
+	6,  // 11: ferry.member.v1.MemberService.OpenPairs:output_type -> ferry.member.v1.OpenPairsResponse
+	10, // 12: ferry.member.v1.MemberService.Validators:output_type -> ferry.member.v1.ValidatorsResponse
+	8,  // 13: ferry.member.v1.MemberService.Skip:output_type -> ferry.member.v1.SkipResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_ferry_member_v1_member_proto_init() }
@@ -795,7 +875,7 @@ func file_ferry_member_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_member_v1_member_proto_rawDesc), len(file_ferry_member_v1_member_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
