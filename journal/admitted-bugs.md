@@ -54,7 +54,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N41 | Seven faulty members cost a sound relay its connections | Known issue | "Seven faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. Not reached: a garbled record |
 | N43 | An early record shows the bucket's address | Not reached | The changelog has the step that ends it: `TestPublishingReplacesARecordThatShowsTheArchive` |
-| N44 | The console's address holds its secret; metrics and profiles are open | Not reached | The manual says so of each |
+| N44 | The console's address holds its secret; metrics and profiles are open | Not a bug | The manual states each, so no promise is broken |
 | N45 | A cold start waits for a stranger | Known issue | "A member that only a peer has approved", `TestAStrangerThatIsDownHaltsNoColdStart` |
 | N46 | A handler that hangs stops its ledger | Partly fixed | [Entry](bugs/one-call-halts-every-pair-of-its-destination.md), `TestAHandlerThatHangsHoldsUpOnlyItsServiceUntilItIsSkipped`. Open: "A handler that hangs holds up its whole service", `TestAHandlerThatHangsHoldsUpOnlyItsPair` |
 | N47 | A contract that is not deterministic halts its ledger | Known issue | "A contract that is not deterministic", `TestAHandlerThatRangesOverAMapHoldsUpOnlyItsService` |
@@ -77,7 +77,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N64 | A Cosmos app leaves out `Mempool` or `Lift` | Fixed | [Entry](bugs/app-can-leave-out-its-mempool.md), `TestAnAppCannotLeaveOutItsMempool`. Without `Lift` a node stops and says so: `TestOnlyTheChainsOwnUpgradeOrRestartLiftsItsLedger` |
 | N65 | An old large record ends state sync | Fixed | [Entry](bugs/old-large-record-still-ends-state-sync.md), `TestALiftSplitsARecordThatStateSyncWouldRefuse` |
 | N66 | A clock that jumps expires calls | Not a bug | The fault model allows it, and both ends agree (N142) |
-| N67 | A restarted relay reaches nothing | Partly fixed | If one ledger is in reach: [entry](bugs/restarted-relay-loses-a-ledger-with-new-nodes.md), `TestR20ARelayAsksTheNodesOfAFirstRecordToProveTheirSeats`. Not reached: the rest |
+| N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Not reached: a gateway that missed its only node's new key, and a relay that lacks the record key of a ledger which is not on CometBFT |
 | N68 | A ledger that stopped with a locked block cannot be lifted | Not reached | The refusal loses nothing: `TestR17NoNodeLiftsItsLedgerOverALockedBlock` |
 | N69 | Long silences on a starved machine | Speed | |
 | N70 | A surge's first seconds are saved and expire | Known issue | "The first seconds of a surge", `TestASurgeAtASlowWorkerIsRefusedBeforeItsCallsExpire` |

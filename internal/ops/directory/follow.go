@@ -44,7 +44,7 @@ type Config struct {
 	Name   string
 	Key    ed25519.PrivateKey
 	Listen string
-	// Relay says that the process spreads records. It then keeps none on disk.
+	// Relay says that the process spreads records. What it keeps on disk is then only for relays.
 	Relay  bool
 	Logger *slog.Logger
 	// Changed gets each later network.
@@ -83,6 +83,8 @@ type follower struct {
 	settled bool
 	// kept says that the approved records are on disk.
 	kept bool
+	// noted is the last network whose records a relay has noted.
+	noted *netfile.Network
 	// answered is the last list of its own ledger's nodes at which the process got an answer.
 	answered []netfile.Node
 	// contact is the node with which a relay last swapped records, unless that failed.
@@ -105,6 +107,9 @@ func Follow(ctx context.Context, config Config) {
 	f := newFollower(config)
 	defer f.waiting.Wait()
 	defer f.closeLinks(nil)
+	if f.Relay {
+		f.recall()
+	}
 	for poll := 1; poll == 1 || wake.Sleep(ctx, wake.NextBeat()); poll++ {
 		err := f.reload(poll)
 		f.complain("ignoring the network file until it can be read", err)
@@ -113,7 +118,10 @@ func Follow(ctx context.Context, config Config) {
 		}
 		f.askHome(ctx, poll)
 		if f.Relay {
-			f.gossip(ctx, poll)
+			if f.gossip(ctx, poll); f.answered == nil && f.contact == nil {
+				f.askNoted(ctx, poll)
+			}
+			f.complain("cannot note members' records, so a restart begins with older addresses", f.note())
 		} else {
 			f.complain("cannot keep members' records, so a restart begins with older addresses", f.keep())
 		}
@@ -263,10 +271,15 @@ func (f *follower) askHome(ctx context.Context, turn int) {
 			return
 		}
 	}
-	heard := f.askAbroad(ctx, choices[0], turn)
-	if moved := moved(choices[0], heard); moved != nil && f.askNodes(ctx, moved, turn) {
+	f.askHeard(ctx, f.askAbroad(ctx, choices[0], turn), turn)
+}
+
+// askHeard turns to nodes that the process's own ledger is said to have now.
+func (f *follower) askHeard(ctx context.Context, heard []netfile.Node, turn int) {
+	own := f.home(f.trusted)
+	if moved := moved(own, heard); moved != nil && f.askNodes(ctx, moved, turn) {
 		f.answered = moved
-	} else if len(heard) > 0 && !same(heard, choices[0]) {
+	} else if len(heard) > 0 && !slices.EqualFunc(heard, own, netfile.Node.Same) {
 		f.askSuccessors(ctx, heard)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tidewater.example/ferry/api/ferry/light/v1/lightv1connect"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
 	"tidewater.example/ferry/internal/network/identity"
@@ -39,6 +40,9 @@ func (c *counted) standIn(t *testing.T, nodes []netfile.Node) {
 	t.Cleanup(serving.Wait)
 	services := connect.NewServer()
 	memberv1connect.RegisterMemberServiceHandler(services, c)
+	if c.validator != nil {
+		lightv1connect.RegisterLightServiceHandler(services, c)
+	}
 	for i := range nodes {
 		listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")
 		if err != nil {
