@@ -41,7 +41,7 @@ A ledger that only some unrelated relay can reach gave no such reason at first. 
 already. So the ledger's name spreads instead, through the nodes, from each relay that fails to reach it. A ledger that is really down costs every relay one visit, ever more rarely.
 
 **Keys.** A first key goes with a route's first segment. A replacement still goes to every ledger: one that holds no key would take the leaked one's old
-announcement from a thief. If both relays on duty miss the change, they spread it at one ledger in 10 s, and at once on the routes in use.
+announcement from a thief. A relay that comes on duty after the change [spreads it just as fast](bugs/missed-key-spreads-slowly.md).
 
 ## Measured
 

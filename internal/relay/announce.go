@@ -33,13 +33,16 @@ const (
 // announced is a ledger's last announcement of its encryption key.
 type announced struct {
 	latest atomic.Pointer[[]byte]
-	// spreading ends the errand that takes the key to other ledgers, if there has been one.
-	spreading atomic.Pointer[context.CancelFunc]
+	// replaces says that the ledger has had an earlier key.
+	replaces atomic.Bool
 
 	mu sync.Mutex
 	// waiting takes the place of latest when a timer rings. paidAt is when the ration has paid for those before it.
 	waiting *[]byte
 	paidAt  time.Time
+	// spread is the last key that an errand took to other ledgers, and endErrand is nil until there has been one.
+	spread    route.Key
+	endErrand context.CancelFunc
 }
 
 // announce offers each end's key to the other, once for each key and stream. The source's is for the receipts, whose
@@ -58,23 +61,26 @@ func (s *stream) offerKey(of *link, offered **[]byte) {
 	}
 }
 
-// spreadKey takes a key that has replaced another to all other ledgers, with a pause after each. Any of them may hold
-// the old one, and would encrypt its next segment to it. A slow errand leaves one that is under way alone.
-func (l *link) spreadKey(pause time.Duration) {
-	ctx, cancel := context.WithCancel(l.ctx)
-	if pause < visitEvery {
-		if earlier := l.announced.spreading.Swap(&cancel); earlier != nil {
-			(*earlier)()
-		}
-	} else if !l.announced.spreading.CompareAndSwap(nil, &cancel) {
-		cancel()
+// spreadKey takes a key that has replaced another to all other ledgers, once. Any of them may hold the old one, and
+// would encrypt its next segment to it.
+func (l *link) spreadKey() {
+	a := &l.announced
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	key := keyOf(a.get())
+	if key == a.spread || !a.replaces.Load() || l.rank() >= decide.Watchers || l.ctx.Err() != nil {
 		return
 	}
+	if a.endErrand != nil {
+		a.endErrand()
+	}
+	ctx, cancel := context.WithCancel(l.ctx)
+	a.spread, a.endErrand = key, cancel
 	r := l.relay
 	r.workers.Go(func() {
 		names := r.view.Load().names
 		for count, at := range rand.Perm(len(names)) {
-			if count >= spreadBurst && !wake.Sleep(ctx, pause) {
+			if count >= spreadBurst && !wake.Sleep(ctx, hurriedEvery) {
 				return
 			}
 			if names[at] != l.name {
@@ -123,9 +129,8 @@ func (l *link) hearAnnouncement(encoded []byte) error {
 		return errors.New("the node announces another ledger's key")
 	}
 	l.announced.set(encoded, func(replaced bool) {
-		if replaced && l.rank() < decide.Watchers && l.ctx.Err() == nil {
-			l.spreadKey(hurriedEvery)
-		}
+		l.announced.replaces.CompareAndSwap(false, replaced)
+		l.spreadKey()
 		for _, t := range l.relay.allTracks() {
 			if t.destination == l {
 				t.step(nil)

@@ -255,11 +255,9 @@ func TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce(t *testing.T) {
 	for name, l := range n.ledgers {
 		n.await(name+" has the key", func() bool { return l == a || l.announcements > 0 })
 	}
-	var wrong error
 	if took := time.Since(began); took > 2*time.Second {
-		wrong = fmt.Errorf("nine ledgers had it after %v", took)
+		t.Errorf("nine ledgers had it after %v", took)
 	}
-	openbug.Shows(t, "A new encryption key can reach a quiet peer late", wrong)
 }
 
 // The faulty relays answer every roll call, and the sound one's own ledgers have no calls for which to summon it.

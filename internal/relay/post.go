@@ -36,8 +36,6 @@ type post struct {
 	said       map[int]word
 	// link is held while the relay is on duty. It is also held while no node takes the relay in, since it logs why.
 	link *link
-	// spread says that the ledger's key has been found to be a replacement.
-	spread bool
 }
 
 // A word is a node's summons, which is nil while the node is out of reach.
@@ -149,9 +147,9 @@ func (p *post) hear(node int, said word) {
 	if said.GetSegment() > 0 {
 		p.link.expectHead(said.GetPeer(), said.GetSegment())
 	}
-	if said.GetKeyReplaced() && said.GetDuty() != musterv1.Duty_DUTY_UNSPECIFIED && !p.spread {
-		p.spread = true
-		p.link.spreadKey(visitEvery)
+	if said.GetKeyReplaced() {
+		p.link.announced.replaces.Store(true)
+		p.link.spreadKey()
 	}
 }
 
