@@ -24,7 +24,8 @@ type Claim struct {
 	RequestBytes int
 	// Bytes is charged to the account until the answer has been written.
 	Bytes int
-	// Owner, if set, names the callers whose memory is also bounded together.
+	// Owner, if set, names the callers whose memory is also bounded together. It has the members that list the caller's
+	// key, with spaces between them.
 	Owner string
 }
 

@@ -1,6 +1,11 @@
 package rpcserver
 
-import "tidewater.example/ferry/internal/network/identity"
+import (
+	"math"
+	"strings"
+
+	"tidewater.example/ferry/internal/network/identity"
+)
 
 // Charges cannot bound the sum of all relays, since hundreds of sound ones each keep a stream open that holds next to
 // nothing. So the sum counts what calls do hold. See journal/bugs/many-relays-exhaust-a-node-together.md.
@@ -56,10 +61,31 @@ func (h *holding) largestPart() (largest *holding) {
 	return largest
 }
 
-// shrinkTo closes the largest connections of the largest key of the largest owner.
-func (h *holding) shrinkTo(bytes int) {
+// heaviestOwner is for all holdings. An owner weighs as much as the lightest of its members holds, under all owners.
+// So members gain nothing by sharing keys, and add nothing to the weight of a key that another member lists.
+func (h *holding) heaviestOwner() (heaviest *holding) {
+	byMember, most := map[string]int{}, -1
+	for name, owner := range h.parts {
+		for member := range strings.FieldsSeq(name.(string)) {
+			byMember[member] += owner.bytes
+		}
+	}
+	for name, owner := range h.parts {
+		weight := math.MaxInt
+		for member := range strings.FieldsSeq(name.(string)) {
+			weight = min(weight, byMember[member])
+		}
+		if weight > most || weight == most && owner.bytes > heaviest.bytes {
+			heaviest, most = owner, weight
+		}
+	}
+	return heaviest
+}
+
+// shrinkTo closes the largest connections of the parts that it is told to choose.
+func (h *holding) shrinkTo(bytes int, choose func(*holding) *holding) {
 	for h != nil && h.bytes > bytes {
-		largest := h.largestPart()
+		largest := choose(h)
 		conn, found := largest.name.(*payer)
 		for !found {
 			largest = largest.largestPart()
@@ -77,8 +103,8 @@ func (a *accounts) openHolding(owner string, key identity.PublicKey, conn *payer
 	call := a.held.part(owner, key, conn, new(byte))
 	grow := func(bytes int) {
 		if call.add(bytes); bytes > 0 {
-			a.held.parts[owner].shrinkTo(ownerBytes)
-			a.held.shrinkTo(allOwnersBytes)
+			a.held.parts[owner].shrinkTo(ownerBytes, (*holding).largestPart)
+			a.held.shrinkTo(allOwnersBytes, (*holding).heaviestOwner)
 		}
 	}
 	grow(callBytes)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,7 +73,24 @@ func TestFaultyRelaysAreBoundedTogetherAndCostNoSoundOneItsStream(t *testing.T) 
 	}
 }
 
-// Seven members that list each other's keys have 127 accounts.
+// Seven members that list each other's keys have 127 accounts. They also list the sound relay's key.
+func TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream(t *testing.T) {
+	a := &accounts{byKey: map[identity.PublicKey]*account{}}
+	sound := openStream(t, a, "0 1 2 3 4 5 6 sound", 0, 4<<20)
+	for set := 1; set < 1<<7; set++ {
+		var listers []string
+		for member := range 7 {
+			if set>>member&1 == 1 {
+				listers = append(listers, strconv.Itoa(member))
+			}
+		}
+		openStream(t, a, strings.Join(listers, " "), 0, 3<<20)
+	}
+	if sound.evicted || a.held.bytes > allOwnersBytes {
+		t.Errorf("relays hold %d MiB, and the sound one has lost its stream: %v", a.held.bytes>>20, sound.evicted)
+	}
+}
+
 func TestManyFaultyAccountsCostNoSoundRelayItsStream(t *testing.T) {
 	a := &accounts{byKey: map[identity.PublicKey]*account{}}
 	sound := openStream(t, a, "sound", 0, 4<<20)
@@ -82,7 +101,7 @@ func TestManyFaultyAccountsCostNoSoundRelayItsStream(t *testing.T) {
 	if sound.evicted {
 		wrong = errors.New("the relay with the largest delivery has lost its stream")
 	}
-	openbug.Shows(t, "Seven faulty members together can keep large deliveries from a node", wrong)
+	openbug.Shows(t, "Over sixty faulty members together can keep large deliveries from a node", wrong)
 }
 
 func TestTheRelaysOfOneMemberAreBoundedTogetherOverHTTP(t *testing.T) {
