@@ -47,11 +47,11 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N34 | Retired keys mislead a machine with no anchor after 14 days | Not reached | [The manual](../docs/trust.md#what-no-reader-can-tell) counts them as faults of their set |
 | N35 | A node poses as the fourth release | Fixed | [That code is deleted](fourth-release-code.md), `TestANodeThatProvesNothingHasNoSeat` |
 | N36 | `--replace` seats a retired key | Fixed | [Entry](bugs/replace-seats-a-retired-key.md), `TestAMachineThatMissedEveryChangeOfNodesFindsItsLedgerAndSeatsNoRetiredKey` |
-| N37 | A new encryption key reaches a quiet route late | Known issue | "A new encryption key can reach a quiet peer late", `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |
+| N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |
 | N38 | A retired encryption key comes back after rules 3 | Known issue | "After rules 3 a faulty relay", `TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3` |
 | N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` |
 | N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/one-node-fills-a-gateways-memory.md), `TestOneNodeCannotMakeAClientHoldMuchMoreThanTheTrueBlock`. Not reached: answers being built, outboxes, and refusals with a valid token |
-| N41 | Seven faulty members cost a sound relay its connections | Known issue | "Seven faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
+| N41 | Seven faulty members cost a sound relay its connections | Partly fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`. Open: "Over sixty faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. Not reached: a garbled record |
 | N43 | An early record shows the bucket's address | Not reached | The changelog has the step that ends it: `TestPublishingReplacesARecordThatShowsTheArchive` |
 | N44 | The console's address holds its secret; metrics and profiles are open | Not a bug | The manual states each, so no promise is broken |
@@ -163,7 +163,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N138 | Blocks from rules 1 | Refuse such proofs | No test was found |
 | N139 | Off-site blocks need their bucket | Stop, and say so | `TestNoCallIsSavedWhileTheArchiveIsDown` |
 | N140 | No quorum in reach, or 14 days away | Refuse | `TestTrustExpiresUnlessItIsUsed` |
-| N141 | Retired keys count until a rotation is heard of | **Missing:** `rotate` neither waits out the 3 s nor names the peers that lag | `TestASetIsUsedOnlyWithinItsLease` |
+| N141 | Retired keys count until a rotation is heard of | `rotate` waits out the 3 s, and names the peers that lag: [entry](bugs/rotate-returns-while-retired-keys-count.md) | `TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt` |
 | N142 | Wrong clocks | Both ends agree | The known issue "A clock that was behind", `TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` |
 | N143 | A stalled call holds its pair | Hold only that pair | `TestR5AStallHoldsItsOwnPairUntilTheLimit` |
 | N144 | Outside systems hear late, or twice | At least once, under one ID | `TestTwoCopiesDeliverEverythingInOrderThroughKillsAndErrors` |

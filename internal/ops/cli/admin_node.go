@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
@@ -187,10 +186,9 @@ func (s *session) hasSeat(ctx context.Context, ledger, node string) (bool, error
 	return seat >= 0, hint.Next(err, "see that the other nodes of %s run, and run this again", ledger)
 }
 
-// removeNode returns only once no reader counts a key that the node has just given up. A node tells readers of a
-// rotation when it has stored that block, which may be a moment after it has shown it.
+// removeNode returns only once no reader counts a key that the node has just given up.
 func (s *session) removeNode(ctx context.Context, ledger, name string) (err error) {
-	leasesEnd := time.Now().Add(light.Lease + time.Second)
+	leasesEnd := time.Now().Add(leaseWait)
 	defer func() {
 		if err == nil && s.network.Ledger(ledger).Traits().Consensus && !wake.Sleep(ctx, time.Until(leasesEnd)) {
 			err = ctx.Err()

@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -21,6 +25,7 @@ func (a *app) rotateCommand() *cobra.Command {
 		Use:   "rotate LEDGER",
 		Short: "Hand a ledger to new validator keys",
 		Long: `Hand a ledger to new validator keys. Peers learn of it through their routes, and need do nothing.
+Those that have yet to learn of it are named, since the retired keys can still call them.
 
 By default the new keys are made here, which must be where the ledger's nodes run. For nodes on other
 machines, run "ferry member key NODE" on each, and give the whole new set with --validators.
@@ -80,6 +85,7 @@ Each node also deletes its own, unless its keys are read-only.`,
 		}); err != nil {
 			return err
 		}
+		leasesEnd := time.Now().Add(leaseWait)
 		if done.Earlier {
 			validators = directory.KeysOf(*done.Rotate)
 		}
@@ -87,8 +93,37 @@ Each node also deletes its own, unless its keys are read-only.`,
 			return err
 		}
 		s.retireKeys(ctx, args[0], admin.Without(former, validators), admin.Without(here, validators))
+		s.awaitHandover(ctx, args[0], validators, leasesEnd)
 		return s.finishRenewal(args[0], command, done)
 	})
+}
+
+const (
+	// leaseWait is how long a reader may count keys that have lost their seats. A node tells readers of a rotation
+	// when it has stored that block, which may be a moment after it has shown it.
+	leaseWait = light.Lease + time.Second
+	// surveyWait is how long peers get to say which validators they have.
+	surveyWait = 2 * time.Second
+)
+
+// awaitHandover returns once no reader counts the retired keys, and names the peers that are not known to have the new
+// ones. The rotation is final, so this fails nothing, and takes its few seconds whatever --wait has left.
+func (s *session) awaitHandover(ctx context.Context, ledger string, validators []identity.PublicKey, end time.Time) {
+	l := s.network.Ledger(ledger)
+	if l.Traits().Consensus {
+		time.Sleep(time.Until(end))
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), surveyWait)
+	defer cancel()
+	root := s.network.TrustRoot(l, validators).Encode()
+	hasRoot := func(answer *memberv1.ExchangeResponse) bool {
+		held, isPeer := answer.GetRoots()[ledger]
+		return !isPeer || bytes.Equal(held, root)
+	}
+	if lagging := directory.Survey(ctx, s.inquiry(s.network, ledger).Trusting(ctx), ledger, nil,
+		&memberv1.ExchangeRequest{Roots: true, DigestOnly: true}, hasRoot); len(lagging) > 0 {
+		s.result.Details["not_yet_at"] = lagging
+	}
 }
 
 // finishRenewal ends a command that makes new keys.

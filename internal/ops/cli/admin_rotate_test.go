@@ -4,10 +4,13 @@ import (
 	"errors"
 	"os"
 	"regexp"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -90,5 +93,25 @@ func TestARotationDeletesTheRetiredKeysOrNamesThem(t *testing.T) {
 			o.Start(nodes...)
 			o.Eventually("admin token create port later --services *", "set token later")
 		})
+	}
+}
+
+func TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt(t *testing.T) {
+	t.Parallel()
+	o := testnet.New(t)
+	o.OK("init", "--ledgers", "port,customs", "--engine", "comet", "--validators", "1", "--block-ms", "100")
+	o.Start("port.node0", "customs.node0")
+	var result struct {
+		Details struct {
+			NotYetAt []string `json:"not_yet_at"`
+		}
+	}
+	began := time.Now()
+	o.Decode(o.OK("admin", "rotate", "port", "--json"), &result)
+	if took := time.Since(began); took < light.Lease {
+		t.Errorf("the command returned after %v, while a reader may count the retired keys", took)
+	}
+	if lagging := result.Details.NotYetAt; !slices.Equal(lagging, []string{"customs"}) {
+		t.Errorf("with no relay, the peers that lack the rotation are %v", lagging)
 	}
 }
