@@ -10,3 +10,4 @@ The cost is that a hub's backlog shrinks by only that much in a block. See the s
 The hub's script is still wrong by its own bound, which is twice the memory that saving the backlog took. On a busy machine the node saved in about 300 MiB, and drained 20 peers in 745 and 1,060 MiB,
 30 in 1,156 and 40 in 1,191, where the release needed 1,380 and 2,877. So it no longer grows with the backlog. A heap profile shows the segments of about twenty full blocks: those that await finality or the disk,
 and the store's two generations. The script saves in blocks that are a fifth full. A smaller budget would meet the bound, and slow every hub's recovery as much, so it was left.
+`TestABacklogLeavesInBlocksOfAtMostTwiceTheSizeThatSavedIt` shows the cause, as an expected failure.
