@@ -50,7 +50,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |
 | N38 | A retired encryption key comes back after rules 3 | Known issue | "After rules 3 a faulty relay", `TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3` |
 | N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` |
-| N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/one-node-fills-a-gateways-memory.md), `TestOneNodeCannotMakeAClientHoldMuchMoreThanTheTrueBlock`. Not reached: answers being built, outboxes, and refusals with a valid token |
+| N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. A ledger's gateways and admin are trusted. Not reached: answers being built and outboxes count in each relay's charge, and not in the sum of all |
 | N41 | Seven faulty members cost a sound relay its connections | Partly fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`. Open: "Over sixty faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. Not reached: a garbled record |
 | N43 | An early record shows the bucket's address | Not reached | The changelog has the step that ends it: `TestPublishingReplacesARecordThatShowsTheArchive` |

@@ -10,4 +10,4 @@ want of room has no body or header, so it never waits. A gateway charges 64 KiB 
 of its body when the answer begins.
 
 The costs: a gateway hashes a token twice, and over 2,048 tokenless requests at once get a bare 503 or lose their connection. Requests
-with a valid token are not charged, even if they are refused. `TestAStrangerIsChargedUntilItHasReadItsRefusal` shows it.
+with a valid token have [another bound](app-that-reads-nothing-fills-its-gateway.md). `TestAStrangerIsChargedUntilItHasReadItsRefusal` shows it.

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
@@ -39,6 +40,8 @@ type accounts struct {
 	serial uint64
 	// held is the memory of the callers that have an owner.
 	held holding
+	// unread is that of the callers that are charged nothing.
+	unread unread
 }
 
 type account struct {
@@ -56,6 +59,7 @@ type debt struct {
 type payer struct {
 	net.Conn
 	evicted bool
+	unread  atomic.Int64
 }
 
 func (p *payer) evict() {

@@ -27,7 +27,7 @@ func (a *accounts) over(
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, claim := claimOf(r)
 		if claim == (Claim{}) {
-			next.ServeHTTP(w, r)
+			a.unread.serve(next, w, r)
 			return
 		}
 		admission, err := a.admit(r.Context(), caller, claim)

@@ -125,11 +125,13 @@ func Serve(ctx context.Context, listener net.Listener, services *connect.Server,
 	if config.Wrap != nil {
 		handler = config.Wrap(handler)
 	}
+	accounts := &accounts{claim: config.Claim, byKey: map[identity.PublicKey]*account{}}
+	accounts.unread.streams = map[string]bool{}
 	streams := map[string]bool{}
 	for spec := range services.Specs() {
 		streams[spec.Procedure] = spec.StreamType&connect.StreamTypeClient != 0
+		accounts.unread.streams[spec.Procedure] = spec.StreamType&connect.StreamTypeServer != 0
 	}
-	accounts := &accounts{claim: config.Claim, byKey: map[identity.PublicKey]*account{}}
 	handler = withDeadlines(handler, streams)
 	if !config.Anonymous {
 		handler = accounts.over(handler, streams, accounts.claimOverHTTP)
