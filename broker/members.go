@@ -76,13 +76,8 @@ const maxPairsRead = 10_000
 // OpenPairs lists this ledger's pairs that have calls to a peer with no verdict yet. It reads on from a
 // position, which starts at zero, and returns the next, or zero at the end. It sees only pairs that have a number.
 func (v *View) OpenPairs(peer string, after uint64) (open []*ferryv1.PairStatus, next uint64) {
-	last := v.memory().pairs
-	after = min(after, last)
-	if last-after > maxPairsRead {
-		last, next = after+maxPairsRead, after+maxPairsRead
-	}
-	for number := after + 1; number <= last; number++ {
-		id := v.reader.Get(v.keys.numbered(tagPairNumber, nil, number))
+	ids, next := v.numberedPairs(after)
+	for _, id := range ids {
 		if _, to, _ := readPairID(id); to != peer {
 			continue
 		}

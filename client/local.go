@@ -43,19 +43,35 @@ func (c *Client) Logs(ctx context.Context, req *ferryv1.LogsRequest) iter.Seq2[*
 
 // ListPending yields the calls that a service has deferred and not ended, oldest first. It ends after any error.
 func (c *Client) ListPending(ctx context.Context, name string) iter.Seq2[*ferryv1.PendingCall, error] {
-	return func(yield func(*ferryv1.PendingCall, error) bool) {
+	return paged(func(from uint64) ([]*ferryv1.PendingCall, uint64, error) {
+		page, err := read(ctx, c, &ferryv1.ListPendingRequest{Service: name, From: from}, service.ListPending)
+		return page.GetCalls(), page.GetNext(), err
+	})
+}
+
+// ListOpenPairs yields the pairs on which a service has made calls that have no outcome yet. It ends after any error.
+func (c *Client) ListOpenPairs(ctx context.Context, name string) iter.Seq2[*ferryv1.PairStatus, error] {
+	return paged(func(from uint64) ([]*ferryv1.PairStatus, uint64, error) {
+		page, err := read(ctx, c, &ferryv1.ListOpenPairsRequest{Service: name, From: from}, service.ListOpenPairs)
+		return page.GetPairs(), page.GetNext(), err
+	})
+}
+
+// paged yields the items of a listing, whose last page gives zero as the next.
+func paged[Item any](page func(from uint64) (items []*Item, next uint64, _ error)) iter.Seq2[*Item, error] {
+	return func(yield func(*Item, error) bool) {
 		for from, more := uint64(0), true; more; {
-			page, err := read(ctx, c, &ferryv1.ListPendingRequest{Service: name, From: from}, service.ListPending)
+			items, next, err := page(from)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, call := range page.Calls {
-				if !yield(call, nil) {
+			for _, item := range items {
+				if !yield(item, nil) {
 					return
 				}
 			}
-			from, more = page.Next, page.Next > 0
+			from, more = next, next > 0
 		}
 	}
 }

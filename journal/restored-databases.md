@@ -50,8 +50,18 @@ or is a new one beside a call whose cause was lost. So no rule can always choose
 | Send the new row under the lost call's key if their contents match | A row would have two keys, and `trace` and `prove` would not know the app's. It does nothing for contents that differ. |
 | **Keep the new row back until the call has a row, or the operator has given it up** | Chosen. Rows that the ledger already has go past it, since their outcomes may make the missing row. |
 
-The cost is that a pair which has lost such rows for good waits for its operator. After each start, a pair's first such row also waits for a look-up of the pair's open calls.
-A repeat that goes to another pair than the first call did is still not seen.
+That rule first held for each pair alone, and took a row that was entered by hand for an explanation. Both let repeats through. The repeat may go to another pair, and may be made long after the lost row was entered.
+The rule now holds for the whole database, and only the operator's word ends the doubt about a call whose row was entered by hand.
+
+| Option | Judgement |
+|---|---|
+| Tell operators to enter rows one stage at a time | Tried. A slip paid twice. |
+| Doubt only the rows of events that are older than the lost call | The last event may be a new one, or the `not_saved` of a cancelled repeat, which has no block. |
+| List the waiting rows in triggers, as before | A row that is entered and one that is drawn at the same moment miss each other. |
+| Look for open calls only on pairs that the database knows | A restore may lose a pair's first call. So the gateway now lists a service's open pairs. |
+
+The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and after a restart of the server for every service's connector.
+No survey can see a call that the lost primary's connector sent, and that the ledger saves only after the survey has begun. It holds rows back only once it is a stray.
 
 ## Cost
 

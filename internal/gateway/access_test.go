@@ -38,6 +38,7 @@ func TestTokenReachesOnlyItsServices(t *testing.T) {
 		"cancel":   second(desk.Cancel(n.Ctx, &ferryv1.CancelRequest{Service: "echo", Key: "a"})),
 		"prove":    second(desk.Prove(n.Ctx, &ferryv1.ProveRequest{Service: "echo", Key: "a"})),
 		"query":    second(desk.Query(n.Ctx, &ferryv1.QueryRequest{Service: "echo"})),
+		"listing":  second(desk.ListOpenPairs(n.Ctx, &ferryv1.ListOpenPairsRequest{Service: "echo"})),
 		"outgoing pair": second(desk.Pairs(n.Ctx,
 			&ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{{From: "echo", To: "bank/desk"}}})),
 		"incoming pair": second(desk.Pairs(n.Ctx, &ferryv1.PairsRequest{Pairs: []*ferryv1.Pair{incoming}})),

@@ -43,6 +43,22 @@ func (g *gateway) Complete(ctx context.Context, req *ferryv1.CompleteRequest) (*
 	return &ferryv1.CompleteResponse{Height: r.Height, Void: r.Failure != nil}, nil
 }
 
+// ListOpenPairs implements the API.
+func (g *gateway) ListOpenPairs(
+	ctx context.Context, req *ferryv1.ListOpenPairsRequest,
+) (*ferryv1.ListOpenPairsResponse, error) {
+	service, failure := g.registered(ctx, req.Service)
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	wanted := &ledgerv1.UnsettledRequest{Service: service.Name, From: req.From}
+	res, failure := readInTurn(ctx, g, 0, g.ledger.Unsettled, wanted)
+	if failure != nil {
+		return nil, cause.Error(failure)
+	}
+	return &ferryv1.ListOpenPairsResponse{Height: res.Height, Pairs: res.Pairs, Next: res.Next}, nil
+}
+
 // ListPending implements the API.
 func (g *gateway) ListPending(
 	ctx context.Context, req *ferryv1.ListPendingRequest,

@@ -195,6 +195,13 @@ func (s service) Pending(_ context.Context, request *ledgerv1.PendingRequest) (*
 	})
 }
 
+func (s service) Unsettled(_ context.Context, request *ledgerv1.UnsettledRequest) (*ledgerv1.UnsettledResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.UnsettledResponse, error) {
+		pairs, next := r.Unsettled(request.GetService(), request.GetFrom())
+		return &ledgerv1.UnsettledResponse{Height: r.height, Pairs: pairs, Next: next}, nil
+	})
+}
+
 func (s service) Routes(_ context.Context, _ *ledgerv1.RoutesRequest) (*ledgerv1.RoutesResponse, error) {
 	return read(s, func(r reading) (*ledgerv1.RoutesResponse, error) {
 		stuck, order := s.stuckRun()

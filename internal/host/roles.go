@@ -51,6 +51,7 @@ var allowedRoles = map[string]Role{
 	ledgerv1connect.LedgerServiceLookupProcedure:    Member | Reader,
 	ledgerv1connect.LedgerServicePairsProcedure:     Member | Reader,
 	ledgerv1connect.LedgerServicePendingProcedure:   Member | Reader,
+	ledgerv1connect.LedgerServiceUnsettledProcedure: Member | Reader,
 	ledgerv1connect.LedgerServiceHeldProcedure:      Member | Reader,
 	ledgerv1connect.LedgerServiceRoutesProcedure:    Member | Reader,
 	ledgerv1connect.LedgerServiceInboxProcedure:     Member,

@@ -4,7 +4,6 @@ An independent tester, a model, restored 24 orders whose triggers had paid, and 
 
 The problem named one waiting row and one lost call. Once every lost row was entered, no call was unexplained, so the repeats behind the named row left.
 
-A lost row that is entered by hand now puts each of its pair's waiting rows with a drawn key into `ferry.doubts`. They stay until they are cancelled or deleted from there. A row that the app's own code makes again still needs no operator.
-A repeat that is made only after the lost row was entered is not seen, so the manual says to wait for an empty inbox. `TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt` shows that as an expected failure.
+A lost row that is entered by hand now puts its call into `ferry.doubts`. Every row with a drawn key waits until the operator has deleted it there. A row that the app's own code makes again still needs no operator.
 
 `TestARowInDoubtWaitsForACallThatIsStillOpenAndLeavesOnceThatIsExplained` shows it.

@@ -2258,6 +2258,121 @@ func (x *EndedCall) GetDeal() *Deal {
 	return nil
 }
 
+type ListOpenPairsRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOpenPairsRequest) Reset() {
+	*x = ListOpenPairsRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOpenPairsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOpenPairsRequest) ProtoMessage() {}
+
+func (x *ListOpenPairsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOpenPairsRequest.ProtoReflect.Descriptor instead.
+func (*ListOpenPairsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListOpenPairsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ListOpenPairsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type ListOpenPairsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Each has only `pair`, `source`, `outbound`, `callback` and `first_pending`.
+	Pairs []*PairStatus `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// Zero on the last page. A page before the last may be empty.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOpenPairsResponse) Reset() {
+	*x = ListOpenPairsResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOpenPairsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOpenPairsResponse) ProtoMessage() {}
+
+func (x *ListOpenPairsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOpenPairsResponse.ProtoReflect.Descriptor instead.
+func (*ListOpenPairsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListOpenPairsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListOpenPairsResponse) GetPairs() []*PairStatus {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *ListOpenPairsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type ListPendingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2269,7 +2384,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2396,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2409,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListPendingRequest) GetService() string {
@@ -2323,7 +2438,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2450,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2463,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListPendingResponse) GetHeight() uint64 {
@@ -2390,7 +2505,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2517,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2530,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -2470,7 +2585,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2597,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2610,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -2518,7 +2633,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2645,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2658,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2586,7 +2701,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2713,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2726,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2657,7 +2772,7 @@ type InvokeRequest struct {
 
 func (x *InvokeRequest) Reset() {
 	*x = InvokeRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2784,7 @@ func (x *InvokeRequest) String() string {
 func (*InvokeRequest) ProtoMessage() {}
 
 func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2797,7 @@ func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeRequest.ProtoReflect.Descriptor instead.
 func (*InvokeRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InvokeRequest) GetService() string {
@@ -2732,7 +2847,7 @@ type InvokeResponse struct {
 
 func (x *InvokeResponse) Reset() {
 	*x = InvokeResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2859,7 @@ func (x *InvokeResponse) String() string {
 func (*InvokeResponse) ProtoMessage() {}
 
 func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2872,7 @@ func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeResponse.ProtoReflect.Descriptor instead.
 func (*InvokeResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InvokeResponse) GetHeight() uint64 {
@@ -2786,7 +2901,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2913,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2926,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogsRequest) GetService() string {
@@ -2848,7 +2963,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2975,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2988,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogsResponse) GetHeight() uint64 {
@@ -2919,7 +3034,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3046,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3059,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Log) GetData() []byte {
@@ -2985,7 +3100,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3112,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3125,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -3030,7 +3145,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3157,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3170,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -3080,7 +3195,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3207,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3220,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 type InfoResponse struct {
@@ -3126,7 +3241,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3253,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3266,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -3224,7 +3339,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3351,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3364,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -3322,7 +3437,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3449,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3462,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -3391,7 +3506,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3518,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3531,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -3479,7 +3594,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3606,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3619,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -3578,7 +3693,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3705,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3718,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -3669,7 +3784,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3796,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3809,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -3734,7 +3849,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3861,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3874,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -3784,7 +3899,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3911,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3924,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -3843,7 +3958,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +3970,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +3983,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -3925,7 +4040,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4052,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4065,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -3980,7 +4095,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4107,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4120,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -4037,7 +4152,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4164,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4177,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 type ReportRequest struct {
@@ -4076,7 +4191,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4203,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4216,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4126,7 +4241,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4253,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4266,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 type VerdictsRequest struct {
@@ -4166,7 +4281,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4293,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4306,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4228,7 +4343,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4355,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4368,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4313,7 +4428,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4440,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4453,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4593,7 +4708,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06parent\x18\t \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
 	"\x06agreed\x18( \x01(\bR\x06agreed\x12\"\n" +
-	"\x04deal\x18) \x01(\v2\x0e.ferry.v1.DealR\x04deal\"B\n" +
+	"\x04deal\x18) \x01(\v2\x0e.ferry.v1.DealR\x04deal\"D\n" +
+	"\x14ListOpenPairsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"o\n" +
+	"\x15ListOpenPairsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"B\n" +
 	"\x12ListPendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"n\n" +
@@ -4788,8 +4910,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xc4\n" +
-	"\n" +
+	"\fFATE_UNKNOWN\x10\x032\x96\v\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -4800,7 +4921,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06Cancel\x12\x17.ferry.v1.CancelRequest\x1a\x18.ferry.v1.CancelResponse\x12C\n" +
 	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x12D\n" +
 	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x12J\n" +
-	"\vListPending\x12\x1c.ferry.v1.ListPendingRequest\x1a\x1d.ferry.v1.ListPendingResponse\x128\n" +
+	"\vListPending\x12\x1c.ferry.v1.ListPendingRequest\x1a\x1d.ferry.v1.ListPendingResponse\x12P\n" +
+	"\rListOpenPairs\x12\x1e.ferry.v1.ListOpenPairsRequest\x1a\x1f.ferry.v1.ListOpenPairsResponse\x128\n" +
 	"\x05Prove\x12\x16.ferry.v1.ProveRequest\x1a\x17.ferry.v1.ProveResponse\x128\n" +
 	"\x05Query\x12\x16.ferry.v1.QueryRequest\x1a\x17.ferry.v1.QueryResponse\x12;\n" +
 	"\x06Invoke\x12\x17.ferry.v1.InvokeRequest\x1a\x18.ferry.v1.InvokeResponse\x127\n" +
@@ -4827,206 +4949,211 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_ferry_v1_gateway_proto_goTypes = []any{
-	(Encoding)(0),               // 0: ferry.v1.Encoding
-	(Cause)(0),                  // 1: ferry.v1.Cause
-	(Retry)(0),                  // 2: ferry.v1.Retry
-	(Fate)(0),                   // 3: ferry.v1.Fate
-	(*Call)(nil),                // 4: ferry.v1.Call
-	(*Leg)(nil),                 // 5: ferry.v1.Leg
-	(*Failure)(nil),             // 6: ferry.v1.Failure
-	(*Answer)(nil),              // 7: ferry.v1.Answer
-	(*Outcome)(nil),             // 8: ferry.v1.Outcome
-	(*CallRequest)(nil),         // 9: ferry.v1.CallRequest
-	(*CallResponse)(nil),        // 10: ferry.v1.CallResponse
-	(*CallBatchRequest)(nil),    // 11: ferry.v1.CallBatchRequest
-	(*CallBatchResponse)(nil),   // 12: ferry.v1.CallBatchResponse
-	(*Plan)(nil),                // 13: ferry.v1.Plan
-	(*Cut)(nil),                 // 14: ferry.v1.Cut
-	(*CallStreamRequest)(nil),   // 15: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil),  // 16: ferry.v1.CallStreamResponse
-	(*Settled)(nil),             // 17: ferry.v1.Settled
-	(*LookupRequest)(nil),       // 18: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),      // 19: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),     // 20: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),    // 21: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),       // 22: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),      // 23: ferry.v1.CancelResponse
-	(*Cursor)(nil),              // 24: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),     // 25: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),    // 26: ferry.v1.OutcomesResponse
-	(*ListCallsRequest)(nil),    // 27: ferry.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),   // 28: ferry.v1.ListCallsResponse
-	(*EndedCall)(nil),           // 29: ferry.v1.EndedCall
-	(*ListPendingRequest)(nil),  // 30: ferry.v1.ListPendingRequest
-	(*ListPendingResponse)(nil), // 31: ferry.v1.ListPendingResponse
-	(*ProveRequest)(nil),        // 32: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),       // 33: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),        // 34: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),       // 35: ferry.v1.QueryResponse
-	(*InvokeRequest)(nil),       // 36: ferry.v1.InvokeRequest
-	(*InvokeResponse)(nil),      // 37: ferry.v1.InvokeResponse
-	(*LogsRequest)(nil),         // 38: ferry.v1.LogsRequest
-	(*LogsResponse)(nil),        // 39: ferry.v1.LogsResponse
-	(*Log)(nil),                 // 40: ferry.v1.Log
-	(*PairsRequest)(nil),        // 41: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),       // 42: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),         // 43: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),        // 44: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),       // 45: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),      // 46: ferry.v1.OffersResponse
-	(*Run)(nil),                 // 47: ferry.v1.Run
-	(*Offer)(nil),               // 48: ferry.v1.Offer
-	(*Vote)(nil),                // 49: ferry.v1.Vote
-	(*Ballot)(nil),              // 50: ferry.v1.Ballot
-	(*VoteRequest)(nil),         // 51: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),        // 52: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),     // 53: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),    // 54: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),      // 55: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),     // 56: ferry.v1.AppliedResponse
-	(*ReportRequest)(nil),       // 57: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),      // 58: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),     // 59: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),    // 60: ferry.v1.VerdictsResponse
-	(*Decision)(nil),            // 61: ferry.v1.Decision
-	(*structpb.Value)(nil),      // 62: google.protobuf.Value
-	(*Pair)(nil),                // 63: ferry.v1.Pair
-	(Verdict)(0),                // 64: ferry.v1.Verdict
-	(Reason)(0),                 // 65: ferry.v1.Reason
-	(*Parent)(nil),              // 66: ferry.v1.Parent
-	(*Deal)(nil),                // 67: ferry.v1.Deal
-	(*CallStatus)(nil),          // 68: ferry.v1.CallStatus
-	(*PendingCall)(nil),         // 69: ferry.v1.PendingCall
-	(*PairStatus)(nil),          // 70: ferry.v1.PairStatus
+	(Encoding)(0),                 // 0: ferry.v1.Encoding
+	(Cause)(0),                    // 1: ferry.v1.Cause
+	(Retry)(0),                    // 2: ferry.v1.Retry
+	(Fate)(0),                     // 3: ferry.v1.Fate
+	(*Call)(nil),                  // 4: ferry.v1.Call
+	(*Leg)(nil),                   // 5: ferry.v1.Leg
+	(*Failure)(nil),               // 6: ferry.v1.Failure
+	(*Answer)(nil),                // 7: ferry.v1.Answer
+	(*Outcome)(nil),               // 8: ferry.v1.Outcome
+	(*CallRequest)(nil),           // 9: ferry.v1.CallRequest
+	(*CallResponse)(nil),          // 10: ferry.v1.CallResponse
+	(*CallBatchRequest)(nil),      // 11: ferry.v1.CallBatchRequest
+	(*CallBatchResponse)(nil),     // 12: ferry.v1.CallBatchResponse
+	(*Plan)(nil),                  // 13: ferry.v1.Plan
+	(*Cut)(nil),                   // 14: ferry.v1.Cut
+	(*CallStreamRequest)(nil),     // 15: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil),    // 16: ferry.v1.CallStreamResponse
+	(*Settled)(nil),               // 17: ferry.v1.Settled
+	(*LookupRequest)(nil),         // 18: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),        // 19: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),       // 20: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),      // 21: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),         // 22: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),        // 23: ferry.v1.CancelResponse
+	(*Cursor)(nil),                // 24: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),       // 25: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),      // 26: ferry.v1.OutcomesResponse
+	(*ListCallsRequest)(nil),      // 27: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),     // 28: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),             // 29: ferry.v1.EndedCall
+	(*ListOpenPairsRequest)(nil),  // 30: ferry.v1.ListOpenPairsRequest
+	(*ListOpenPairsResponse)(nil), // 31: ferry.v1.ListOpenPairsResponse
+	(*ListPendingRequest)(nil),    // 32: ferry.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),   // 33: ferry.v1.ListPendingResponse
+	(*ProveRequest)(nil),          // 34: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),         // 35: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),          // 36: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),         // 37: ferry.v1.QueryResponse
+	(*InvokeRequest)(nil),         // 38: ferry.v1.InvokeRequest
+	(*InvokeResponse)(nil),        // 39: ferry.v1.InvokeResponse
+	(*LogsRequest)(nil),           // 40: ferry.v1.LogsRequest
+	(*LogsResponse)(nil),          // 41: ferry.v1.LogsResponse
+	(*Log)(nil),                   // 42: ferry.v1.Log
+	(*PairsRequest)(nil),          // 43: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),         // 44: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),           // 45: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),          // 46: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),         // 47: ferry.v1.OffersRequest
+	(*OffersResponse)(nil),        // 48: ferry.v1.OffersResponse
+	(*Run)(nil),                   // 49: ferry.v1.Run
+	(*Offer)(nil),                 // 50: ferry.v1.Offer
+	(*Vote)(nil),                  // 51: ferry.v1.Vote
+	(*Ballot)(nil),                // 52: ferry.v1.Ballot
+	(*VoteRequest)(nil),           // 53: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),          // 54: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),       // 55: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),      // 56: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),        // 57: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),       // 58: ferry.v1.AppliedResponse
+	(*ReportRequest)(nil),         // 59: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),        // 60: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),       // 61: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 62: ferry.v1.VerdictsResponse
+	(*Decision)(nil),              // 63: ferry.v1.Decision
+	(*structpb.Value)(nil),        // 64: google.protobuf.Value
+	(*Pair)(nil),                  // 65: ferry.v1.Pair
+	(Verdict)(0),                  // 66: ferry.v1.Verdict
+	(Reason)(0),                   // 67: ferry.v1.Reason
+	(*Parent)(nil),                // 68: ferry.v1.Parent
+	(*Deal)(nil),                  // 69: ferry.v1.Deal
+	(*CallStatus)(nil),            // 70: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 71: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 72: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	62, // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
-	5,  // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	62, // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
-	1,  // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
-	2,  // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
-	3,  // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
-	6,  // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	63, // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	64, // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	65, // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	62, // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	66, // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	67, // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
-	4,  // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	63, // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
-	8,  // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
-	4,  // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
-	7,  // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	14, // 18: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
-	4,  // 19: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	7,  // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	13, // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	17, // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	68, // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	63, // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,  // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	68, // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	62, // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	68, // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	68, // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	24, // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	8,  // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	24, // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	64, // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	24, // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	29, // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	24, // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	63, // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	64, // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	65, // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	66, // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	67, // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	69, // 43: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	63, // 44: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	62, // 45: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	62, // 46: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	62, // 47: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	24, // 48: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 49: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	40, // 50: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	24, // 51: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	62, // 52: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	63, // 53: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	70, // 54: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,  // 55: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	47, // 56: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	50, // 57: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	63, // 58: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	48, // 59: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	62, // 60: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	67, // 61: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	62, // 62: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	63, // 63: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	49, // 64: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	50, // 65: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	63, // 66: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	62, // 67: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	24, // 68: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	24, // 69: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,  // 70: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	61, // 71: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	24, // 72: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	63, // 73: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	64, // 74: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	65, // 75: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	62, // 76: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	62, // 77: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	9,  // 78: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	11, // 79: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	15, // 80: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	18, // 81: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	20, // 82: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	22, // 83: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	25, // 84: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	27, // 85: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	30, // 86: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	32, // 87: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	34, // 88: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	36, // 89: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	38, // 90: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	41, // 91: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	43, // 92: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	45, // 93: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	51, // 94: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	53, // 95: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	59, // 96: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	55, // 97: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	57, // 98: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10, // 99: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12, // 100: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16, // 101: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19, // 102: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21, // 103: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23, // 104: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26, // 105: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28, // 106: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	31, // 107: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	33, // 108: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	35, // 109: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	37, // 110: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	39, // 111: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	42, // 112: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	44, // 113: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	46, // 114: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	52, // 115: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	54, // 116: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	60, // 117: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	56, // 118: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	58, // 119: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	99, // [99:120] is the sub-list for method output_type
-	78, // [78:99] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	64,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
+	64,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	1,   // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
+	2,   // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
+	3,   // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
+	6,   // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
+	65,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	66,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	67,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	64,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	68,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	69,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	4,   // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
+	65,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	8,   // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
+	4,   // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
+	7,   // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
+	14,  // 18: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,   // 19: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	7,   // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	13,  // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	17,  // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
+	70,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	65,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,   // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	70,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	64,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	70,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	70,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	24,  // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	8,   // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	24,  // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	66,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	24,  // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	29,  // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	24,  // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	65,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	66,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	67,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	68,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	69,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	71,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	72,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	65,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	64,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	64,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	64,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	24,  // 49: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 50: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	42,  // 51: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	24,  // 52: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	64,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	65,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	71,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,   // 56: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	49,  // 57: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	52,  // 58: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	65,  // 59: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	50,  // 60: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	64,  // 61: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	69,  // 62: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	64,  // 63: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	65,  // 64: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	51,  // 65: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	52,  // 66: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	65,  // 67: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	64,  // 68: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	24,  // 69: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	24,  // 70: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 71: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	63,  // 72: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	24,  // 73: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	65,  // 74: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	66,  // 75: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	67,  // 76: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	64,  // 77: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	64,  // 78: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	9,   // 79: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	11,  // 80: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	15,  // 81: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	18,  // 82: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	20,  // 83: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	22,  // 84: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	25,  // 85: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	27,  // 86: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	32,  // 87: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	30,  // 88: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	34,  // 89: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	36,  // 90: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	38,  // 91: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	40,  // 92: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	43,  // 93: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	45,  // 94: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	47,  // 95: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	53,  // 96: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	55,  // 97: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	61,  // 98: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	57,  // 99: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	59,  // 100: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10,  // 101: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12,  // 102: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16,  // 103: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19,  // 104: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21,  // 105: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23,  // 106: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26,  // 107: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28,  // 108: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	33,  // 109: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	31,  // 110: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	35,  // 111: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	37,  // 112: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	39,  // 113: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	41,  // 114: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	44,  // 115: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	46,  // 116: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	48,  // 117: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	54,  // 118: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	56,  // 119: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	62,  // 120: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	58,  // 121: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	60,  // 122: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	101, // [101:123] is the sub-list for method output_type
+	79,  // [79:101] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -5041,7 +5168,7 @@ func file_ferry_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

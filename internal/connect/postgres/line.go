@@ -49,8 +49,6 @@ type line struct {
 	doubted string
 	doubt   *connect.Setback
 	reviews *time.Ticker
-	// explained says that the pair has no unexplained call. Only a restore could give it one, and that ends the term.
-	explained atomic.Bool
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
@@ -78,6 +76,8 @@ type row struct {
 	LegDestinations []string
 	LegLanes        []int
 	LegBodies       [][]byte
+	// These are set only for a drawn key. InDoubt says that it may make no new call, and ByHand that no code drew it.
+	InDoubt, ByHand bool
 }
 
 func (r *row) call(pair *ferryv1.Pair) client.Call {

@@ -225,9 +225,7 @@ func TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt(t *testing.T) {
 	b.Until("the payment is made again, or waits", func() bool {
 		return b.saved("north/echo") > 1 || b.show("SELECT kind FROM ferry.problems WHERE kind = 'doubt'") != ""
 	})
-	var wrong error
 	if paid := b.saved("north/echo"); paid != 1 {
-		wrong = fmt.Errorf("the ledger has %d payments for one order", paid)
+		t.Fatalf("the ledger has %d payments for one order", paid)
 	}
-	openbug.Shows(t, "A trigger that waits for several pairs can pay twice if its lost row is entered too early", wrong)
 }

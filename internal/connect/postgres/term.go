@@ -105,6 +105,7 @@ func (t *term) run(ctx context.Context) error {
 	start := func(task func() error) { tasks.Go(func() error { t.end(task()); return nil }) }
 	start(func() error { return t.beat(ctx, conn) })
 	start(func() error { return t.takeOutcomes(ctx) })
+	tasks.Go(func() error { t.survey(ctx); return nil })
 	if t.Serve != "" {
 		server := &connect.Server{
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,

@@ -201,6 +201,11 @@ func (l *Lasting) Pending(ctx context.Context, r *ledgerv1.PendingRequest) (*led
 	return lasting(ctx, l, (*Client).Pending, r)
 }
 
+// Unsettled is the Client's.
+func (l *Lasting) Unsettled(ctx context.Context, r *ledgerv1.UnsettledRequest) (*ledgerv1.UnsettledResponse, error) {
+	return lasting(ctx, l, (*Client).Unsettled, r)
+}
+
 // Inbox is the Client's.
 func (l *Lasting) Inbox(ctx context.Context, r *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, error) {
 	return lasting(ctx, l, (*Client).Inbox, r)

@@ -169,6 +169,13 @@ func (c *Client) Held(ctx context.Context, request *ledgerv1.HeldRequest) (*ledg
 	return read(ctx, c, service.Held, request)
 }
 
+// Unsettled lists the pairs on which a service has calls with no outcome yet.
+func (c *Client) Unsettled(
+	ctx context.Context, request *ledgerv1.UnsettledRequest,
+) (*ledgerv1.UnsettledResponse, error) {
+	return read(ctx, c, service.Unsettled, request)
+}
+
 // Pending lists the calls that a service has deferred and not ended.
 func (c *Client) Pending(ctx context.Context, request *ledgerv1.PendingRequest) (*ledgerv1.PendingResponse, error) {
 	return read(ctx, c, service.Pending, request)

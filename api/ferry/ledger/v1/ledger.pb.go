@@ -2321,6 +2321,120 @@ func (x *PairsResponse) GetPairs() []*v1.PairStatus {
 	return nil
 }
 
+type UnsettledRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// The `next` of the page before.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsettledRequest) Reset() {
+	*x = UnsettledRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsettledRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsettledRequest) ProtoMessage() {}
+
+func (x *UnsettledRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsettledRequest.ProtoReflect.Descriptor instead.
+func (*UnsettledRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *UnsettledRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *UnsettledRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type UnsettledResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Pairs  []*v1.PairStatus       `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// Zero on the last page. A page before the last may be empty.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsettledResponse) Reset() {
+	*x = UnsettledResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsettledResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsettledResponse) ProtoMessage() {}
+
+func (x *UnsettledResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsettledResponse.ProtoReflect.Descriptor instead.
+func (*UnsettledResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *UnsettledResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *UnsettledResponse) GetPairs() []*v1.PairStatus {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+func (x *UnsettledResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type PendingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2332,7 +2446,7 @@ type PendingRequest struct {
 
 func (x *PendingRequest) Reset() {
 	*x = PendingRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2458,7 @@ func (x *PendingRequest) String() string {
 func (*PendingRequest) ProtoMessage() {}
 
 func (x *PendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[27]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2471,7 @@ func (x *PendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRequest.ProtoReflect.Descriptor instead.
 func (*PendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PendingRequest) GetService() string {
@@ -2386,7 +2500,7 @@ type PendingResponse struct {
 
 func (x *PendingResponse) Reset() {
 	*x = PendingResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2512,7 @@ func (x *PendingResponse) String() string {
 func (*PendingResponse) ProtoMessage() {}
 
 func (x *PendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[28]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2525,7 @@ func (x *PendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingResponse.ProtoReflect.Descriptor instead.
 func (*PendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PendingResponse) GetHeight() uint64 {
@@ -2446,7 +2560,7 @@ type HeldRequest struct {
 
 func (x *HeldRequest) Reset() {
 	*x = HeldRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2572,7 @@ func (x *HeldRequest) String() string {
 func (*HeldRequest) ProtoMessage() {}
 
 func (x *HeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[29]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2585,7 @@ func (x *HeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRequest.ProtoReflect.Descriptor instead.
 func (*HeldRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HeldRequest) GetService() string {
@@ -2504,7 +2618,7 @@ type HeldResponse struct {
 
 func (x *HeldResponse) Reset() {
 	*x = HeldResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2630,7 @@ func (x *HeldResponse) String() string {
 func (*HeldResponse) ProtoMessage() {}
 
 func (x *HeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[30]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2643,7 @@ func (x *HeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldResponse.ProtoReflect.Descriptor instead.
 func (*HeldResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeldResponse) GetHeight() uint64 {
@@ -2578,7 +2692,7 @@ type ServiceReport struct {
 
 func (x *ServiceReport) Reset() {
 	*x = ServiceReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2704,7 @@ func (x *ServiceReport) String() string {
 func (*ServiceReport) ProtoMessage() {}
 
 func (x *ServiceReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[31]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2717,7 @@ func (x *ServiceReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceReport.ProtoReflect.Descriptor instead.
 func (*ServiceReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ServiceReport) GetService() string {
@@ -2635,7 +2749,7 @@ type UnappliedVerdicts struct {
 
 func (x *UnappliedVerdicts) Reset() {
 	*x = UnappliedVerdicts{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2761,7 @@ func (x *UnappliedVerdicts) String() string {
 func (*UnappliedVerdicts) ProtoMessage() {}
 
 func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[32]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2774,7 @@ func (x *UnappliedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnappliedVerdicts.ProtoReflect.Descriptor instead.
 func (*UnappliedVerdicts) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UnappliedVerdicts) GetService() string {
@@ -2699,7 +2813,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2825,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[33]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2838,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 type RoutesResponse struct {
@@ -2750,7 +2864,7 @@ type RoutesResponse struct {
 
 func (x *RoutesResponse) Reset() {
 	*x = RoutesResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2876,7 @@ func (x *RoutesResponse) String() string {
 func (*RoutesResponse) ProtoMessage() {}
 
 func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[34]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2889,7 @@ func (x *RoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesResponse.ProtoReflect.Descriptor instead.
 func (*RoutesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RoutesResponse) GetHeight() uint64 {
@@ -2853,7 +2967,7 @@ type TroubleReport struct {
 
 func (x *TroubleReport) Reset() {
 	*x = TroubleReport{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2979,7 @@ func (x *TroubleReport) String() string {
 func (*TroubleReport) ProtoMessage() {}
 
 func (x *TroubleReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[35]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2992,7 @@ func (x *TroubleReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroubleReport.ProtoReflect.Descriptor instead.
 func (*TroubleReport) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TroubleReport) GetKind() Trouble {
@@ -2917,7 +3031,7 @@ type Validators struct {
 
 func (x *Validators) Reset() {
 	*x = Validators{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3043,7 @@ func (x *Validators) String() string {
 func (*Validators) ProtoMessage() {}
 
 func (x *Validators) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[36]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3056,7 @@ func (x *Validators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validators.ProtoReflect.Descriptor instead.
 func (*Validators) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Validators) GetTotal() uint64 {
@@ -2984,7 +3098,7 @@ type InboxRequest struct {
 
 func (x *InboxRequest) Reset() {
 	*x = InboxRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3110,7 @@ func (x *InboxRequest) String() string {
 func (*InboxRequest) ProtoMessage() {}
 
 func (x *InboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[37]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3123,7 @@ func (x *InboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRequest.ProtoReflect.Descriptor instead.
 func (*InboxRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InboxRequest) GetService() string {
@@ -3039,7 +3153,7 @@ type InboxRead struct {
 
 func (x *InboxRead) Reset() {
 	*x = InboxRead{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3165,7 @@ func (x *InboxRead) String() string {
 func (*InboxRead) ProtoMessage() {}
 
 func (x *InboxRead) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[38]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3178,7 @@ func (x *InboxRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxRead.ProtoReflect.Descriptor instead.
 func (*InboxRead) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InboxRead) GetPair() *v1.Pair {
@@ -3113,7 +3227,7 @@ type InboxResponse struct {
 
 func (x *InboxResponse) Reset() {
 	*x = InboxResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3239,7 @@ func (x *InboxResponse) String() string {
 func (*InboxResponse) ProtoMessage() {}
 
 func (x *InboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[39]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3252,7 @@ func (x *InboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboxResponse.ProtoReflect.Descriptor instead.
 func (*InboxResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InboxResponse) GetHeight() uint64 {
@@ -3198,7 +3312,7 @@ type Inbox struct {
 
 func (x *Inbox) Reset() {
 	*x = Inbox{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3324,7 @@ func (x *Inbox) String() string {
 func (*Inbox) ProtoMessage() {}
 
 func (x *Inbox) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[40]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3337,7 @@ func (x *Inbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inbox.ProtoReflect.Descriptor instead.
 func (*Inbox) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Inbox) GetPair() *v1.PairStatus {
@@ -3264,7 +3378,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3390,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[41]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3403,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RegistryRequest) GetOwnOnly() bool {
@@ -3312,7 +3426,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3438,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[42]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3451,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -3374,7 +3488,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3500,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3513,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -3433,7 +3547,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3559,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3572,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3486,7 +3600,7 @@ type AdminLogRequest struct {
 
 func (x *AdminLogRequest) Reset() {
 	*x = AdminLogRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3612,7 @@ func (x *AdminLogRequest) String() string {
 func (*AdminLogRequest) ProtoMessage() {}
 
 func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3625,7 @@ func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
 func (*AdminLogRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AdminLogRequest) GetFrom() uint64 {
@@ -3541,7 +3655,7 @@ type AdminLogResponse struct {
 
 func (x *AdminLogResponse) Reset() {
 	*x = AdminLogResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3667,7 @@ func (x *AdminLogResponse) String() string {
 func (*AdminLogResponse) ProtoMessage() {}
 
 func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3680,7 @@ func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
 func (*AdminLogResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AdminLogResponse) GetHeight() uint64 {
@@ -3599,7 +3713,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3725,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3738,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3647,7 +3761,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3773,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3786,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -3875,7 +3989,14 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x05pairs\x18\x01 \x03(\v2\x0e.ferry.v1.PairR\x05pairs\"S\n" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
-	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\">\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"@\n" +
+	"\x10UnsettledRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\"k\n" +
+	"\x11UnsettledResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
+	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\">\n" +
 	"\x0ePendingRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\"j\n" +
@@ -4008,8 +4129,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
 	"\x12\x1b\n" +
 	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
-	"\x13TROUBLE_RETIRED_KEY\x10\f2\xe6\n" +
-	"\n" +
+	"\x13TROUBLE_RETIRED_KEY\x10\f2\xba\v\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
@@ -4022,7 +4142,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x06Lookup\x12\x1e.ferry.ledger.v1.LookupRequest\x1a\x1f.ferry.ledger.v1.LookupResponse\x12F\n" +
 	"\x05Pairs\x12\x1d.ferry.ledger.v1.PairsRequest\x1a\x1e.ferry.ledger.v1.PairsResponse\x12C\n" +
 	"\x04Held\x12\x1c.ferry.ledger.v1.HeldRequest\x1a\x1d.ferry.ledger.v1.HeldResponse\x12L\n" +
-	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12I\n" +
+	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12R\n" +
+	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12I\n" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
 	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
@@ -4043,7 +4164,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -4076,35 +4197,37 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*LookupResponse)(nil),    // 28: ferry.ledger.v1.LookupResponse
 	(*PairsRequest)(nil),      // 29: ferry.ledger.v1.PairsRequest
 	(*PairsResponse)(nil),     // 30: ferry.ledger.v1.PairsResponse
-	(*PendingRequest)(nil),    // 31: ferry.ledger.v1.PendingRequest
-	(*PendingResponse)(nil),   // 32: ferry.ledger.v1.PendingResponse
-	(*HeldRequest)(nil),       // 33: ferry.ledger.v1.HeldRequest
-	(*HeldResponse)(nil),      // 34: ferry.ledger.v1.HeldResponse
-	(*ServiceReport)(nil),     // 35: ferry.ledger.v1.ServiceReport
-	(*UnappliedVerdicts)(nil), // 36: ferry.ledger.v1.UnappliedVerdicts
-	(*RoutesRequest)(nil),     // 37: ferry.ledger.v1.RoutesRequest
-	(*RoutesResponse)(nil),    // 38: ferry.ledger.v1.RoutesResponse
-	(*TroubleReport)(nil),     // 39: ferry.ledger.v1.TroubleReport
-	(*Validators)(nil),        // 40: ferry.ledger.v1.Validators
-	(*InboxRequest)(nil),      // 41: ferry.ledger.v1.InboxRequest
-	(*InboxRead)(nil),         // 42: ferry.ledger.v1.InboxRead
-	(*InboxResponse)(nil),     // 43: ferry.ledger.v1.InboxResponse
-	(*Inbox)(nil),             // 44: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 45: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 46: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 47: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 48: ferry.ledger.v1.QueryResponse
-	(*AdminLogRequest)(nil),   // 49: ferry.ledger.v1.AdminLogRequest
-	(*AdminLogResponse)(nil),  // 50: ferry.ledger.v1.AdminLogResponse
-	(*EvidenceRequest)(nil),   // 51: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 52: ferry.ledger.v1.EvidenceResponse
-	nil,                       // 53: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	(*v1.Pair)(nil),           // 54: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 55: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 56: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 57: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 58: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 59: ferry.v1.WaitingCall
+	(*UnsettledRequest)(nil),  // 31: ferry.ledger.v1.UnsettledRequest
+	(*UnsettledResponse)(nil), // 32: ferry.ledger.v1.UnsettledResponse
+	(*PendingRequest)(nil),    // 33: ferry.ledger.v1.PendingRequest
+	(*PendingResponse)(nil),   // 34: ferry.ledger.v1.PendingResponse
+	(*HeldRequest)(nil),       // 35: ferry.ledger.v1.HeldRequest
+	(*HeldResponse)(nil),      // 36: ferry.ledger.v1.HeldResponse
+	(*ServiceReport)(nil),     // 37: ferry.ledger.v1.ServiceReport
+	(*UnappliedVerdicts)(nil), // 38: ferry.ledger.v1.UnappliedVerdicts
+	(*RoutesRequest)(nil),     // 39: ferry.ledger.v1.RoutesRequest
+	(*RoutesResponse)(nil),    // 40: ferry.ledger.v1.RoutesResponse
+	(*TroubleReport)(nil),     // 41: ferry.ledger.v1.TroubleReport
+	(*Validators)(nil),        // 42: ferry.ledger.v1.Validators
+	(*InboxRequest)(nil),      // 43: ferry.ledger.v1.InboxRequest
+	(*InboxRead)(nil),         // 44: ferry.ledger.v1.InboxRead
+	(*InboxResponse)(nil),     // 45: ferry.ledger.v1.InboxResponse
+	(*Inbox)(nil),             // 46: ferry.ledger.v1.Inbox
+	(*RegistryRequest)(nil),   // 47: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 48: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 49: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 50: ferry.ledger.v1.QueryResponse
+	(*AdminLogRequest)(nil),   // 51: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),  // 52: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),   // 53: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 54: ferry.ledger.v1.EvidenceResponse
+	nil,                       // 55: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	(*v1.Pair)(nil),           // 56: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 57: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 58: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 59: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 60: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 61: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -4122,66 +4245,69 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	2,  // 12: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	22, // 13: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
 	23, // 14: ferry.ledger.v1.Block.timing:type_name -> ferry.ledger.v1.Timing
-	53, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	54, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	55, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	56, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	26, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	55, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	54, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	56, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	57, // 21: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	56, // 22: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
-	36, // 23: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
-	35, // 24: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	58, // 25: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
-	40, // 26: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
-	39, // 27: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
-	3,  // 28: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
-	42, // 29: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	54, // 30: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
-	44, // 31: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	56, // 32: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	59, // 33: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	5,  // 34: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 35: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 36: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 37: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 38: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 39: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 40: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 41: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 42: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 43: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	33, // 44: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	31, // 45: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	37, // 46: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	41, // 47: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	45, // 48: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	47, // 49: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	51, // 50: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	49, // 51: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	6,  // 52: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 53: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 54: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 55: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 56: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 57: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 58: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 59: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 60: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 61: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	34, // 62: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	32, // 63: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	38, // 64: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	43, // 65: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	46, // 66: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	48, // 67: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	52, // 68: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	50, // 69: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	52, // [52:70] is the sub-list for method output_type
-	34, // [34:52] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	57, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	56, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	58, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	58, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
+	59, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	58, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	38, // 24: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
+	37, // 25: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
+	60, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	42, // 27: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
+	41, // 28: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
+	3,  // 29: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
+	44, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
+	56, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	46, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
+	58, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	61, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	5,  // 35: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 36: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 37: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 38: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 39: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 40: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 41: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 42: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 43: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 44: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 45: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 46: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 47: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 48: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 49: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 50: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	49, // 51: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	53, // 52: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	51, // 53: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	6,  // 54: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 55: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 56: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 57: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 58: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 59: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 60: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 61: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 62: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 63: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 64: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 65: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 66: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 67: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 68: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 69: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	50, // 70: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	54, // 71: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	52, // 72: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -4195,7 +4321,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

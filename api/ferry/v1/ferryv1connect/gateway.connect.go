@@ -43,6 +43,9 @@ const (
 	GatewayServiceListCallsProcedure = "/ferry.v1.GatewayService/ListCalls"
 	// GatewayServiceListPendingProcedure is the procedure name of the GatewayService's ListPending RPC.
 	GatewayServiceListPendingProcedure = "/ferry.v1.GatewayService/ListPending"
+	// GatewayServiceListOpenPairsProcedure is the procedure name of the GatewayService's ListOpenPairs
+	// RPC.
+	GatewayServiceListOpenPairsProcedure = "/ferry.v1.GatewayService/ListOpenPairs"
 	// GatewayServiceProveProcedure is the procedure name of the GatewayService's Prove RPC.
 	GatewayServiceProveProcedure = "/ferry.v1.GatewayService/Prove"
 	// GatewayServiceQueryProcedure is the procedure name of the GatewayService's Query RPC.
@@ -131,6 +134,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListPending"),
 			Procedure:  GatewayServiceListPendingProcedure,
+		}
+	})
+	gatewayServiceListOpenPairsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("ListOpenPairs"),
+			Procedure:  GatewayServiceListOpenPairsProcedure,
 		}
 	})
 	gatewayServiceProveSpec = sync.OnceValue(func() connect.Spec {
@@ -240,6 +250,9 @@ type GatewayServiceClient interface {
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
+	// ListOpenPairs returns a page of the pairs on which a service has made calls that have no outcome yet. It leaves
+	// out any pair whose last call was saved under rules 1.
+	ListOpenPairs(context.Context, *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -410,6 +423,9 @@ type GatewayServiceHandler interface {
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
 	ListPending(context.Context, *v1.ListPendingRequest) (*v1.ListPendingResponse, error)
+	// ListOpenPairs returns a page of the pairs on which a service has made calls that have no outcome yet. It leaves
+	// out any pair whose last call was saved under rules 1.
+	ListOpenPairs(context.Context, *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error)
 	// Prove exports an outcome or a verdict with evidence that can be checked without trusting the gateway.
 	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Query runs a contract's read-only handler.
@@ -450,6 +466,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceOutcomesSpec(), Handler: adapter.outcomes},
 		connect.Method{Spec: gatewayServiceListCallsSpec(), Handler: adapter.listCalls},
 		connect.Method{Spec: gatewayServiceListPendingSpec(), Handler: adapter.listPending},
+		connect.Method{Spec: gatewayServiceListOpenPairsSpec(), Handler: adapter.listOpenPairs},
 		connect.Method{Spec: gatewayServiceProveSpec(), Handler: adapter.prove},
 		connect.Method{Spec: gatewayServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: gatewayServiceInvokeSpec(), Handler: adapter.invoke},
@@ -589,6 +606,10 @@ func (UnimplementedGatewayServiceHandler) ListPending(context.Context, *v1.ListP
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListPending is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) ListOpenPairs(context.Context, *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.ListOpenPairs is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Prove is not implemented")
 }
@@ -708,6 +729,14 @@ func (c *gatewayServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsR
 func (c *gatewayServiceClient) ListPending(ctx context.Context, req *v1.ListPendingRequest) (*v1.ListPendingResponse, error) {
 	var res v1.ListPendingResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceListPendingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) ListOpenPairs(ctx context.Context, req *v1.ListOpenPairsRequest) (*v1.ListOpenPairsResponse, error) {
+	var res v1.ListOpenPairsResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceListOpenPairsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -901,6 +930,18 @@ func (h gatewayServiceHandler) listPending(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.ListPending(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) listOpenPairs(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.ListOpenPairsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListOpenPairs(ctx, &req)
 	if err != nil {
 		return err
 	}

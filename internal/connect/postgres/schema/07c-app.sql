@@ -111,7 +111,7 @@ BEGIN
   ELSE
     IF ferry.is_drawn(NEW.key)
       AND concat(current_setting('ferry.ran', true), current_setting('ferry.event', true)) = '' THEN
-      PERFORM ferry.cast_doubt(line, NEW);
+      INSERT INTO ferry.doubts VALUES (NEW.source, NEW.key) ON CONFLICT (source, lost) DO UPDATE SET again = true;
     END IF;
     INSERT INTO ferry.outbox (pair, ordinal, verb, key, size)
     VALUES (line, ferry.ordinal((extract(epoch FROM NEW.made_at - now()) * 1000000)::bigint), 'call', NEW.key,

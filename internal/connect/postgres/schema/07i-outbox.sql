@@ -22,7 +22,7 @@ END $$;
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
 RETURNS TABLE (
   ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint,
-  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[]
+  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[], in_doubt boolean, by_hand boolean
 ) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   service_name text := split_part(line, ' ', 1);
@@ -35,7 +35,10 @@ BEGIN
     CASE WHEN o.verb <> 'call' THEN o.verb WHEN c.key IS NULL THEN 'missing' WHEN c.cancel THEN 'withdraw' ELSE 'call' END,
     coalesce(o.key, ''), coalesce(o.index, 0), coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
     coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
-    o.total, l.destinations, l.lanes, l.bodies
+    o.total, l.destinations, l.lanes, l.bodies,
+    CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.doubt(copy) IS NOT NULL) ELSE false END,
+    CASE WHEN ferry.is_drawn(c.key) THEN EXISTS (
+      SELECT FROM ferry.doubts d WHERE d.source = service_name AND d.lost = c.key) ELSE false END
   FROM (
     SELECT b.*, sum(b.size) OVER (ORDER BY b.ordinal ROWS UNBOUNDED PRECEDING) AS total FROM ferry.outbox b
     WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most
@@ -53,7 +56,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[], explained boolean
+  results bytea[]
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -65,9 +68,6 @@ BEGIN
     DELETE FROM ferry.outbox WHERE pair = line AND ordinal = ordinals[i] RETURNING verb, key INTO answered;
     CONTINUE WHEN NOT FOUND OR answered.verb <> 'call';
     c.key := answered.key;
-    IF ferry.is_drawn(c.key) THEN
-      DELETE FROM ferry.doubts WHERE pair = line AND key = c.key;
-    END IF;
     c.index := indexes[i];
     -- Whoever sets the cancel after this lock finds the index, and posts the cancel itself.
     SELECT cancel INTO c.cancel FROM ferry.calls WHERE source = c.source AND key = c.key FOR NO KEY UPDATE;
@@ -87,7 +87,7 @@ BEGIN
     COMMIT;
   END LOOP;
   DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
-  IF explained THEN
+  IF EXISTS (SELECT FROM ferry.copies WHERE id = copy AND surveying_since IS NULL) THEN
     INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
     ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
   END IF;

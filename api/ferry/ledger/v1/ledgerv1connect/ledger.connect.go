@@ -49,6 +49,8 @@ const (
 	LedgerServiceHeldProcedure = "/ferry.ledger.v1.LedgerService/Held"
 	// LedgerServicePendingProcedure is the procedure name of the LedgerService's Pending RPC.
 	LedgerServicePendingProcedure = "/ferry.ledger.v1.LedgerService/Pending"
+	// LedgerServiceUnsettledProcedure is the procedure name of the LedgerService's Unsettled RPC.
+	LedgerServiceUnsettledProcedure = "/ferry.ledger.v1.LedgerService/Unsettled"
 	// LedgerServiceRoutesProcedure is the procedure name of the LedgerService's Routes RPC.
 	LedgerServiceRoutesProcedure = "/ferry.ledger.v1.LedgerService/Routes"
 	// LedgerServiceInboxProcedure is the procedure name of the LedgerService's Inbox RPC.
@@ -148,6 +150,13 @@ var (
 			Procedure:  LedgerServicePendingProcedure,
 		}
 	})
+	ledgerServiceUnsettledSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Unsettled"),
+			Procedure:  LedgerServiceUnsettledProcedure,
+		}
+	})
 	ledgerServiceRoutesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -216,6 +225,8 @@ type LedgerServiceClient interface {
 	Held(context.Context, *v1.HeldRequest) (*v1.HeldResponse, error)
 	// Pending lists the calls that a service has deferred and not ended.
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
+	// Unsettled lists the pairs on which a service has calls with no outcome yet.
+	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -334,6 +345,8 @@ type LedgerServiceHandler interface {
 	Held(context.Context, *v1.HeldRequest) (*v1.HeldResponse, error)
 	// Pending lists the calls that a service has deferred and not ended.
 	Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error)
+	// Unsettled lists the pairs on which a service has calls with no outcome yet.
+	Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error)
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
@@ -363,6 +376,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServicePairsSpec(), Handler: adapter.pairs},
 		connect.Method{Spec: ledgerServiceHeldSpec(), Handler: adapter.held},
 		connect.Method{Spec: ledgerServicePendingSpec(), Handler: adapter.pending},
+		connect.Method{Spec: ledgerServiceUnsettledSpec(), Handler: adapter.unsettled},
 		connect.Method{Spec: ledgerServiceRoutesSpec(), Handler: adapter.routes},
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
 		connect.Method{Spec: ledgerServiceRegistrySpec(), Handler: adapter.registry},
@@ -475,6 +489,10 @@ func (UnimplementedLedgerServiceHandler) Held(context.Context, *v1.HeldRequest) 
 
 func (UnimplementedLedgerServiceHandler) Pending(context.Context, *v1.PendingRequest) (*v1.PendingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Pending is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Unsettled(context.Context, *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Unsettled is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error) {
@@ -596,6 +614,14 @@ func (c *ledgerServiceClient) Held(ctx context.Context, req *v1.HeldRequest) (*v
 func (c *ledgerServiceClient) Pending(ctx context.Context, req *v1.PendingRequest) (*v1.PendingResponse, error) {
 	var res v1.PendingResponse
 	if err := c.client.CallUnary(ctx, ledgerServicePendingSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) Unsettled(ctx context.Context, req *v1.UnsettledRequest) (*v1.UnsettledResponse, error) {
+	var res v1.UnsettledResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceUnsettledSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -773,6 +799,18 @@ func (h ledgerServiceHandler) pending(ctx context.Context, _ connect.Spec, strea
 		return err
 	}
 	res, err := h.svc.Pending(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) unsettled(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.UnsettledRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Unsettled(ctx, &req)
 	if err != nil {
 		return err
 	}
