@@ -139,6 +139,7 @@ type Block struct {
 	// origin is what the calls of the operation being run record in the place of a parent.
 	origin []byte
 	tokens event.TokenList
+	longs  event.LongList
 
 	lastService *service
 	handler     handlerContext
@@ -324,6 +325,7 @@ func (b *Block) End() Output {
 	}
 
 	b.events.Notices = b.tokens.AppendTo(b.events.Notices)
+	b.events.Notices = b.longs.AppendTo(b.events.Notices, b.events.Verdicts)
 	b.hashEvents()
 	b.claimTree(route.OutcomesTopic, &b.outcomes, &out)
 	b.claimTree(route.VerdictsTopic, &b.verdicts, &out)

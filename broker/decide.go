@@ -56,6 +56,9 @@ func (b *Block) decide(p *pair) bool {
 			verdict.Payload = ruled.leg.Payload
 		}
 		b.produced += len(verdict.Payload)
+		if ruled.reason == contract.Executed && b.settings.mended() {
+			b.longs.Add(b.events.Verdicts, call.Long)
+		}
 	}
 	if service == nil || service.isWorker() {
 		b.noteVerdict(p, &call, service, &m, ruled.reason)

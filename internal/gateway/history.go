@@ -65,9 +65,9 @@ func (g *gateway) oldBlocks(
 	if failure != nil {
 		return 0, cause.Error(failure)
 	}
-	section := ledgerv1.Section_SECTION_OUTCOMES
+	sections := []ledgerv1.Section{ledgerv1.Section_SECTION_OUTCOMES}
 	if wanted.Incoming {
-		section = ledgerv1.Section_SECTION_VERDICTS
+		sections = []ledgerv1.Section{ledgerv1.Section_SECTION_VERDICTS, ledgerv1.Section_SECTION_NOTICES}
 	}
 	// The last block is read in any case, so that a stream's cursor passes all that was skipped.
 	// Each run costs a round trip. It takes in gaps, so that a distant gateway still gains on its ledger.
@@ -78,7 +78,7 @@ func (g *gateway) oldBlocks(
 		for run < len(heights) && heights[run] <= heights[run-1]+1+gap {
 			run++
 		}
-		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: []ledgerv1.Section{section}}
+		req := &ledgerv1.FollowRequest{From: heights[0], To: heights[run-1], Sections: sections}
 		var stopped error
 		err := g.followOld(ctx, follow, req, func(block *ledgerv1.Block) error {
 			if block.Height == heights[0] {

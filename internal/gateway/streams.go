@@ -225,8 +225,11 @@ func (g *gateway) Verdicts(
 			return d, len(e.Payload) + len(e.Result)
 		},
 		send: func(b *ledgerv1.Block, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
+			longs := event.LongsIn(b.GetNotices())
 			for _, d := range decisions {
-				d.Height = b.Height
+				if d.Height = b.Height; d.Verdict == ferryv1.Verdict_VERDICT_EXECUTED && !d.WasPending {
+					d.Long = longs.At(uint64(d.Position))
+				}
 			}
 			return stream.Send(&ferryv1.VerdictsResponse{
 				Height: b.GetHeight(), TimeUnixMs: b.GetTimeUnixMs(), Decisions: decisions, Cursor: next,

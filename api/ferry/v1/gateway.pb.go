@@ -4421,7 +4421,9 @@ type Decision struct {
 	// This is the second verdict of a long call. It comes out of index order, and only the first has the payload.
 	WasPending bool `protobuf:"varint,13,opt,name=was_pending,json=wasPending,proto3" json:"was_pending,omitempty"`
 	// Set in both verdicts of a deal's leg that was prepared or deferred. Both have the payload.
-	DealId        string `protobuf:"bytes,14,opt,name=deal_id,json=dealId,proto3" json:"deal_id,omitempty"`
+	DealId string `protobuf:"bytes,14,opt,name=deal_id,json=dealId,proto3" json:"deal_id,omitempty"`
+	// Whether a call that was executed at once was long. It is absent if the block is from before rules 6.
+	Long          *bool `protobuf:"varint,15,opt,name=long,proto3,oneof" json:"long,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4552,6 +4554,13 @@ func (x *Decision) GetDealId() string {
 		return x.DealId
 	}
 	return ""
+}
+
+func (x *Decision) GetLong() bool {
+	if x != nil && x.Long != nil {
+		return *x.Long
+	}
+	return false
 }
 
 var File_ferry_v1_gateway_proto protoreflect.FileDescriptor
@@ -4856,7 +4865,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xd5\x03\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xf7\x03\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4875,7 +4884,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06height\x18\f \x01(\x04R\x06height\x12\x1f\n" +
 	"\vwas_pending\x18\r \x01(\bR\n" +
 	"wasPending\x12\x17\n" +
-	"\adeal_id\x18\x0e \x01(\tR\x06dealId*J\n" +
+	"\adeal_id\x18\x0e \x01(\tR\x06dealId\x12\x17\n" +
+	"\x04long\x18\x0f \x01(\bH\x00R\x04long\x88\x01\x01B\a\n" +
+	"\x05_long*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rENCODING_TEXT\x10\x01\x12\x11\n" +
@@ -5162,6 +5173,7 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
+	file_ferry_v1_gateway_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

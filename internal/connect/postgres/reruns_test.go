@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -194,15 +193,17 @@ func TestAReplayedReserveKnowsThatItsCallWasLong(t *testing.T) {
 	call := payment(0, "bob", 20)
 	call.Long = true
 	b.send(call)("executed")
+	b.send(payment(0, "bob", 0))("executed")
 	b.becomes(accounts, "ann 1005 0, bob 1020 0")
 	b.fallBack(backup)
+	// A new gateway must read those blocks from the ledger's history.
+	b.Process("south.gateway0").Kill()
+	b.Revive("south.gateway0")
 	b.connect()
-	b.becomes("SELECT cents FROM bank.accounts WHERE name = 'bob'", "1020")
-	var wrong error
-	if books := b.show(accounts); books != "ann 1005 0, bob 1020 0" && b.show(problems) == "" {
-		wrong = fmt.Errorf("the books have become %s, and no problem says so", books)
-	}
-	openbug.Shows(t, "A restore forgets that a call was long, if it was accepted at once", wrong)
+	b.send(payment(0, "bob", 1))("executed")
+	b.becomes("SELECT cents FROM bank.accounts WHERE name = 'bob'", "1021")
+	b.is(accounts, "ann 1005 0, bob 1021 0")
+	b.is(problems, "")
 }
 
 func TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt(t *testing.T) {

@@ -67,7 +67,8 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 		"cancelled <nil> not_saved <nil>, loaded <nil> <nil> <nil>, new 3 executed <nil>, old 2 executed <nil>, "+
 			"swollen 9 executed <nil>")
 	b.becomes("SELECT kind, left(message, 11), length(message) <= 1000 FROM ferry.problems ORDER BY 1",
-		"invalid call 99999999999 true, invalid row call loaded true")
+		"guess call 2 was  true, invalid call 99999999999 true, invalid row call loaded true")
+	b.is("SELECT index, taken_as_long FROM ferry.guesses", "2 false")
 	b.becomes("SELECT count(*) FROM ferry.outbox", "0")
 }
 

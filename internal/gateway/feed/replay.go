@@ -88,12 +88,13 @@ type Reader struct {
 // NewReader returns a reader for one stream.
 func (r *Replay) NewReader() *Reader { return &Reader{replay: r, count: firstStretch} }
 
-// Follow is a FollowFunc for one section between two heights. The blocks must not be changed.
+// Follow is a FollowFunc between two heights. Requests with the same first section share their blocks, so they must ask
+// for the same others. The blocks must not be changed.
 func (r *Reader) Follow(
 	ctx context.Context, req *ledgerv1.FollowRequest, handle func(*ledgerv1.FollowResponse) error,
 ) error {
 	for height := req.From; height <= req.To; {
-		s, err := r.replay.stretchWith(ctx, blockPart{req.Sections[0], height}, min(height+r.count-1, req.To))
+		s, err := r.replay.stretchWith(ctx, req.Sections, height, min(height+r.count-1, req.To))
 		if err != nil {
 			return err
 		}
@@ -112,7 +113,8 @@ func (r *Reader) Follow(
 }
 
 // stretchWith returns a stretch that has the wanted block. If it must fetch one, it asks for those up to a height.
-func (r *Replay) stretchWith(ctx context.Context, wanted blockPart, to uint64) (*stretch, error) {
+func (r *Replay) stretchWith(ctx context.Context, sections []ledgerv1.Section, height, to uint64) (*stretch, error) {
+	wanted := blockPart{sections[0], height}
 	for ctx.Err() == nil {
 		r.mu.Lock()
 		s, begun := r.at[wanted]
@@ -122,7 +124,7 @@ func (r *Replay) stretchWith(ctx context.Context, wanted blockPart, to uint64) (
 		}
 		r.mu.Unlock()
 		if !begun {
-			r.fetch(ctx, s, to)
+			r.fetch(ctx, s, sections, to)
 			r.keep(s)
 			return s, s.err
 		}
@@ -140,11 +142,11 @@ func (r *Replay) stretchWith(ctx context.Context, wanted blockPart, to uint64) (
 
 var errStretchFull = errors.New("the stretch is full")
 
-func (r *Replay) fetch(ctx context.Context, s *stretch, to uint64) {
+func (r *Replay) fetch(ctx context.Context, s *stretch, sections []ledgerv1.Section, to uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var began time.Time
-	req := &ledgerv1.FollowRequest{From: s.first.height, To: to, Sections: []ledgerv1.Section{s.first.section}}
+	req := &ledgerv1.FollowRequest{From: s.first.height, To: to, Sections: sections}
 	err := r.ledger(ctx, req, func(res *ledgerv1.FollowResponse) error {
 		if len(s.blocks) == 0 {
 			began = time.Now()

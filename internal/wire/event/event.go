@@ -272,6 +272,8 @@ const (
 	Backlog
 	// TokensUsed is a TokenList. It needs rules 5.
 	TokensUsed
+	// LongCalls is a LongList. It needs rules 6.
+	LongCalls
 )
 
 // Notice is an event that concerns no single call. All before Backlog are rare, and for operators.

@@ -1,7 +1,8 @@
 -- Verdicts and outcomes enter the inbox with their stream's cursor.
 
 -- An event from a stream has its place in the ledger. A verdict is lost if it came while its call had no reservation.
-ALTER TABLE ferry.inbox ADD height bigint, ADD position bigint, ADD lost boolean NOT NULL DEFAULT false;
+-- One that executes a call at once says whether that was long, if the ledger knows.
+ALTER TABLE ferry.inbox ADD height bigint, ADD position bigint, ADD lost boolean NOT NULL DEFAULT false, ADD long boolean;
 
 -- This is the first block whose events the stream has brought, if that is known.
 ALTER TABLE ferry.cursors ADD began bigint;
@@ -23,7 +24,7 @@ BEGIN
   SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
       - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
     index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
-    ferry.lacks_reservation(e)
+    ferry.lacks_reservation(e), long
   FROM unnest(events) e;
 END $$;
 
@@ -32,7 +33,7 @@ DROP FUNCTION ferry.take;
 CREATE FUNCTION ferry.take(
   copy text, since_height bigint, since_position bigint, next ferry.cursors, heights bigint[], positions bigint[],
   pairs text[], indexes bigint[], keys text[], verdicts text[], reasons text[], details text[], payloads bytea[],
-  results bytea[], lates boolean[], deal_ids text[]
+  results bytea[], lates boolean[], deal_ids text[], longs boolean[]
 ) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored ferry.cursors;
@@ -44,10 +45,10 @@ BEGIN
   ELSIF (next.height, next.position) > (stored.height, stored.position) THEN
     PERFORM ferry.enqueue(ARRAY(
       SELECT ROW(pair, n, index, nullif(key, ''), verdict, nullif(reason, ''), nullif(detail, ''), payload, result,
-        late, nullif(deal_id, ''), NULL, height, position, NULL)::ferry.inbox
+        late, nullif(deal_id, ''), NULL, height, position, NULL, long)::ferry.inbox
       FROM unnest(heights, positions, pairs, indexes, keys, verdicts, reasons, details, payloads, results, lates,
-        deal_ids) WITH ORDINALITY
-        e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, n)
+        deal_ids, longs) WITH ORDINALITY
+        e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, long, n)
       WHERE (e.height, e.position) >= (stored.height, stored.position)));
     UPDATE ferry.cursors SET height = next.height, position = next.position, mark = next.mark
     WHERE service = next.service AND stream = next.stream;

@@ -68,20 +68,24 @@ BEGIN
   END IF;
 END $$;
 
+-- These calls were reserved again with a guess at whether they were long.
+CREATE TABLE ferry.guesses (pair text COLLATE "C", index bigint, bytes bytea, taken_as_long boolean, PRIMARY KEY (pair, index));
+
 -- This makes a lost reservation again. It returns false if it cannot, and the call has since been rolled back.
 CREATE FUNCTION ferry.reserve_again(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   c ferry.incoming;
   v ferry.vote;
   long boolean;
+  known boolean := e.verdict = 'pending' OR e.late OR e.long;
   why text;
   context text;
 BEGIN
   IF e.late AND e.deal_id IS NULL THEN
     RAISE EXCEPTION 'call % was executed, but the connector has never seen its payload', e.index;
   END IF;
-  -- The verdict of a call that was accepted at once does not say whether it was long.
-  FOREACH long IN ARRAY CASE WHEN e.verdict = 'pending' OR e.late THEN ARRAY[true] ELSE ARRAY[false, true] END LOOP
+  -- Before rules 6, the ledger does not say whether a call that was accepted at once was long.
+  FOREACH long IN ARRAY CASE WHEN known IS NULL THEN ARRAY[false, true] ELSE ARRAY[known] END LOOP
     c := ferry.new_incoming(e.pair, e.index, e.payload, long, NULL,
       CASE WHEN e.deal_id IS NOT NULL THEN jsonb_build_object('id', e.deal_id) END);
     c.result := nullif(e.result, '');
@@ -95,6 +99,11 @@ BEGIN
       -- If the lost vote deferred the call and this one does not, nobody else will complete it.
       c.completion := nullif(v.answer, 'defer');
       INSERT INTO ferry.incoming SELECT c.*;
+      IF known IS NULL THEN
+        INSERT INTO ferry.guesses VALUES (e.pair, e.index, c.bytes, long) ON CONFLICT DO NOTHING;
+        PERFORM ferry.report(e.pair, 'guess', format('call %s was reserved again, but the ledger does not say '
+          || 'whether it was long: if reserve books by that, check the calls in ferry.guesses', e.index));
+      END IF;
       RETURN true;
     EXCEPTION WHEN OTHERS OR assert_failure THEN
       GET STACKED DIAGNOSTICS context = PG_EXCEPTION_CONTEXT;
