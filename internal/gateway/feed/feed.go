@@ -159,7 +159,9 @@ const (
 	longestKept = 4 * time.Second
 )
 
-func blockBytes(b *ledgerv1.Block) int { return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) + len(b.Notices) }
+func blockBytes(b *ledgerv1.Block) int {
+	return len(b.Outcomes) + len(b.Verdicts) + len(b.Offers) + len(b.Notices)
+}
 
 // Publish adds the next block, which must not change afterwards.
 func (f *Feed) Publish(block *ledgerv1.Block) {
