@@ -72,6 +72,7 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	height, timeMs := s.feed.Tip()
+	s.order.ask(timeMs)
 	if _, atWork := s.rival(height); atWork {
 		s.shift.losses = max(s.shift.losses, waryLosses)
 	}
@@ -137,6 +138,8 @@ func (s *stream) followBaton(res *ledgerv1.InboxResponse) (bool, error) {
 func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*ferryv1.Run, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	_, nowMs := s.feed.Tip()
+	s.order.follow(res.Crew, nowMs)
 	if same, err := s.followBaton(res); !same {
 		s.rota.first = slices.Concat(reading, s.rota.first)
 		return nil, err
@@ -171,7 +174,7 @@ func (s *stream) putsOff(o *offered, inbox *ledgerv1.Inbox) bool {
 	// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 	// that the other has not had the time to answer, unless it has let one end since it was last heard.
 	early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && !s.waited(o.firstSince, o.height)
-	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early
+	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early || o.decided < o.awaitedPass
 }
 
 func (s *stream) runBytes() int {
