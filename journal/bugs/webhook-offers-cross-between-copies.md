@@ -26,6 +26,7 @@ So a new holder also waits for its passes of the calls that it found waiting, an
 | Answers of 1.5 s, two calls a second, of 80 | 21 | 21 |
 | Overloaded, with the copy replaced about every second | 878, and 9 out of order | 529 to 541 in three runs, and none out of order |
 
+The connector first waited for all its undelivered verdicts, as in those runs. That stalled a new call behind a long backlog, so it now waits only if the pair's last call ended with no vote.
 A gateway of the fifth release ignores `in_order`.
 
 `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy`, `TestANewHolderGoesPastACallOnlyWithItsVerdict` and `TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer` show it.

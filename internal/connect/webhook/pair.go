@@ -129,13 +129,13 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 	return []client.Vote{vote}, nil
 }
 
-// awaitDeliveries returns true once the service has had a pair's verdicts so far. Another copy may still be offering
-// those calls, and the service refuses an offer whose verdict it has.
+// awaitDeliveries returns true once the service has had the verdicts of the calls that the pair has just gone past.
+// Another copy may still be offering those, and the service refuses an offer whose verdict it has.
 func (k *connector) awaitDeliveries(ctx context.Context, s *connect.Setback) bool {
 	for ok := true; ok; ok = connect.Sleep(ctx, behindPause) {
-		if owed, err := k.spool.read(s.Pair); err != nil {
+		if last, err := k.spool.lastVerdict(s.Pair); err != nil {
 			k.end(err)
-		} else if len(owed) == 0 {
+		} else if last == nil || last.wasVoted() {
 			return true
 		}
 		s.Held.Store(true)

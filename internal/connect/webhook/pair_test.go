@@ -2,7 +2,6 @@ package webhook_test
 
 import (
 	"net/http"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +13,8 @@ import (
 func TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t)
+	d.start("hook")
+	d.Process("hook").Kill()
 	port := d.Client("port")
 	_, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk", Timeout: time.Second})
 	d.Must(err)
@@ -27,6 +28,6 @@ func TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer(t *testing.
 		}
 		return fails
 	})
-	d.start("hook", "--state", filepath.Join(t.TempDir(), "state"), "--from-block", "1")
+	d.Revive("hook")
 	d.hears(0, "verdict 1 rolled_back expired", "offer 2", "verdict 2 executed cleared")
 }
