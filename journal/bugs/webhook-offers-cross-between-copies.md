@@ -21,12 +21,12 @@ So a new holder also waits for its passes of the calls that it found waiting, an
 
 | Calls executed, in single runs on a busy machine | Before | After |
 |---|---|---|
-| Overloaded, of 1,600 | 980 | 924 |
-| With one slow answer, of 800 | 786 | 788 |
-| Answers of 1.5 s, two calls a second, of 80 | 21 | 21 |
-| Overloaded, with the copy replaced about every second | 878, and 9 out of order | 529 to 541 in three runs, and none out of order |
+| Overloaded, of 1,600 | 980 | 852 |
+| With one slow answer, of 800 | 786 | 785 |
+| Answers of 1.5 s, two calls a second, of 80 | 21 | 20 |
+| Overloaded, with the copy replaced about every second | 878, and 9 out of order | 491 to 518 in three runs, and none out of order |
 
-The connector first waited for all its undelivered verdicts, as in those runs. That stalled a new call behind a long backlog, so it now waits only if the pair's last call ended with no vote.
+The connector first waited for all its undelivered verdicts. That stalled a new call behind a long backlog, so it now waits only if the pair's last call ended with no vote.
 A gateway of the fifth release ignores `in_order`.
 
 `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy`, `TestANewHolderGoesPastACallOnlyWithItsVerdict` and `TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer` show it.
