@@ -49,6 +49,9 @@ func (w *workerRecord) read(r *codec.Reader) {
 		}
 		w.roll = readRoll(r, w.Baton)
 	}
+	if r.Len() > 0 {
+		w.Kept = r.Uint()
+	}
 }
 
 func (b *Block) saveWorker(w *workerRecord) {
@@ -58,7 +61,9 @@ func (b *Block) saveWorker(w *workerRecord) {
 	for _, shift := range w.Crew {
 		out = codec.AppendUints(out, uint64(shift))
 	}
-	out = w.roll.append(out, w.Baton)
+	if out = w.roll.append(out, w.Baton); w.Kept != 0 {
+		out = codec.AppendUints(out, w.Kept)
+	}
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
 }
 
@@ -99,6 +104,14 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 		w.roll.note(name, b.env.Height+settlingBlocks)
 	}
 	b.saveWorker(w)
+	return event.Result{Code: event.Done}
+}
+
+func (b *Block) takeKeep(w *workerRecord, op *txn.Op) event.Result {
+	if name := txn.NameOf(op.Round); w.InCrew(name) {
+		w.Baton = w.Keeping(name, op.Index)
+		b.saveWorker(w)
+	}
 	return event.Result{Code: event.Done}
 }
 

@@ -35,6 +35,9 @@ func (b *Block) decide(p *pair) bool {
 	call, _ := b.head(p)
 	m, service := b.remark(p, call.Index), b.service(p.name.To)
 	ruled := b.rule(p, &call, service, &m)
+	if ruled.hold == ferryv1.Hold_HOLD_WORKER && b.settings.mended() {
+		b.followHolder(p)
+	}
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
 		if p.hold != ruled.hold || b.waited(p) < service.StallLimit() {
 			b.holdUp(p, ruled.hold, string(ruled.result))

@@ -9,9 +9,15 @@ import (
 // that long (W6). A gateway says which calls are in hand, and the ledger keeps the time, so a call that crashes its
 // worker ends as surely as one that hangs. See journal/paced-workers.md.
 
-// handOver notes that the pair's calls up to an index have been in a worker's hands since a time of the stall clock.
-func (b *Block) handOver(p *pair, index uint64, sinceMs int64) {
-	if index <= max(p.handed, p.done) || index > p.received {
+// handOver notes that the pair's calls up to an index have been in a shift's hands since a time of the stall clock.
+func (b *Block) handOver(p *pair, name uint32, index uint64, sinceMs int64) {
+	if index <= p.done || index > p.received {
+		return
+	}
+	if b.settings.mended() && (!p.handedOver() || name != p.custody.givenTo && b.renew(p, sinceMs)) {
+		p.custody.givenTo = name
+	}
+	if index <= p.handed {
 		return
 	}
 	if !p.handedOver() {
@@ -21,14 +27,17 @@ func (b *Block) handOver(p *pair, index uint64, sinceMs int64) {
 	b.touch(p)
 }
 
+// takeBack leaves the pair with no call in any worker's hands.
+func (p *pair) takeBack() { p.handed, p.handedMs, p.custody.givenTo = 0, 0, 0 }
+
 func (p *pair) handedOver() bool { return p.handed > p.done }
 
 // awaitedSinceMs is when the stall limit began for a head that is held for a vote.
 func (b *Block) awaitedSinceMs(p *pair) int64 {
 	if p.handedOver() {
-		return max(p.heldSinceMs, p.handedMs)
+		return max(p.heldSinceMs, p.custody.renewedMs, p.handedMs)
 	}
-	sinceMs := max(p.heldSinceMs, b.worker(p.name.To).attendedMs)
+	sinceMs := max(p.heldSinceMs, p.custody.renewedMs, b.worker(p.name.To).attendedMs)
 	if b.settings.mended() {
 		sinceMs += b.env.Finality.Milliseconds() // No worker is offered a call before that.
 	}
@@ -51,7 +60,7 @@ func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	}
 	if op.Accept && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {
 		b.attend(w)
-		b.handOver(p, op.Index, b.stall().agoMs(op.Timeout))
+		b.handOver(p, txn.NameOf(op.Round), op.Index, b.stall().agoMs(op.Timeout))
 	}
 	return event.Result{Code: event.Done}
 }

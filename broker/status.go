@@ -163,7 +163,7 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 		}
 	} else {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
-		status.AwaitsAck, status.HandedOver = p.awaitsAck(), p.handedOver()
+		status.AwaitsAck, status.HandedOver, status.Renewals = p.awaitsAck(), p.handedOver(), p.custody.renewals
 	}
 	status.Window = new(p.window()).window(p.source, terms.PairCalls, terms.PairBytes)
 	return status

@@ -1,11 +1,10 @@
 package broker_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestACopyThatTakesOverACallHasAWholeStallLimitW6(t *testing.T) {
@@ -25,9 +24,90 @@ func TestACopyThatTakesOverACallHasAWholeStallLimitW6(t *testing.T) {
 	}
 	f.b.Do(ballotOf(second))
 	f.equal(f.jobsOn(0).Inbound, uint64(1))
-	var wrong error
-	if f.jobsOn(0).Rollback > 0 {
-		wrong = errors.New("the call was rolled back")
+	f.equal(f.jobsOn(0).Rollback, uint64(0))
+}
+
+func renewalOf(vote txn.Op, endsRound bool) txn.Op {
+	vote.Kind, vote.Accept = txn.Renew, endsRound
+	return vote
+}
+
+// blocksUntilStalled makes blocks, each with the operations that are due, until lane 0's first call is rolled back.
+func (f *fixture) blocksUntilStalled(due func(block int) []txn.Op) (blocks int) {
+	for f.jobsOn(0).Rollback == 0 {
+		blocks++
+		if ops := due(blocks); len(ops) > 0 {
+			f.b.Do(ops...)
+		} else {
+			f.b.Step()
+		}
 	}
-	openbug.Shows(t, "A slow call that moves to another copy may stall", wrong)
+	return blocks
+}
+
+// The call changes hands just before each limit ends, for as long as it lasts.
+func TestEachOfFourCopiesHasAWholeStallLimitAndNoFifthW6(t *testing.T) {
+	const turn = stallBlocks - 1
+	for how, change := range map[string]func(f *fixture, name uint32) []txn.Op{
+		"a gateway hands it to another shift": func(f *fixture, name uint32) []txn.Op {
+			return []txn.Op{handedOver(f.yeses(f.newShift(name), 0, 0)[0], 0)}
+		},
+		"a shift with no concurrency gets it": func(f *fixture, name uint32) []txn.Op {
+			return []txn.Op{renewalOf(f.yeses(f.newShift(name), 0, 0)[0], false)}
+		},
+		"a vote on another pair takes the baton": func(f *fixture, name uint32) []txn.Op {
+			return f.yeses(f.newShift(name), 1, 0)[:1]
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			f := newFixture(t, brokertest.Terms())
+			f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 100, 0)...)...)
+			f.b.Step(f.a.Pending(f.b)...)
+			f.b.Do(handedOver(f.yeses(f.newShift(1), 0, 0)[0], 0))
+			f.equal(f.blocksUntilStalled(func(block int) []txn.Op {
+				if block%turn > 0 {
+					return nil
+				}
+				return change(f, uint32(block))
+			}), 3*turn+stallBlocks)
+		})
+	}
+}
+
+func TestOneCopyHasOneStallLimitHoweverOftenItIsHeardW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 100, 0)...)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	shift := f.newShift(1)
+	f.equal(f.blocksUntilStalled(func(int) []txn.Op {
+		return []txn.Op{handedOver(f.yeses(shift, 0, 0)[0], 0), ballotOf(f.yeses(shift, 1, 0)[0])}
+	}), 1+stallBlocks)
+}
+
+func TestACallWhoseLotHasMovedWaitsItsTurnWithTheHeirW6(t *testing.T) {
+	const movedAt, handedAt = stallBlocks - 1, 3 * stallBlocks
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 200, 0)...)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	f.b.Do(crewOp(txn.Join, 1), crewOp(txn.Join, 2))
+	f.equal(f.blocksUntilStalled(func(block int) []txn.Op {
+		switch block {
+		case 1, handedAt:
+			return []txn.Op{handedOver(f.yeses(f.shiftOn(0), 0, 0)[0], 0)}
+		case movedAt:
+			return []txn.Op{crewOp(txn.Leave, f.shiftOn(0).Name())}
+		}
+		return []txn.Op{ballotOf(f.yeses(f.shiftOn(1), 1, 0)[0])}
+	}), handedAt+stallBlocks)
+}
+
+func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 3, 0)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	votes := f.yeses(f.newShift(1), 0, 0)
+	f.b.Do(votes[0])
+	recall := renewalOf(votes[1], true)
+	f.b.Do(renewalOf(f.yeses(f.newShift(2), 0, 0)[0], true), recall, recall, votes[1])
+	f.equal([]uint64{f.jobsOn(0).Round, f.jobsOn(0).Inbound}, []uint64{1, 1})
 }

@@ -30,6 +30,7 @@ type voting struct {
 	// The calls up to handed are known to have been handed over in this round, and the first of them at handedMs.
 	handed   uint64
 	handedMs int64
+	custody  custody
 }
 
 func (v *voting) append(out []byte) []byte {
@@ -37,10 +38,10 @@ func (v *voting) append(out []byte) []byte {
 		return out
 	}
 	out = codec.AppendBool(codec.AppendUints(out, uint64(v.cutoffMs), uint64(v.marginMs)), v.late)
-	if v.handed == 0 {
+	if v.handed == 0 && v.custody == (custody{}) {
 		return out
 	}
-	return codec.AppendUints(out, v.handed, uint64(v.handedMs))
+	return v.custody.append(codec.AppendUints(out, v.handed, uint64(v.handedMs)))
 }
 
 func (v *voting) read(r *codec.Reader) {
@@ -50,6 +51,7 @@ func (v *voting) read(r *codec.Reader) {
 	if r.Len() > 0 {
 		v.handed, v.handedMs = r.Uint(), r.Int()
 	}
+	v.custody.read(r)
 }
 
 // round is what a vote on the pair must carry to count.
@@ -69,6 +71,9 @@ func (b *Block) work(op *txn.Op) event.Result {
 	if op.Kind == txn.Join || op.Kind == txn.Leave {
 		return b.changeCrew(b.worker(op.Service), op)
 	}
+	if op.Kind == txn.Keep {
+		return b.takeKeep(b.worker(op.Service), op)
+	}
 	r := b.routesWith(op.Peer.Ledger)
 	if r == nil {
 		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
@@ -78,6 +83,8 @@ func (b *Block) work(op *txn.Op) event.Result {
 	switch op.Kind {
 	case txn.Sign:
 		return b.takeSign(w, p, op)
+	case txn.Renew:
+		return b.takeRenew(w, p, op)
 	case txn.Ballot:
 		return b.takeBallot(w, p, op)
 	}
@@ -89,7 +96,7 @@ func (b *Block) takeBallot(w *workerRecord, p *pair, op *txn.Op) (result event.R
 	for _, cast := range op.Votes {
 		if result = b.vote(w, p, op.Round, cast); result.Code == event.Done && cast.Answer != txn.Passes {
 			b.attend(w)
-			b.handOver(p, cast.Index, b.stall().nowMs)
+			b.handOver(p, txn.NameOf(op.Round), cast.Index, b.stall().nowMs)
 		}
 	}
 	return result
@@ -183,8 +190,8 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 	if reason == contract.Executed {
 		b.worker(p.name.To).books.noteExecuted(b.env.Height, b.nowMs)
 	}
-	if call.Index >= p.handed {
-		p.handed, p.handedMs = 0, 0
+	if p.custody = (custody{givenTo: p.custody.givenTo}); call.Index >= p.handed {
+		p.takeBack()
 	}
 	switch {
 	case reason == contract.Executed || reason == contract.Refused || reason == contract.Pending:
@@ -194,7 +201,7 @@ func (b *Block) noteVerdict(p *pair, call *route.Message, service *service, m *r
 		// It was not offered in this round.
 	default:
 		p.round++
-		p.handed, p.handedMs = 0, 0
+		p.takeBack()
 		p.cutoffMs = max(p.cutoffMs, b.clockMs)
 		if reason == contract.Expired && (m.voted || p.late) && service != nil {
 			first := max(firstMarginBlocks*b.env.Interval, leastMargin)

@@ -40,3 +40,43 @@ func TestASecondCopyHasAWholeStallLimitForTheCallOfOneThatStoppedW6(t *testing.T
 		t.Errorf("the call ends as %v", reasonOf(n, port, slow))
 	}
 }
+
+// The first copy has had the call for longer than the limit that is in force when the second answers.
+func TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6(t *testing.T) {
+	const limit = 10 * time.Second
+	for name, shared := range map[string]bool{"alone": false, "in a crew": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, port := start(t)
+			serveUntil := func(finish <-chan struct{}) (stop func()) {
+				return serve(t, n, client.Worker{
+					Shared: shared,
+					Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+						select {
+						case <-finish:
+							return accept(run)
+						case <-ctx.Done():
+							return nil, ctx.Err()
+						}
+					},
+				})
+			}
+			stop, slow, bank := serveUntil(nil), order(n, port, slowLane, 1), n.Client("bank")
+			awaitHandedOver := func(want bool) {
+				n.Until("the ledger knows who has the call", func() bool {
+					pairs, err := bank.Pairs(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane})
+					return err == nil && pairs[0].HandedOver == want
+				})
+			}
+			awaitHandedOver(true)
+			stop()
+			awaitHandedOver(false)
+			finish := make(chan struct{})
+			serveUntil(finish)
+			setStallLimit(n, limit)
+			if close(finish); !executed(n, port, slow) {
+				t.Errorf("the call ends as %v", reasonOf(n, port, slow))
+			}
+		})
+	}
+}

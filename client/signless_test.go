@@ -1,18 +1,19 @@
 package client_test
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// The first copy answers a slow call in time. The second began it later, and does not.
+// The first copy answers a slow call in time, but its vote is void. The second answers once the limit has passed since
+// the first got the call.
 func TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2(t *testing.T) {
+	const limit = 10 * time.Second
 	t.Parallel()
 	n, port := start(t)
+	setStallLimit(n, time.Hour)
 	bank := n.Link("bank", n.Token("bank"))
 	startCopy := func() (next func(lane uint32) *ferryv1.Run) {
 		offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
@@ -41,18 +42,14 @@ func TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2(t *testing.T) {
 	vote(first(quickLane))
 	call := order(n, port, slowLane, 1)
 	slow := first(slowLane)
+	second := startCopy()
+	again := second(slowLane)
+	time.Sleep(limit)
 	order(n, port, quickLane, 1)
-	vote(startCopy()(quickLane))
+	vote(second(quickLane))
 	vote(slow)
-	// This brings the stall limit to an end.
-	n.Admin("bank", registry.Change{
-		SetService: &registry.Service{Name: "clerk", Contract: "worker", Callers: []string{"*"}, StallLimitMs: 1000},
-	})
-	status, err := port.Await(n.Ctx, "desk", call)
-	n.Must(err)
-	var wrong error
-	if status.Verdict != ferryv1.Verdict_VERDICT_EXECUTED {
-		wrong = fmt.Errorf("the call ends as %v", status.Reason)
+	setStallLimit(n, limit)
+	if vote(again); !executed(n, port, call) {
+		t.Errorf("the call ends as %v", reasonOf(n, port, call))
 	}
-	openbug.Shows(t, "A second copy of a worker can stall calls if the first gives no signs of life", wrong)
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -40,11 +38,41 @@ func TestQuickCallsThatTurnSlowDoNotStallW6(t *testing.T) {
 	}
 	status, err := port.LookupIndex(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane}, first)
 	n.Must(err)
-	var wrong error
 	if reasonOf(n, port, client.Saved{Key: status.Key, Index: first}) == ferryv1.Reason_REASON_STALLED {
-		wrong = fmt.Errorf("call %d took a quarter of the limit, and stalled", first)
+		t.Errorf("call %d took a quarter of the limit, and stalled", first)
 	}
-	openbug.Shows(t, "A Go worker can stall calls when quick ones turn slow", wrong)
+}
+
+// The worker has one hand, and another pair's run waits for it.
+func TestACallThatHangsInARunTakesNoOtherWithItW6(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	last := order(n, port, slowLane, 100)
+	var hung atomic.Uint64
+	serve(t, n, client.Worker{Concurrency: 1, Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		if run.Pair.Lane == slowLane && len(run.Offers) > 1 {
+			hung.CompareAndSwap(0, run.Offers[1].Index)
+		}
+		for _, offer := range run.Offers {
+			if run.Pair.Lane == slowLane && offer.Index == hung.Load() {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+		}
+		return accept(run)
+	}})
+	n.Until("a run hangs", func() bool { return hung.Load() > 0 })
+	other := order(n, port, quickLane, 1)
+	setStallLimit(n, 8*time.Second)
+	if !executed(n, port, last) || !executed(n, port, other) {
+		t.Error("a later call or another pair's was rolled back")
+	}
+	for _, index := range []uint64{hung.Load() - 1, hung.Load()} {
+		status, err := port.LookupIndex(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane}, index)
+		if n.Must(err); (status.Reason == ferryv1.Reason_REASON_STALLED) != (index == hung.Load()) {
+			t.Errorf("call %d hung, and call %d ends as %v", hung.Load(), index, status.Reason)
+		}
+	}
 }
 
 // Every vote is cast before the block with the first is final.

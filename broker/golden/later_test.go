@@ -13,6 +13,7 @@ var storiesSince = map[uint32]map[string]story{
 		"series": {play: series}, "restated terms": {play: restatedTerms}, "crews": {play: crews},
 		"pace": {play: pace}, "long calls": {play: longCalls}, "deals": {play: deals},
 	},
+	6: {"renewals": {play: renewals}},
 }
 
 // Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.

@@ -87,3 +87,23 @@ func signForADecidedCall(w *world) {
 	s.do(s.b, sign(0, 0))
 	s.mends(len(last(s.b).Events.Offers) > 0, true, false)
 }
+
+// A call is given back by a lone copy, and then recalled from one of a crew that has kept its lot.
+func renewals(w *world) {
+	s, lot := w.stage("ab", clerk()), txn.LotOf("a", "app", 0)
+	s.do(s.a, s.call("b/worker", ""))
+	s.rounds(1)
+	s.do(s.b, sign(1, 0))
+	s.rounds(20)
+	renew := sign(1, 0)
+	renew.Kind, renew.Accept = txn.Renew, false
+	s.do(s.b, renew)
+	s.rounds(20)
+	for name := range uint64(2) {
+		s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: (name + 1) << 32})
+	}
+	renew.Round, renew.Accept = uint64(s.b.View().Baton("worker").Crew[lot]), true
+	s.do(s.b, txn.Op{Kind: txn.Keep, Service: "worker", Round: renew.Round, Index: 1 << lot}, renew)
+	s.is(s.b.View().Baton("worker").Kept, uint64(1)<<lot)
+	s.is(s.waitsBeforeStalling(), 30)
+}

@@ -65,3 +65,5 @@ func (g forWorkers) Submit(ctx context.Context, entries []submit.Entry) (int, fu
 func (g forWorkers) MaxOpBytes() int { return g.submitter.MaxOpBytes() }
 
 func (g forWorkers) LatelyStrained() bool { return g.submitter.LatelyStrained() }
+
+func (g forWorkers) Rules() uint32 { return g.access.Load().rules }

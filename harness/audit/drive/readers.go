@@ -187,8 +187,8 @@ func (l *ledger) readCounters(ctx context.Context, pairs []escrow.Pair, final bo
 	for _, s := range response.Pairs {
 		note(l.driver, &l.history.Counters, history.Counters{Exchange: exchange, Pair: pairOf(s.Pair), Source: s.Source,
 			Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound, Rollback: s.Rollback, Final: final,
-			HandedOver: s.HandedOver,
-			Waiting:    !s.Source && s.Received > s.Inbound && s.Hold != ferryv1.Hold_HOLD_UNACKED})
+			HandedOver: s.HandedOver, Renewals: s.Renewals,
+			Waiting: !s.Source && s.Received > s.Inbound && s.Hold != ferryv1.Hold_HOLD_UNACKED})
 	}
 	return nil
 }

@@ -261,6 +261,8 @@ type Counters struct {
 	Waiting bool `json:",omitempty"`
 	// HandedOver says that a worker has had that call in hand (W6).
 	HandedOver bool `json:",omitempty"`
+	// Renewals counts the times that its stall limit has begun again.
+	Renewals uint32 `json:",omitempty"`
 	// Final is set on those read after every call had settled.
 	Final bool `json:",omitempty"`
 }

@@ -43,7 +43,7 @@ const mostPassedOver = 9
 
 // checkLongStalls wants no call at the head of its pair past the stall limit or its deadline, by the
 // destination's own block times. It allows a block for the first try, and one for the last. Pairs take turns in a
-// full block (R5), so it looks past a few of those.
+// full block (R5), so it looks past a few of those. A worker's call has one limit more for each renewal (W6).
 func (j *court) checkLongStalls() {
 	times, full := map[string]map[uint64]int64{}, j.fullBlocks()
 	for name, ledger := range j.Ledgers {
@@ -53,23 +53,26 @@ func (j *court) checkLongStalls() {
 		}
 	}
 	// These are the least heights at which a call was seen at the head, and with its stall limit running.
-	first, timed := map[slot]uint64{}, map[slot]uint64{}
+	first, timed := map[slot]uint64{}, map[spell]uint64{}
 	for _, seen := range j.Counters {
-		s := slot{seen.Pair, seen.Inbound + 1}
-		if seen.Waiting && (first[s] == 0 || seen.Height < first[s]) {
-			first[s] = seen.Height
+		s := spell{slot{seen.Pair, seen.Inbound + 1}, seen.Renewals}
+		if seen.Waiting && (first[s.slot] == 0 || seen.Height < first[s.slot]) {
+			first[s.slot] = seen.Height
 		}
 		// Only the shop's worker states its concurrency, so only its calls may wait their turn (W6).
 		_, service := history.Split(seen.Pair.To)
 		if seen.Waiting && (service != history.Shop || seen.HandedOver) && (timed[s] == 0 || seen.Height < timed[s]) {
 			timed[s] = seen.Height
 		}
+		if seen.Renewals > mostRenewals || seen.Renewals > 0 && !slices.Contains(history.Workers, service) {
+			j.broken("R5", "the stall limit of %+v began again %d times", s.slot, seen.Renewals)
+		}
 	}
 	for _, seen := range j.Counters {
 		to, _ := history.Split(seen.Pair.To)
 		c := j.at(seen.Pair, seen.Inbound+1)
-		s := slot{seen.Pair, seen.Inbound + 1}
-		tried, retried, isTimed := first[s]+1, seen.Height-1, timed[s] > 0 && timed[s] < seen.Height
+		s := spell{slot{seen.Pair, seen.Inbound + 1}, seen.Renewals}
+		tried, retried, isTimed := first[s.slot]+1, seen.Height-1, timed[s] > 0 && timed[s] < seen.Height
 		if isTimed {
 			tried = timed[s] + 1
 		}
@@ -90,6 +93,14 @@ func (j *court) checkLongStalls() {
 				c, seen.Height, last-began, c.locked.Deadline-last)
 		}
 	}
+}
+
+const mostRenewals = 3
+
+// A spell is a call's time at the head of its pair between two renewals.
+type spell struct {
+	slot
+	renewals uint32
 }
 
 type block struct {

@@ -2,7 +2,6 @@ package offer
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -62,6 +60,8 @@ func (r *roster) runBlock(ops []txn.Op) {
 	for _, op := range ops {
 		if left := r.baton.Left(txn.NameOf(op.Round)); op.Kind == txn.Leave && (len(left.Crew) > 0 || op.Index == 0) {
 			r.baton = left
+		} else if op.Kind == txn.Keep {
+			r.baton = r.baton.Keeping(txn.NameOf(op.Round), op.Index)
 		}
 	}
 	r.block++
@@ -186,13 +186,19 @@ func TestAnInheritedCallExcusesNoOtherRunInHandW5(t *testing.T) {
 }
 
 func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	r, _ := busyHeir(t)
-	var wrong error
-	last := r.desk.runs[len(r.desk.runs)-1]
-	if last.begun.IsZero() && r.serves(last.pair) && r.crew.bench.since.IsZero() {
-		wrong = errors.New("another pair's run still waits behind the slow call")
+	r, now := busyHeir(t)
+	slow, other := r.desk.runs[0], r.desk.runs[1].pair
+	r.keepSlowLots(now)
+	r.runBlock(<-r.submitted)
+	if r.serves(other) || r.roundOf(slow.pair) != slow.round {
+		t.Error("another pair's run still waits behind the slow call, or that call is void")
 	}
-	openbug.Shows(t, "A slow call holds up the other pairs of one shared copy", wrong)
+	<-r.handing
+	r.desk.answer(slow, 1, now)
+	r.keepSlowLots(now)
+	if r.runBlock(<-r.submitted); !r.serves(other) {
+		t.Error("the copy does not get its part again")
+	}
 }
 
 func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {

@@ -25,6 +25,7 @@ type crew struct {
 	// awaited has the copies that blocks must soon show at work.
 	awaited map[uint32]awaited
 	bench   bench
+	keeping keeping
 	absences
 }
 

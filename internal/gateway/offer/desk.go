@@ -26,6 +26,8 @@ const (
 	// A run that stalled comes again in at least leastProbes parts, and in as many as take about probingTime.
 	leastProbes = 16
 	probingTime = 5 * time.Second
+	// usualWeight is about how many runs make up a desk's usual time.
+	usualWeight = 8
 	// A message of so many bytes that takes so long was held up by its link.
 	largeMessage = 32 << 10
 	slowMessage  = 100 * time.Millisecond
@@ -49,6 +51,8 @@ type desk struct {
 	// owedSince is when the worker last voted, or was given a run while it had none. heardAt is the same with its signs
 	// of life counted.
 	owedSince, heardAt time.Time
+	// usual is a moving mean of the time for which a run is in hand.
+	usual time.Duration
 }
 
 // handed is a run that has been sent.
@@ -64,6 +68,9 @@ type handed struct {
 	// told is the last round and index that the ledger was told are in hand.
 	told [2]uint64
 	mark mark
+	// timed says that the first call's limit was running when it was sent, and recalled that the run's round was ended
+	// for taking too long.
+	timed, recalled bool
 }
 
 // runs is what a desk knows of one pair.
@@ -72,9 +79,11 @@ type runs struct {
 	current *handed
 	// length is that of its next run, if the worker names none.
 	length uint64
-	// The calls up to suspects were in a run that stalled. One of them may hang again, and would take its run's first
-	// call with it. So they come in runs of probe offers, which is one if time allows and never over longestProbe.
+	// The calls up to suspects were in a run that took too long. One of them may hang again, and would hold up its
+	// whole run. So they come in runs of probe offers, which is one if time allows and never over longestProbe.
 	suspects, probe, longestProbe uint64
+	// urgent says that the pair's next run needs no free place, since it tells the worker of a recall.
+	urgent bool
 }
 
 // free is how many more runs may be sent. A pair takes one place, since its next run may wait for a void one without
@@ -101,6 +110,9 @@ func (d *desk) inHand() []*handed { return d.runs[:min(len(d.runs), d.concurrenc
 
 // held is how long the worker has had a run in hand. The link's time is not the worker's.
 func (d *desk) held(h *handed, now time.Time) time.Duration {
+	if first := d.byCaller[h.pair.from][0]; first != h && d.outlasts(first) {
+		return 0 // The worker begins a pair's run only once it has stopped the last.
+	}
 	return max(0, now.Sub(h.begun)-(d.carrying-h.carrying))
 }
 
@@ -141,6 +153,11 @@ func (d *desk) remove(h *handed, now time.Time) {
 	rest := slices.DeleteFunc(d.byCaller[h.pair.from], func(other *handed) bool { return other == h })
 	if d.byCaller[h.pair.from] = rest; len(rest) == 0 {
 		delete(d.byCaller, h.pair.from)
+	} else if d.outlasts(h) && !rest[0].begun.IsZero() {
+		rest[0].begun, rest[0].carrying = now, d.carrying
+	}
+	if h.recalled && now.Sub(d.heardAt) < longestSilence {
+		d.owedSince = now
 	}
 	d.beginLast(now)
 }
@@ -169,6 +186,9 @@ func (d *desk) answer(h *handed, index uint64, now time.Time) {
 		h.begun, h.carrying = now, d.carrying
 		return
 	}
+	if !h.begun.IsZero() {
+		d.usual += (d.held(h, now) - d.usual) / usualWeight
+	}
 	took := max(now.Sub(h.sent), 1)
 	if took > promptAnswer {
 		d.ahead = max(d.ahead-1, 0)
@@ -194,11 +214,16 @@ func (d *desk) decided(o *offered, index uint64, reason contract.Reason, now tim
 	case reason == contract.Stalled:
 		// A worker that has answered part of the run has shown where it hung.
 		if len(h.open) == h.offers {
-			o.suspects, o.probe, o.longestProbe = h.open[len(h.open)-1], 1, uint64(len(h.open)/leastProbes)
+			h.suspect()
 		}
 		d.remove(h, now)
 	default:
 		// The worker may hang on it, so the pair goes on. The run keeps its place until it is answered.
 		o.current = nil
 	}
+}
+
+// suspect has the run's unanswered calls come again in short runs.
+func (h *handed) suspect() {
+	h.pair.suspects, h.pair.probe, h.pair.longestProbe = h.open[len(h.open)-1], 1, uint64(len(h.open)/leastProbes)
 }

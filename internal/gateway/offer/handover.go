@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // The ledger keeps the time of a call that is in a worker's hands (W6). Most are answered long before that matters, so
-// it hears of one only after half the stall limit, or when the stream ends.
+// it hears of one only after half the stall limit, when the stream ends, or if another copy has had that call.
 
 const (
 	watchEvery = 50 * time.Millisecond
@@ -44,31 +45,37 @@ func (s *stream) look(now time.Time) (busy bool) {
 	d := s.desk
 	for _, h := range slices.Clone(d.inHand()) {
 		// Its calls have ended in some other way, and the worker will not answer.
-		if d.held(h, now) > 2*s.stallLimit+s.limits.Finality+2*s.limits.Interval {
+		if d.held(h, now) > 2*s.stallLimit+s.limits.Finality+2*s.limits.Interval && !s.isFinishing(h, now) {
 			d.remove(h, now)
 			s.review(h.pair)
 			wake.Raise(s.wake)
 		}
 	}
+	if s.crew.hasOthers() {
+		s.benchIfHung(now)
+	}
+	if s.crew != nil {
+		s.keepSlowLots(now)
+	}
 	if len(d.runs) == 0 {
 		return false
 	}
 	d.ration.review(d.runs, now)
-	if s.crew.hasOthers() {
-		s.benchIfHung(now)
-	}
-	signs := s.handOvers(s.stallLimit/2, now)
+	signs := append(s.recalls(now), s.handOvers(now, func(h *handed, held time.Duration) bool {
+		return h.timed && held > 0 || held >= s.stallLimit/2 && s.speaks() && !s.mayRecall(h)
+	})...)
 	owed, gap := now.Sub(d.owedSince), s.stallLimit/signsPerLimit
 	// Calls that were waiting when the stream began may be about to stall.
-	due := s.signedAt.IsZero() || owed >= gap && now.Sub(s.signedAt) >= gap
-	if due && owed < s.stallLimit && s.speaks() {
+	due := s.signedAt.IsZero() && s.speaks() || owed >= gap && now.Sub(s.signedAt) >= gap
+	finishing := func(h *handed) bool { return s.isFinishing(h, now) }
+	if due && (owed < s.stallLimit || slices.ContainsFunc(d.inHand(), finishing)) {
 		signs, s.signedAt = append(signs, s.sign(d.runs[0].pair)), now
 	}
 	s.post(signs...)
 	return true
 }
 
-// speaks reports whether the stream makes operations of its own. That of a standby does not.
+// speaks reports whether the stream may pass calls, and begin their limits. That of a standby may not.
 func (s *stream) speaks() bool { return !s.shift.wary() }
 
 func (s *stream) sign(o *offered) txn.Op {
@@ -77,23 +84,48 @@ func (s *stream) sign(o *offered) txn.Op {
 	return sign
 }
 
-// handOvers returns a sign for each call that has been in hand for so long, unless the ledger knows.
-func (s *stream) handOvers(least time.Duration, now time.Time) (signs []txn.Op) {
+func (s *stream) renewal(o *offered, index uint64) txn.Op {
+	op := o.from.op(txn.Renew, s.service, s.roundOf(o))
+	op.Index = index
+	return op
+}
+
+// counts reports whether the run's pair waits for it.
+func (s *stream) counts(h *handed) bool {
+	return h.pair.current == h && !h.recalled && s.serves(h.pair)
+}
+
+// news is what there is to tell the ledger of a run in hand.
+func (s *stream) news(h *handed) [2]uint64 { return [2]uint64{s.roundOf(h.pair), h.open[0]} }
+
+// handOvers returns a sign for each call in hand for which one is due, unless the ledger knows.
+func (s *stream) handOvers(now time.Time, due func(h *handed, held time.Duration) bool) (signs []txn.Op) {
 	for _, h := range s.desk.inHand() {
-		held, news := s.desk.held(h, now), [2]uint64{s.roundOf(h.pair), h.open[0]}
-		if held >= least && h.told != news && h.pair.current == h && s.serves(h.pair) && s.speaks() {
+		if held := s.desk.held(h, now); h.told != s.news(h) && s.counts(h) && due(h, held) {
 			sign := s.sign(h.pair)
 			sign.Index, sign.Timeout = h.open[0], min(held, limit.Timeout)
-			signs, h.told = append(signs, sign), news
+			signs, h.told, h.timed = append(signs, sign), s.news(h), false
 		}
 	}
 	return signs
 }
 
+// inherit takes the first run of a round, whose first call may have used up some of its limit without this copy.
+func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) (ops []txn.Op) {
+	waited := time.Duration(s.notedMs-status.HeldSinceUnixMs) * time.Millisecond
+	late := status.Hold == ferryv1.Hold_HOLD_WORKER && waited > time.Duration(patience(s.limits))*s.limits.Interval
+	if s.desk != nil {
+		o.current.timed = status.HandedOver
+	} else if late && s.mended() {
+		ops = append(ops, s.renewal(o, status.Inbound+1))
+	}
+	return ops
+}
+
 // leaving returns the operations by which a stream gives up its calls. One that is in hand may be what stopped the
 // worker, so its limit begins now, unless it has begun.
 func (s *stream) leaving() []txn.Op {
-	ops := s.handOvers(0, time.Now())
+	ops := s.handOvers(time.Now(), func(*handed, time.Duration) bool { return s.speaks() })
 	for i := range ops {
 		ops[i].Timeout = 0
 	}
@@ -104,9 +136,16 @@ func (s *stream) leaving() []txn.Op {
 func (s *stream) leave() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	ops := s.leaving()
 	if s.crew != nil {
-		ops = append(ops, s.crewOp(txn.Leave, s.crew.name))
+		s.post(append(s.leaving(), s.crewOp(txn.Leave, s.crew.name))...)
+		return
 	}
-	s.post(ops...)
+	// The ledger cannot see a lone copy go. These limits might end before the next copy has come.
+	var ops []txn.Op
+	for _, h := range s.desk.inHand() {
+		if h.told == s.news(h) && s.counts(h) && s.desk.held(h, time.Now()) >= s.stallLimit/2 && s.mended() {
+			ops = append(ops, s.renewal(h.pair, h.open[0]))
+		}
+	}
+	s.post(append(ops, s.leaving()...)...)
 }

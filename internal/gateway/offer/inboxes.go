@@ -84,8 +84,9 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	req = &ledgerv1.InboxRequest{Service: s.service}
 	now, planned := time.Now(), uint64(0)
 	s.window.answers.age(now, s.window.period)
-	for len(reading) < most && uint64(len(reading))+planned < uint64(s.readStride) {
-		if s.desk != nil && s.desk.ration.isSpent(planned, now) {
+	for uint64(len(reading))+planned < uint64(s.readStride) {
+		urgent := s.rota.nextIsUrgent() && !s.shift.standingBy() && len(reading) < maxRunPairs
+		if !urgent && (len(reading) >= most || s.desk != nil && s.desk.ration.isSpent(planned, now)) {
 			break
 		}
 		o := s.rota.pop()
@@ -143,10 +144,11 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 	}
 	s.rota.first, s.aheadMs = slices.Concat(reading[len(res.Inboxes):], s.rota.first), res.AheadMs
 	mayBid := s.mayBid(res.Height)
+	var renewals []txn.Op
 	for i, inbox := range res.Inboxes {
 		o, status := reading[i], inbox.Pair
 		o.decide(status.Inbound, res.Height)
-		if status.Round != o.round {
+		if o.urgent = false; status.Round != o.round {
 			o.restart()
 		}
 		o.round, o.height, o.received = status.Round, res.Height, max(o.received, status.Received)
@@ -156,13 +158,17 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 			continue
 		}
 		if calls := s.sift(o, inbox); len(calls) > 0 {
-			runs = append(runs, s.runOf(o, status.Pair, calls))
+			run := s.runOf(o, status.Pair, calls)
+			if runs = append(runs, run); run.Restart {
+				renewals = append(renewals, s.inherit(o, status)...)
+			}
 		}
 		o.queued = false
 		s.review(o)
 	}
 	s.shift.used = s.shift.used || len(runs)+len(s.passes) > 0
 	s.postPasses()
+	s.post(renewals...)
 	return runs, nil
 }
 

@@ -36,6 +36,8 @@ type Gateway interface {
 	MaxOpBytes() int
 	// LatelyStrained says that a recent block took much of the ledger's time.
 	LatelyStrained() bool
+	// Rules are those of the latest block.
+	Rules() uint32
 }
 
 // Server is the part of a gateway's API that is for workers.
@@ -53,6 +55,9 @@ type Server struct {
 func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed, log *slog.Logger) *Server {
 	return &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
 }
+
+// mended reports whether the ledger takes a Renew and a Keep.
+func (srv *Server) mended() bool { return srv.gateway.Rules() >= registry.MendedRules }
 
 func (srv *Server) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {
 	_, replies := srv.gateway.Submit(ctx, entries)

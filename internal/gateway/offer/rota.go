@@ -19,6 +19,8 @@ func (r *rota) advance(o *offered) {
 	}
 }
 
+func (r *rota) nextIsUrgent() bool { return len(r.first) > 0 && r.first[0].urgent }
+
 // pop returns nil if no pair waits.
 func (r *rota) pop() (o *offered) {
 	if len(r.first) > 0 {

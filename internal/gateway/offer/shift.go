@@ -20,6 +20,8 @@ type shift struct {
 	losses uint64
 	// lastHeld is the name of the stream's last shift that held the baton.
 	lastHeld uint32
+	// lostAt is the height at which the stream saw that shift lose it.
+	lostAt uint64
 	// The baton has had this version since the height quietSince.
 	version    uint32
 	quietSince uint64
@@ -53,9 +55,9 @@ func (s *shift) follow(baton txn.Baton, height uint64, name uint32, waited func(
 	if s.used {
 		losses := s.losses + 1
 		if s.held {
-			losses = waryLosses
+			losses, s.lostAt = waryLosses, height
 		}
-		*s = shift{losses: losses, lastHeld: s.lastHeld, version: s.version, quietSince: s.quietSince}
+		*s = shift{losses: losses, lastHeld: s.lastHeld, lostAt: s.lostAt, version: s.version, quietSince: s.quietSince}
 		return false
 	}
 	s.begun = false

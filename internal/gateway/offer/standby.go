@@ -107,7 +107,13 @@ func (s *stream) heard(o *offered, ballot *ferryv1.Ballot) {
 		}
 	} else if ballot.Votes[len(ballot.Votes)-1].Index > o.decided {
 		longest := uint64(min(2*s.window.period, longestRedo) / s.limits.Interval)
-		o.redoSince, o.redoTakes = height, min(s.feed.Intervals(o.firstSince, height), longest)
+		waited := s.feed.Intervals(o.firstSince, height)
+		o.redoSince, o.redoTakes = height, min(waited, longest)
+		if lostAt := s.shift.lostAt; !s.shift.held && lostAt > o.firstSince {
+			// The new holder may have begun only when it took over, and has a whole limit from then.
+			needs := min(waited+patience(s.limits), uint64(s.stallLimit/s.limits.Interval))
+			o.redoTakes = max(o.redoTakes, excess(needs, s.feed.Intervals(lostAt, height)))
+		}
 	}
 }
 

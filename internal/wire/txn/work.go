@@ -27,7 +27,7 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
-	if op.Deal && len(op.Body) > limit.PayloadBytes {
+	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
 		return registry.MendedRules
 	}
 	if op.Long || op.Kind >= Complete {
@@ -103,6 +103,9 @@ func (op *Op) checkWork() error {
 	return nil
 }
 
+// isSignLike reports whether the operation is encoded as a Sign is.
+func (op *Op) isSignLike() bool { return op.Kind == Sign || op.Kind == Renew }
+
 func (op *Op) appendWork(out []byte) []byte {
 	out = codec.AppendBytes(out, op.Service)
 	if op.Kind == Swamped {
@@ -115,10 +118,13 @@ func (op *Op) appendWork(out []byte) []byte {
 		return codec.AppendBool(codec.AppendUints(out, op.Index), op.Accept)
 	}
 	out = codec.AppendUints(out, op.Round)
+	if op.Kind == Keep {
+		return codec.AppendUints(out, op.Index)
+	}
 	if op.Kind == Leave {
 		return codec.AppendUints(codec.AppendBool(out, op.Accept), op.Index)
 	}
-	if op.Kind == Sign {
+	if op.isSignLike() {
 		out = codec.AppendBool(appendPeer(out, op.Peer, op.Lane), op.Accept)
 		return codec.AppendUints(out, op.Index, uint64(op.Timeout.Milliseconds()))
 	}
@@ -144,14 +150,18 @@ func (op *Op) readWork(r *codec.Reader) {
 		op.Index, op.Accept = r.Uint(), r.Bool()
 		return
 	}
-	if op.Round = r.Uint(); op.Kind == Join || op.Kind == Leave {
+	if op.Round = r.Uint(); op.Kind == Keep {
+		op.Index = r.Uint()
+		return
+	}
+	if op.Kind == Join || op.Kind == Leave {
 		if op.Kind == Leave {
 			op.Accept, op.Index = r.Bool(), r.Uint()
 		}
 		return
 	}
 	op.Peer, op.Lane = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte()
-	if op.Kind == Sign {
+	if op.isSignLike() {
 		op.Accept, op.Index, op.Timeout = r.Bool(), r.Uint(), readTimeout(r)
 		return
 	}

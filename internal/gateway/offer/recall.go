@@ -1,0 +1,52 @@
+package offer
+
+import (
+	"slices"
+	"time"
+
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// A run's length is the gateway's guess, unless the worker names one. If such a run takes the stall limit, none of its
+// calls need have. So the gateway recalls it: it ends the pair's round, and offers the calls again, the first one alone
+// (W6). See journal/renewals.md.
+
+// mayRecall reports whether the run's time says nothing of its first call's.
+func (s *stream) mayRecall(h *handed) bool {
+	return s.desk.maxRun == 0 && len(h.open) > 1 && !s.shift.bidding() && s.mended()
+}
+
+// recalls returns the operations for the runs whose time is up.
+func (s *stream) recalls(now time.Time) (ops []txn.Op) {
+	for _, h := range s.desk.inHand() {
+		allowed := s.stallLimit
+		if h.told == s.news(h) {
+			allowed /= 2 // The recall must come before the ledger's limit ends.
+		}
+		if s.desk.held(h, now) >= allowed && s.counts(h) && s.mayRecall(h) {
+			recall := s.renewal(h.pair, h.open[0])
+			recall.Accept, h.recalled = true, true
+			h.suspect()
+			ops = append(ops, recall)
+		}
+	}
+	return ops
+}
+
+// followRecall takes a block's word of a pair. If that has ended the round of a recalled run, the pair goes first. The
+// run keeps its place until the worker answers or drops it.
+func (s *stream) followRecall(o *offered) {
+	if h := o.current; h != nil && h.recalled && o.stale && !o.queued {
+		o.current, o.queued, o.urgent = nil, true, true
+		s.rota.first = slices.Insert(s.rota.first, 0, o)
+	}
+}
+
+// outlasts reports whether a run was recalled from a worker that will say when it has stopped work on it.
+func (d *desk) outlasts(h *handed) bool { return h.recalled && d.inParts }
+
+// isFinishing reports whether the worker may still be at work on a recalled run, with under the limit for each call.
+func (s *stream) isFinishing(h *handed, now time.Time) bool {
+	return s.desk.outlasts(h) && now.Sub(s.desk.heardAt) < s.stallLimit &&
+		s.desk.held(h, now) < time.Duration(min(len(h.open), usualRunOffers))*s.stallLimit
+}
