@@ -28,8 +28,9 @@ type Worker struct {
 	// may yet be rolled back, or be offered again. A vote may count on what Commit has seen, and on the
 	// earlier votes of its own pair. It must hold whether or not other pairs' undecided calls run.
 	//
-	// The service's stall limit runs for the first offer, from when Vote gets the run. So before a call that may take
-	// long, Vote can return the votes that it has, if that is one at least. It then gets the rest at once.
+	// The service's stall limit runs from when Vote gets the run. If that passes, the offers come again in short runs.
+	// The first one stalls instead if it was alone, or if MaxRun is set. So before a call that may take long, Vote can
+	// return the votes that it has, if that is one at least. It then gets the rest at once.
 	Vote func(ctx context.Context, run *ferryv1.Run) ([]Vote, error)
 	// Commit applies finalized decisions, which come in index order for each pair. It must store the
 	// cursor in the same transaction as their effects; then none is lost or repeated in a crash. If two

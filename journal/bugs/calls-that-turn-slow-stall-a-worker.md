@@ -21,4 +21,6 @@ of its turn, and for an eighth of the time at most.
 **Cost:** more calls of `Vote`, and up to an eighth of the rate of a handler that pays for each run.
 
 `TestCallsThatTurnSlowKeepNoPairWaitingForTheStallLimit` failed without the fix, and `TestAHandlerThatPaysForEachRunGetsLongOnes` holds the other side. `TestALapOfSlowCallsTakesLittleMoreThanOneOfEachPair` covers the turns, and was written after their fix.
-`TestCallsThatTurnSlowInALongRunKeepNoPairWaitingForTheStallLimit` shows what is open: a handler that has the cost, and whose calls also turn slow. Ending it needs a `Vote` that can answer part of a run, which changes its contract.
+
+A long run whose calls turned slow still stalled its first. Under rules 6 the gateway [recalls](../renewals.md#recalls) it.
+`TestQuickCallsThatTurnSlowDoNotStallW6` and `TestACallThatHangsInARunTakesNoOtherWithItW6` fail without that.

@@ -1,9 +1,9 @@
-# A call that moves to another copy has only the rest of its stall limit
+# A slow call that moved to another copy had only the rest of its stall limit
 
-An independent reviewer, a model, found this by reading the manual. It was not shown on real processes. A call that two copies each hold for two thirds of the limit stalls, though the second answers it.
+A reviewer found this in the manual, and testers saw a call stall although the second copy answered it within the limit. All were models.
 
-The ledger counts the limit from the call's first hand-over in a round.
+The ledger counted the limit from the call's first hand-over in a round. A first fix was undone, since the second copy's gateway spoke too late, and the audit bounded a pair's wait by one limit.
 
-It is open. Starting the limit again for each copy would let a call that crashes its worker do so until its deadline, which `TestACallThatEndsEachLifeOfItsWorkerStallsW6` forbids. Starting it again only once needs a new mark in the pair's record, and was not built.
+Under rules 6 the limit [begins again](../renewals.md) when a call changes hands, three times at most.
 
-`TestACopyThatTakesOverACallHasAWholeStallLimitW6` in `broker` shows it.
+`TestACopyThatTakesOverACallHasAWholeStallLimitW6` in `broker` and `TestACopyThatStopsLateLeavesTheNextAWholeStallLimitW6` in `client` fail without the fix.

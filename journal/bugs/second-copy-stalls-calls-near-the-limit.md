@@ -13,4 +13,6 @@ A worker on the bare API that gives no signs still has a slow call begun again, 
 
 `TestASecondCopyLosesNoCallThatTheFirstAnswersInTimeW2` was seen to fail without the signs. Its first copy is now a Go worker: the former one was silent, like those that other tests want replaced.
 A first version with two Go workers passed without the fix, since the second took the slow call first. `TestASecondCopyTakesOverFromAHandlerThatHangsW2` holds the other side.
-`TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` shows what is left, as an expected failure.
+
+Under rules 6 a takeover [renews the limit](../renewals.md), so a call that is begun again has time. The first copy's stream leaves the second that time before it bids.
+`TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` fails without the renewal. As an expected failure, its second copy never answered, so only the first one's void vote could have passed it. W2 forbids that.

@@ -294,6 +294,16 @@ func TestBrokenHistories(t *testing.T) {
 			later.Height += 8
 			s.Counters = append(s.Counters, later)
 		}},
+		{"a renewed stall outlasts its limit", "R5", "still held", func(s sample) {
+			renewed := *find(s, s.Counters, isTimed)
+			renewed.Renewals = 1
+			later := renewed
+			later.Height += 8
+			s.Counters = append(s.Counters, renewed, later)
+		}},
+		{"a stall limit is renewed too often", "R5", "began again", func(s sample) {
+			find(s, s.Counters, isTimed).Renewals = mostRenewals + 1
+		}},
 		{"full blocks starve a held pair", "R5", "still held", func(s sample) { s.holdThroughFullBlocks(26) }},
 		{"a handler is skipped", "R6", "never succeeded", func(s sample) { s.entry(escrow.Refunded).Step = "" }},
 		{"a handler is waived by nobody", "R6", "no admin", func(s sample) { s.Waivers = nil }},
