@@ -165,7 +165,8 @@ func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
 	serving := func() int {
 		seen := map[string]bool{}
 		for lane := range uint8(lanes) {
-			status, err := port.Call(n.Ctx, client.Call{From: "desk", To: "bank/clerk", Lane: lane, Timeout: time.Minute})
+			status, err := port.Call(n.Ctx,
+				client.Call{From: "desk", To: "bank/clerk", Lane: lane, Timeout: time.Minute})
 			n.Must(err)
 			seen[string(status.Result)] = true
 		}

@@ -68,7 +68,8 @@ func TestACallThatHangsInARunTakesNoOtherWithItW6(t *testing.T) {
 		t.Error("a later call or another pair's was rolled back")
 	}
 	for _, index := range []uint64{hung.Load() - 1, hung.Load()} {
-		status, err := port.LookupIndex(n.Ctx, &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane}, index)
+		pair := &ferryv1.Pair{From: "port/desk", To: "bank/clerk", Lane: slowLane}
+		status, err := port.LookupIndex(n.Ctx, pair, index)
 		if n.Must(err); (status.Reason == ferryv1.Reason_REASON_STALLED) != (index == hung.Load()) {
 			t.Errorf("call %d hung, and call %d ends as %v", hung.Load(), index, status.Reason)
 		}

@@ -111,7 +111,9 @@ func (f Baton) lotsOf(name uint32) (lots uint64) {
 
 // freeBeside names the other copies that keep no lot.
 func (f Baton) freeBeside(name uint32) []uint32 {
-	return slices.DeleteFunc(f.Copies(), func(other uint32) bool { return other == name || f.lotsOf(other)&f.Kept != 0 })
+	return slices.DeleteFunc(f.Copies(), func(other uint32) bool {
+		return other == name || f.lotsOf(other)&f.Kept != 0
+	})
 }
 
 // spare has a bit for each lot whose copy keeps only others.
