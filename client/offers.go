@@ -35,6 +35,8 @@ type job struct {
 	before context.Context
 	// overtaken says that the first call was decided without this job's vote, and begun that Vote has had the run.
 	overtaken, begun bool
+	// inVain says that Vote answered the run once it was void.
+	inVain bool
 }
 
 func (w *work) followOffers(ctx context.Context, a *attempt) error {
@@ -164,7 +166,9 @@ func (w *work) begin(ctx context.Context, waiting <-chan *job, box *ballotBox) {
 			if <-w.hands; len(votes) > 0 {
 				box.cast(ctx, j.Pair, j.Round, votes)
 			} else if err == nil {
-				box.put(ctx, w.dropped(j), callOverheadBytes)
+				for _, ballot := range w.dropped(j) {
+					box.put(ctx, ballot, callOverheadBytes)
+				}
 			}
 			w.forget(j)
 			return err
@@ -182,15 +186,19 @@ func (w *work) forget(j *job) {
 }
 
 // dropped is the answer to a run that is void. A vote on a call that is decided cannot count, and shows the ledger that
-// this worker's votes come late (W4).
-func (w *work) dropped(j *job) *ferryv1.Ballot {
+// this worker's votes come late (W4). In a ballot of its own, it also shows the gateway that Vote does not hang.
+func (w *work) dropped(j *job) []*ferryv1.Ballot {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	ballot := &ferryv1.Ballot{Pair: j.Pair, Round: j.Round, Dropped: true}
 	if j.overtaken && j.begun {
 		ballot.Votes = []*ferryv1.Vote{{Index: j.first, Refuse: true}}
 	}
-	return ballot
+	if !j.inVain || ballot.Votes == nil {
+		return []*ferryv1.Ballot{ballot}
+	}
+	ballot.Dropped = false
+	return []*ferryv1.Ballot{{Pair: j.Pair, Round: j.Round, Dropped: true}, ballot}
 }
 
 // vote runs the handler on the next part of a run. It returns no votes if the run is void.
@@ -233,6 +241,7 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	if offers := j.Offers; w.failure == nil && w.settle(j, len(votes)) {
 		return w.reserve(j.pair, offers, votes), nil
 	}
+	j.inVain = err == nil
 	for _, v := range slices.Backward(votes) {
 		if v.Release != nil {
 			v.Release()

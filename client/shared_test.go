@@ -146,38 +146,24 @@ func TestASlowCallMovesToAnotherCopyOnlyOnceW5(t *testing.T) {
 
 // The slow call takes up the one hand of its first copy, and then that of its heir.
 func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	const copies, lanes = 3, 12
+	const copies = 3
 	t.Parallel()
 	n, port := start(t)
 	setStallLimit(n, time.Hour)
 	var begun atomic.Int64
 	slowly, finish := context.WithCancel(n.Ctx)
 	defer finish()
-	for number := range byte(copies) {
-		serve(t, n, client.Worker{Shared: true, Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-			if run.Pair.Lane == lanes {
-				begun.Add(1)
-				<-slowly.Done()
-			}
-			return slices.Repeat([]client.Vote{{Result: []byte{number}}}, len(run.Offers)), nil
-		}})
-	}
-	serving := func() int {
-		seen := map[string]bool{}
-		for lane := range uint8(lanes) {
-			status, err := port.Call(n.Ctx,
-				client.Call{From: "desk", To: "bank/clerk", Lane: lane, Timeout: time.Minute})
-			n.Must(err)
-			seen[string(status.Result)] = true
+	crewOf(t, n, port, copies, func(run *ferryv1.Run) {
+		if run.Pair.Lane == crewLanes {
+			begun.Add(1)
+			<-slowly.Done()
 		}
-		return len(seen)
-	}
-	n.Until("each copy has a lane", func() bool { return serving() == copies })
-	slow := order(n, port, lanes, 1)
+	})
+	slow := order(n, port, crewLanes, 1)
 	n.Until("the slow call has moved", func() bool { return begun.Load() > 1 })
-	serving()
+	copiesServing(n, port)
 	if finish(); !executed(n, port, slow) {
 		t.Errorf("the slow call ends as %v", reasonOf(n, port, slow))
 	}
-	n.Until("each copy has a lane again", func() bool { return serving() == copies })
+	n.Until("each copy has a lane again", func() bool { return copiesServing(n, port) == copies })
 }

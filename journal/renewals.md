@@ -30,7 +30,6 @@ A run of the default length is the gateway's guess, so its time counts against n
 | Recall runs of a stated `max_run` too | The app has said that it can do so many at once. A hang would hold the busiest pairs twice as long. |
 
 The recalled run's work is done again, and a call that hangs at the head of such a run stalls after two limits.
-A Go handler that never returns from such a run has the calls behind it wait for up to 64 limits, or their deadlines.
 
 ## Kept lots
 

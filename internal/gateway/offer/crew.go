@@ -128,13 +128,7 @@ func (s *stream) followCrew(res *ledgerv1.InboxResponse) (bool, error) {
 	if len(before) == 0 {
 		s.known = max(s.known, res.Height)
 	}
-	s.restart(func(o *offered) bool {
-		moved := len(before) > 0 && before[o.lot] != c.lots[o.lot]
-		if moved && o.decided < o.received {
-			o.inherited = o.decided + 1
-		}
-		return moved || len(before) == 0
-	})
+	s.restart(func(o *offered) bool { return len(before) == 0 || before[o.lot] != c.lots[o.lot] })
 	s.callRoll(res.Height, time.Now())
 	return false, nil
 }

@@ -45,6 +45,8 @@ type desk struct {
 	byCaller     map[caller][]*handed
 	ahead, bytes int
 	ration       ration
+	// behind counts the runs that wait for a void one of their pair.
+	behind int
 	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.
 	carrying  time.Duration
 	carriedTo time.Time
@@ -71,6 +73,9 @@ type handed struct {
 	// timed says that the first call's limit was running when it was sent, and recalled that the run's round was ended
 	// for taking too long.
 	timed, recalled bool
+	// lingers says that the run is void and the worker is taken to be at it, and behind that it waits for such a run.
+	lingers, behind bool
+	voided          time.Time
 }
 
 // runs is what a desk knows of one pair.
@@ -106,13 +111,8 @@ func (d *desk) length(o *offered) uint64 {
 	return max(o.length, 1)
 }
 
-func (d *desk) inHand() []*handed { return d.runs[:min(len(d.runs), d.concurrency)] }
-
 // held is how long the worker has had a run in hand. The link's time is not the worker's.
 func (d *desk) held(h *handed, now time.Time) time.Duration {
-	if first := d.byCaller[h.pair.from][0]; first != h && d.outlasts(first) {
-		return 0 // The worker begins a pair's run only once it has stopped the last.
-	}
 	return max(0, now.Sub(h.begun)-(d.carrying-h.carrying))
 }
 
@@ -134,13 +134,7 @@ func (d *desk) hand(h *handed, now time.Time) {
 	if len(d.runs) == 1 {
 		d.owedSince, d.heardAt = now, now
 	}
-	d.beginLast(now)
-}
-
-func (d *desk) beginLast(now time.Time) {
-	if runs := d.inHand(); len(runs) > 0 && runs[len(runs)-1].begun.IsZero() {
-		runs[len(runs)-1].begun, runs[len(runs)-1].carrying = now, d.carrying
-	}
+	d.line(h.pair.from, now)
 }
 
 func (d *desk) remove(h *handed, now time.Time) {
@@ -153,13 +147,11 @@ func (d *desk) remove(h *handed, now time.Time) {
 	rest := slices.DeleteFunc(d.byCaller[h.pair.from], func(other *handed) bool { return other == h })
 	if d.byCaller[h.pair.from] = rest; len(rest) == 0 {
 		delete(d.byCaller, h.pair.from)
-	} else if d.outlasts(h) && !rest[0].begun.IsZero() {
-		rest[0].begun, rest[0].carrying = now, d.carrying
 	}
-	if h.recalled && now.Sub(d.heardAt) < longestSilence {
-		d.owedSince = now
+	if d.setBehind(h, false); h.lingers && !h.begun.IsZero() && h.told != [2]uint64{} || h.recalled {
+		d.owedSince = now // The wait for that run has been judged.
 	}
-	d.beginLast(now)
+	d.line(h.pair.from, now)
 }
 
 // find returns the run that a ballot is on, or nil, and the index up to which that is answered.
@@ -216,10 +208,11 @@ func (d *desk) decided(o *offered, index uint64, reason contract.Reason, now tim
 		if len(h.open) == h.offers {
 			h.suspect()
 		}
-		d.remove(h, now)
+		if d.void(h, now); !h.lingers {
+			d.remove(h, now)
+		}
 	default:
-		// The worker may hang on it, so the pair goes on. The run keeps its place until it is answered.
-		o.current = nil
+		d.void(h, now)
 	}
 }
 

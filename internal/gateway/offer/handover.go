@@ -45,7 +45,7 @@ func (s *stream) look(now time.Time) (busy bool) {
 	d := s.desk
 	for _, h := range slices.Clone(d.inHand()) {
 		// Its calls have ended in some other way, and the worker will not answer.
-		if d.held(h, now) > 2*s.stallLimit+s.limits.Finality+2*s.limits.Interval && !s.isFinishing(h, now) {
+		if d.held(h, now) > 2*s.stallLimit+s.limits.Finality+2*s.limits.Interval && !h.lingers {
 			d.remove(h, now)
 			s.review(h.pair)
 			wake.Raise(s.wake)
@@ -56,19 +56,19 @@ func (s *stream) look(now time.Time) (busy bool) {
 	}
 	if s.crew != nil {
 		s.keepSlowLots(now)
+		s.vouch(now)
 	}
 	if len(d.runs) == 0 {
 		return false
 	}
 	d.ration.review(d.runs, now)
 	signs := append(s.recalls(now), s.handOvers(now, func(h *handed, held time.Duration) bool {
-		return h.timed && held > 0 || held >= s.stallLimit/2 && s.speaks() && !s.mayRecall(h)
+		return h.timed || held >= s.stallLimit/2 && s.speaks() && !s.mayRecall(h)
 	})...)
 	owed, gap := now.Sub(d.owedSince), s.stallLimit/signsPerLimit
 	// Calls that were waiting when the stream began may be about to stall.
 	due := s.signedAt.IsZero() && s.speaks() || owed >= gap && now.Sub(s.signedAt) >= gap
-	finishing := func(h *handed) bool { return s.isFinishing(h, now) }
-	if due && (owed < s.stallLimit || slices.ContainsFunc(d.inHand(), finishing)) {
+	if due && (owed < s.stallLimit || s.isFinishing(now)) {
 		signs, s.signedAt = append(signs, s.sign(d.runs[0].pair)), now
 	}
 	s.post(signs...)
@@ -115,7 +115,9 @@ func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) (ops []txn.Op) 
 	waited := time.Duration(s.notedMs-status.HeldSinceUnixMs) * time.Millisecond
 	late := status.Hold == ferryv1.Hold_HOLD_WORKER && waited > time.Duration(patience(s.limits))*s.limits.Interval
 	if s.desk != nil {
-		o.current.timed = status.HandedOver
+		if o.current.timed = status.HandedOver; status.HandedOver || status.Renewals > 0 {
+			o.inherited = status.Inbound + 1
+		}
 	} else if late && s.mended() {
 		ops = append(ops, s.renewal(o, status.Inbound+1))
 	}

@@ -60,11 +60,25 @@ func (s *stream) endIfSilent(ctx context.Context, now time.Time) error {
 func (s *stream) ifSilent(now time.Time) []txn.Op {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.crew.hasOthers() || len(s.desk.runs) == 0 || now.Sub(s.desk.heardAt) <= longestSilence {
+	if !s.crew.hasOthers() || !s.desk.isSilent(now) {
 		return nil
 	}
 	s.logLoss("it is silent")
 	return s.givingWay(s.desk.runs[0].pair.firstSince)
+}
+
+func (d *desk) isSilent(now time.Time) bool {
+	return len(d.runs) > 0 && now.Sub(d.heardAt) > longestSilence
+}
+
+// vouch has the gateway speak for a copy only while that is heard. The last of a crew stays though it is silent, so it
+// is then left to the summons of any copy that sits out.
+func (s *stream) vouch(now time.Time) {
+	if s.desk.isSilent(now) && !s.crew.hasOthers() {
+		s.watched.Store(0)
+	} else {
+		s.watched.Store(s.crew.name)
+	}
 }
 
 // A bench is the wait of a copy that was taken out as hung. Its zero value is no wait.
@@ -97,8 +111,8 @@ func (s *stream) benchIfHung(now time.Time) {
 	if at < 0 {
 		return
 	}
-	oldest := s.desk.runs[at]
-	overdue := now.Sub(s.desk.owedSince) > allowed && now.Sub(oldest.sent) > allowed
+	oldest := s.desk.inHand()[at]
+	overdue := now.Sub(s.desk.owedSince) > allowed && min(now.Sub(oldest.sent), now.Sub(oldest.voided)) > allowed
 	if !s.crew.bench.since.IsZero() || !overdue || !s.canTellTheDead(now) {
 		return
 	}

@@ -59,7 +59,7 @@ type offered struct {
 	firstSince uint64
 	// If this stream's answer to that call was in vain, a new holder needs redoTakes intervals from block redoSince.
 	redoSince, redoTakes uint64
-	// inherited is the call that was the first when the pair came from another copy of a crew.
+	// inherited is the last call that another copy has had in hand.
 	inherited uint64
 	runs
 	expiries

@@ -33,20 +33,11 @@ func (s *stream) recalls(now time.Time) (ops []txn.Op) {
 	return ops
 }
 
-// followRecall takes a block's word of a pair. If that has ended the round of a recalled run, the pair goes first. The
-// run keeps its place until the worker answers or drops it.
+// followRecall takes a block's word of a pair. If that has ended the round of a recalled run, the pair goes first.
 func (s *stream) followRecall(o *offered) {
 	if h := o.current; h != nil && h.recalled && o.stale && !o.queued {
-		o.current, o.queued, o.urgent = nil, true, true
+		s.desk.void(h, time.Now())
+		o.queued, o.urgent = true, true
 		s.rota.first = slices.Insert(s.rota.first, 0, o)
 	}
-}
-
-// outlasts reports whether a run was recalled from a worker that will say when it has stopped work on it.
-func (d *desk) outlasts(h *handed) bool { return h.recalled && d.inParts }
-
-// isFinishing reports whether the worker may still be at work on a recalled run, with under the limit for each call.
-func (s *stream) isFinishing(h *handed, now time.Time) bool {
-	return s.desk.outlasts(h) && now.Sub(s.desk.heardAt) < s.stallLimit &&
-		s.desk.held(h, now) < time.Duration(min(len(h.open), usualRunOffers))*s.stallLimit
 }

@@ -87,6 +87,7 @@ func (s *stream) overdue(now time.Time) (ops []txn.Op, next time.Time) {
 		switch {
 		case name != s.crew.name:
 			ops = append(ops, s.summonsOf(name, a.after))
+		case s.desk.isSilent(time.Now()) && !s.crew.hasOthers():
 		case s.serves(a.pair):
 			ops = append(ops, a.pair.from.op(txn.Sign, s.service, s.roundOf(a.pair)))
 		default:

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/feed"
 	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -34,4 +36,16 @@ func TestAStandbyBidsOnlyForTheCallInHandWhileTheHolderGivesSignsW2(t *testing.T
 	want("once they have ended", began+2*wait-1, [2]bool{true, true})
 	s.replaces = txn.Baton{}.Begin(2).Name()
 	want("if the signs were those of its own last stream", began+wait, [2]bool{true, true})
+}
+
+func TestACopyThatLostTheBatonLateInACallLeavesTheNextAsLongW2(t *testing.T) {
+	const began, takes = 100, 20
+	s, o := streamWith(t, &ferryv1.OffersRequest{}, 1)
+	s.feed = feed.New(time.Second, time.Minute)
+	s.feed.Start(&ledgerv1.InfoResponse{Height: began + takes}, time.Now())
+	o.firstSince, s.shift.lostAt = began, began+takes-1
+	s.heard(o, &ferryv1.Ballot{Votes: []*ferryv1.Vote{{Index: 1}}})
+	if redone := s.shift.lostAt + takes; s.mayBid(redone)(o) || !s.mayBid(redone+patience(s.limits))(o) {
+		t.Errorf("it bids again after %d blocks", o.redoTakes)
+	}
 }

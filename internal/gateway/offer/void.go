@@ -1,0 +1,78 @@
+package offer
+
+import (
+	"slices"
+	"time"
+)
+
+// A run is void once its first call has ended without a vote, or it has been recalled. Its pair goes on, but the worker
+// may still be at it. It then takes up a hand, and the pair's next run waits for it. No call is timed while it waits
+// so (W6). Only a worker that votes in parts is counted on to say when it has stopped.
+
+// void lets a run's pair go on.
+func (d *desk) void(h *handed, now time.Time) {
+	if h.pair.current, h.lingers = nil, d.inParts; h.lingers {
+		d.ration.release(h, h.offers)
+		h.voided = now
+	}
+}
+
+// inHand returns the runs that the worker has begun.
+func (d *desk) inHand() []*handed {
+	runs := d.runs
+	if d.behind > 0 {
+		runs = slices.Clone(runs[:min(len(runs), d.concurrency+d.behind)])
+		runs = slices.DeleteFunc(runs, func(h *handed) bool { return h.behind })
+	}
+	return runs[:min(len(runs), d.concurrency)]
+}
+
+// line notes which of a pair's runs wait for a void one, and begins the runs that have come into the worker's hands.
+func (d *desk) line(from caller, now time.Time) {
+	behind, changed := false, false
+	for _, h := range d.byCaller[from] {
+		if h.behind != behind {
+			d.setBehind(h, behind)
+			changed = true
+		}
+		behind = behind || h.lingers
+	}
+	for _, h := range slices.Backward(d.inHand()) {
+		if h.begun.IsZero() {
+			h.begun, h.carrying = now, d.carrying
+		} else if !changed {
+			break
+		}
+	}
+}
+
+func (d *desk) setBehind(h *handed, behind bool) {
+	if h.behind {
+		d.behind--
+	}
+	if h.behind = behind; behind {
+		d.behind++
+	}
+}
+
+// noteBegun takes a vote on a run. If that seemed to wait for a void one, the worker has left that without a word.
+func (d *desk) noteBegun(h *handed, now time.Time) {
+	var before []*handed
+	if h.behind {
+		before = d.byCaller[h.pair.from]
+	} else if h.begun.IsZero() {
+		before = d.inHand()
+	}
+	for _, void := range before {
+		if void.lingers {
+			void.lingers = false
+			d.line(void.pair.from, now)
+		}
+	}
+}
+
+// isFinishing reports whether the worker is alive, and still at a void run.
+func (s *stream) isFinishing(now time.Time) bool {
+	return now.Sub(s.desk.heardAt) < s.stallLimit &&
+		slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool { return h.lingers })
+}
