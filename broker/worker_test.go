@@ -1,6 +1,8 @@
 package broker_test
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -85,6 +88,40 @@ func TestABusyPairRecoversFromAnOutageLongerThanItsTimeoutW4(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Blocks do not come just as a margin ends. A call that waited for its deadline would take the next one past its own.
+func TestABusyPairRecoversThoughItsBlocksAreUnevenW4(t *testing.T) {
+	const timeout, outageEnd, lastSend = 30, 50, 150
+	f := newFixture(t, brokertest.Terms())
+	f.serve(lastSend+2*timeout, 2, func(block int) (ops []txn.Op, carried bool) {
+		late := time.Duration(block%7) * 30 * time.Millisecond
+		f.a.Env.Time, f.b.Env.Time = f.a.Env.Time.Add(late), f.b.Env.Time.Add(late)
+		for tenth := time.Duration(0); tenth < 10 && block < lastSend; tenth++ {
+			ops = append(ops, f.jobs(0, 1, timeout*time.Second+tenth*time.Second/10)...)
+		}
+		return ops, block < 10 || block >= outageEnd
+	})
+	for _, outcome := range f.a.Outcomes()[10*outageEnd:] {
+		f.equal(outcome.Reason, contract.Executed)
+	}
+}
+
+func TestACallThatNoWorkerWasOfferedDoesNotStallAfterAnExpiryW4(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(slices.Concat(f.jobs(0, 1, 0), f.jobs(0, 1, 3*time.Second), f.jobs(0, 1, 8*time.Second))...)
+	f.b.Step(f.a.Pending(f.b)...)
+	votes := f.yeses(f.newShift(1), 0, 0)[:2]
+	for range 5 {
+		f.b.Step()
+	}
+	f.b.Do(votes...)
+	f.a.Receive(f.b)
+	var wrong error
+	if outcomes := f.a.Outcomes(); len(outcomes) == 3 && outcomes[2].Reason == contract.Stalled {
+		wrong = errors.New("the third call stalled with time left")
+	}
+	openbug.Shows(t, "After an expiry, a worker's calls that are about to expire end as `stalled`", wrong)
 }
 
 // Each of these rollbacks would end a round, if the worker were offered its call again and again.

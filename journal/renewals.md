@@ -37,3 +37,4 @@ The recalled run's work is done again, and a call that hangs at the head of such
 Sending each waiting lot to the copy with the fewest fell to argument: that copy is the one that is busy.
 
 When the copy takes its part again, other copies lose the work in hand on those lots, as at any `Join`. A crew of two gains little, since the slow call takes up its first copy too.
+A pair that shares the slow call's lot still waits, since a shift is kept for each lot and not for each pair. `TestASlowCallHoldsUpNoOtherPairOfItsLotW5` shows that.

@@ -2,6 +2,7 @@ package offer
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -218,4 +220,31 @@ func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {
 		o.decide(1, streamHeight)
 		clear(s.offering.signs)
 	}
+}
+
+func TestOnlyACallThatAnotherCopyHasHadIsInheritedW5(t *testing.T) {
+	for name, had := range map[string]bool{"in hand": true, "waiting": false} {
+		t.Run(name, func(t *testing.T) {
+			r := besideTheDead(t, 1, false)
+			r.rollCall()
+			r.handOut(r.waiting, time.Now())
+			if r.inherit(r.waiting, &ferryv1.PairStatus{HandedOver: had}); (r.waiting.inherited == 1) != had {
+				t.Errorf("the inherited call is %d", r.waiting.inherited)
+			}
+		})
+	}
+}
+
+func TestASlowCallHoldsUpNoOtherPairOfItsLotW5(t *testing.T) {
+	r, now := busyHeir(t)
+	other := r.desk.runs[1].pair
+	other.lot = r.waiting.lot
+	if r.keepSlowLots(now); r.crew.keeping.lots != 0 {
+		r.runBlock(<-r.submitted)
+	}
+	var wrong error
+	if r.serves(other) {
+		wrong = errors.New("another pair's run still waits behind the slow call")
+	}
+	openbug.Shows(t, "A slow call holds up the pairs in its lot", wrong)
 }

@@ -75,3 +75,28 @@ func TestARunOfLegsFitsAResponse(t *testing.T) {
 		t.Errorf("a run of %d legs has %d bytes", len(runs[0].Offers), proto.Size(runs[0]))
 	}
 }
+
+func TestEachPairHasItsTurnWithinALapHoweverBusyTheOthersAreW6(t *testing.T) {
+	const ledgers, callers, lanes = 3, 4, 5
+	var r rota
+	waits := map[*offered]int{}
+	for ledger := range ledgers {
+		for service := range callers - ledger {
+			for lane := range lanes - service {
+				o := &offered{from: caller{fmt.Sprint(ledger), fmt.Sprint(service), uint8(lane)}}
+				waits[o] = 0
+				r.push(o)
+			}
+		}
+	}
+	for range 1000 {
+		served := r.pop()
+		r.push(served)
+		for o := range waits {
+			if waits[o]++; waits[o] > ledgers*callers*lanes {
+				t.Fatalf("%v has waited for %d turns", o.from, waits[o])
+			}
+		}
+		waits[served] = 0
+	}
+}

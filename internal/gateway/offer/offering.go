@@ -95,6 +95,7 @@ func (s *stream) answered(ballot *ferryv1.Ballot) {
 			s.desk.ration.fails(h, now)
 			s.desk.remove(h, now)
 		} else if h != nil {
+			s.desk.noteBegun(h, now)
 			s.desk.answer(h, index, now)
 		}
 	}

@@ -46,6 +46,8 @@ type wait struct {
 	head, round uint64
 	// ends are those of the calls from its source to its service, at that look.
 	ends ends
+	// open is a source's pair as it was when the wait began.
+	open Unanswered
 }
 
 // ends counts calls of the last minute that were executed, and that were rolled back for waiting.

@@ -153,6 +153,9 @@ func slow(r *Route, callee string, flow Flow) Finding {
 
 // unansweredPairs finds what is stalled at another member's ledger while the route's other calls go on.
 func (v *visit) unansweredPairs(r *Route) {
+	stuck := slices.DeleteFunc(slices.Clone(r.Recent().Unanswered), func(open Unanswered) bool {
+		return v.mayBeDraining(r, open)
+	})
 	// The route's own finding has its time first.
 	if w := v.waiting[waitKey{UnansweredRoute, r.String()}]; w != nil && w.since.Equal(v.first) {
 		return
@@ -167,7 +170,7 @@ func (v *visit) unansweredPairs(r *Route) {
 			})
 		}
 	}
-	for _, open := range r.Recent().Unanswered {
+	for _, open := range stuck {
 		if waited := seconds(open.WaitedMS); waited >= v.roundTrip(r) {
 			v.add(Finding{
 				Kind: UnansweredPair, Subject: open.Pair.String(), From: r.From, To: r.To, Pair: open.Pair,

@@ -1,0 +1,27 @@
+package offer
+
+import (
+	"testing"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
+)
+
+func TestAVoidRunKeepsItsHandUntilTheWorkerShowsThatItIsFreeW6(t *testing.T) {
+	r := besideTheDead(t, 0, true)
+	r.desk.inParts = true
+	r.handOut(r.waiting, time.Now())
+	r.desk.decided(r.waiting, 1, contract.Stalled, time.Now())
+	if !r.look(time.Now().Add(time.Hour)) {
+		t.Fatal("the void run is forgotten")
+	}
+	other := r.pair(caller{ledger: "bank", service: "other"}, 0, 1, streamHeight)
+	r.handOut(other, time.Now())
+	r.answered(&ferryv1.Ballot{
+		Pair: &ferryv1.Pair{From: "bank/other"}, Round: r.roundOf(other), Votes: []*ferryv1.Vote{{Index: 1}},
+	})
+	if r.look(time.Now().Add(time.Hour)) {
+		t.Error("the void run still takes up the only hand")
+	}
+}
