@@ -4,19 +4,17 @@ package inspect
 // an outage. Their age then says nothing of the callee. A stall gives one receipt at a time, and where calls keep
 // expiring behind one, about as many keep waiting.
 func (v *visit) mayBeDraining(r *Route, open Unanswered) bool {
-	key, began, progress := waitKey{UnansweredPair, open.Pair.String()}, open, open.Index
-	if before := v.waits[key]; before != nil && !open.hasDrainedSince(before.open) {
-		began, progress = before.open, before.progress
+	key, began := waitKey{UnansweredPair, open.Pair.String()}, open
+	if before := v.waits[key]; before != nil && (open.Index <= before.head+1 || !open.hasShrunkSince(before.open)) {
+		began = before.open
 	}
-	w := v.watch(key, progress, v.roundTrip(r))
-	if w.open = began; w.late {
-		w.open = open // Single receipts must not add up to a recovery.
-	}
+	w := v.watch(key, began.Index, v.roundTrip(r))
+	w.open, w.head = began, open.Index
 	return !w.late
 }
 
-// hasDrainedSince reports whether several calls have had their receipts, and under half as many have joined.
-func (u Unanswered) hasDrainedSince(before Unanswered) bool {
+// hasShrunkSince reports whether under half as many calls have joined as have had their receipts.
+func (u Unanswered) hasShrunkSince(before Unanswered) bool {
 	ended := u.Index - min(u.Index, before.Index)
-	return ended > 1 && u.Calls+ended/2 < before.Calls
+	return u.Calls+ended/2 < before.Calls
 }
