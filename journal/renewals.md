@@ -30,7 +30,6 @@ A run of the default length is the gateway's guess, so its time counts against n
 | Recall runs of a stated `max_run` too | The app has said that it can do so many at once. A hang would hold the busiest pairs twice as long. |
 
 The recalled run's work is done again, and a call that hangs at the head of such a run stalls after two limits.
-A Go handler that never returns from such a run has the calls behind it wait for up to 64 limits, or their deadlines.
 
 ## Kept lots
 
@@ -38,3 +37,4 @@ A Go handler that never returns from such a run has the calls behind it wait for
 Sending each waiting lot to the copy with the fewest fell to argument: that copy is the one that is busy.
 
 When the copy takes its part again, other copies lose the work in hand on those lots, as at any `Join`. A crew of two gains little, since the slow call takes up its first copy too.
+A pair that shares the slow call's lot still waits, since a shift is kept for each lot and not for each pair. `TestASlowCallHoldsUpNoOtherPairOfItsLotW5` shows that.
