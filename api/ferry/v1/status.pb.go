@@ -887,7 +887,9 @@ type PairStatus struct {
 	// Source: no pending call has a lower index. It is 0 if none is pending.
 	FirstPending uint64 `protobuf:"varint,16,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
 	// Source: if set, the hold is that of this long call's outcome. It holds up only other calls that were pending.
-	HeldIndex     uint64 `protobuf:"varint,17,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
+	HeldIndex uint64 `protobuf:"varint,17,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
+	// Destination: how often the first call's stall limit has begun again because it changed hands, which is 3 at most.
+	Renewals      uint32 `protobuf:"varint,18,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1046,13 @@ func (x *PairStatus) GetFirstPending() uint64 {
 func (x *PairStatus) GetHeldIndex() uint64 {
 	if x != nil {
 		return x.HeldIndex
+	}
+	return 0
+}
+
+func (x *PairStatus) GetRenewals() uint32 {
+	if x != nil {
+		return x.Renewals
 	}
 	return 0
 }
@@ -1519,7 +1528,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x01(\x04R\x05calls\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tmax_calls\x18\x03 \x01(\x04R\bmaxCalls\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xc0\x04\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xdc\x04\n" +
 	"\n" +
 	"PairStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x16\n" +
@@ -1544,7 +1553,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"handedOver\x12#\n" +
 	"\rfirst_pending\x18\x10 \x01(\x04R\ffirstPending\x12\x1d\n" +
 	"\n" +
-	"held_index\x18\x11 \x01(\x04R\theldIndex\"\xef\x05\n" +
+	"held_index\x18\x11 \x01(\x04R\theldIndex\x12\x1a\n" +
+	"\brenewals\x18\x12 \x01(\rR\brenewals\"\xef\x05\n" +
 	"\vRouteStatus\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x14\n" +
