@@ -26,6 +26,8 @@ var (
 type Refusal struct {
 	Cause   ferryv1.Cause
 	Message string
+	// TooLarge says that the content is over the terms with the other ledger, or more than a transaction holds.
+	TooLarge bool
 }
 
 func (r *Refusal) Error() string { return "refused: " + r.Message }
@@ -118,7 +120,7 @@ func explain(err error, failure *ferryv1.Failure) error {
 }
 
 func refusal(failure *ferryv1.Failure) *Refusal {
-	return &Refusal{Cause: failure.GetCause(), Message: failure.GetMessage()}
+	return &Refusal{Cause: failure.GetCause(), Message: failure.GetMessage(), TooLarge: failure.GetTooLarge()}
 }
 
 func retryAfter(failure *ferryv1.Failure) time.Duration {

@@ -538,7 +538,9 @@ type Failure struct {
 	// The least time to wait before a retry.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The key concerned, in the errors of Call, Withdraw and Cancel.
-	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// With INVALID: the content is over the terms with the other ledger, or more than a transaction holds.
+	TooLarge      bool `protobuf:"varint,6,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *Failure) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Failure) GetTooLarge() bool {
+	if x != nil {
+		return x.TooLarge
+	}
+	return false
 }
 
 // Answer is the fate of one call of a batch or stream.
@@ -4597,13 +4606,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04lane\x18\x02 \x01(\rR\x04lane\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\xa9\x01\n" +
+	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\"\xc6\x01\n" +
 	"\aFailure\x12%\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x0f.ferry.v1.CauseR\x05cause\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
 	"\x05retry\x18\x03 \x01(\x0e2\x0f.ferry.v1.RetryR\x05retry\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\tR\x03key\"\xd7\x01\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1b\n" +
+	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\"\xd7\x01\n" +
 	"\x06Answer\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\"\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x0e.ferry.v1.FateR\x04fate\x12\x14\n" +

@@ -131,14 +131,7 @@ func answered(ctx context.Context, page []flight) int {
 // order passes on a cancel or a completion.
 func (l *line) order(ctx context.Context, r row) (err error) {
 	if r.Verb != "cancel" {
-		request := &ferryv1.CompleteRequest{Pair: l.pair, Index: r.Index, Refuse: r.Verb == "refuse", Result: r.Body}
-		_, err = l.ledger.Complete(ctx, request)
-		// Only its size can be invalid. The app cannot complete it again, so it ends as such a vote would.
-		if isInvalid(err) {
-			request.Refuse, request.Result = true, []byte("result_too_large")
-			_, err = l.ledger.Complete(ctx, request)
-		}
-		return err
+		return complete(ctx, l.ledger.Complete, l.pair, r)
 	}
 	// A key whose row was not saved has no call, or else another's.
 	var saved bool
@@ -147,11 +140,6 @@ func (l *line) order(ctx context.Context, r row) (err error) {
 		_, err = l.ledger.Cancel(ctx, l.Service, r.Key)
 	}
 	return err
-}
-
-func isInvalid(err error) bool {
-	refusal, is := errors.AsType[*client.Refusal](err)
-	return is && refusal.Cause == ferryv1.Cause_CAUSE_INVALID
 }
 
 // lookUp finds the outcome of a call that is older than its row, if the stream of outcomes has passed it. The app may

@@ -101,7 +101,9 @@ func OfRefusal(result *event.Result) *ferryv1.Failure {
 	if result.RetryAfter > 0 || result.Code == event.Unsupported {
 		return Retryable(meaning.cause, cmp.Or(result.RetryAfter, strangerRetry), message)
 	}
-	return &ferryv1.Failure{Cause: meaning.cause, Retry: meaning.retry, Message: message}
+	return &ferryv1.Failure{
+		Cause: meaning.cause, Retry: meaning.retry, Message: message, TooLarge: result.Code == event.TooLarge,
+	}
 }
 
 // Final is a failure that no retry mends.

@@ -136,7 +136,9 @@ func (a *admission) admit(op *txn.Op, t *ticket, maxOpBytes int, now time.Time) 
 	case a.outage != nil:
 		return a.outage
 	case t.size > maxOpBytes:
-		return cause.Invalid("%d bytes is more than a transaction of this ledger holds", t.size)
+		failure := cause.Invalid("%d bytes is more than a transaction of this ledger holds", t.size)
+		failure.TooLarge = true
+		return failure
 	case !a.hasRoom(t):
 		a.ledger.spill()
 		return a.full
