@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect/v2"
 
@@ -24,7 +25,8 @@ type Claim struct {
 	RequestBytes int
 	// Bytes is charged to the account until the answer has been written.
 	Bytes int
-	// Owner, if set, names the callers whose memory is also bounded together.
+	// Owner, if set, names the callers whose memory is also bounded together. It has the members that list the caller's
+	// key, with spaces between them.
 	Owner string
 }
 
@@ -38,6 +40,8 @@ type accounts struct {
 	serial uint64
 	// held is the memory of the callers that have an owner.
 	held holding
+	// unread is that of the callers that are charged nothing.
+	unread unread
 }
 
 type account struct {
@@ -55,6 +59,7 @@ type debt struct {
 type payer struct {
 	net.Conn
 	evicted bool
+	unread  atomic.Int64
 }
 
 func (p *payer) evict() {
