@@ -67,6 +67,10 @@ type peerRoutes struct {
 	tookEnding bool
 }
 
+// mendedRoute ends a route's record from rules 6 on. The release that has only rules 5 reads a copy of a ledger without
+// asking for its rules, and would overlook words that wait in the outboxes. It fails on this byte.
+const mendedRoute = 6
+
 func (r *peerRoutes) append(out []byte, whole bool) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = r.unsealed.calls.append(r.held.append(r.ready.calls.append(out)))
@@ -90,6 +94,9 @@ func (r *peerRoutes) append(out []byte, whole bool) []byte {
 	}
 	if hasFlight {
 		out = r.unsealed.parked.append(r.unsealed.answers.append(r.ready.answers.append(r.flight.append(out))))
+	}
+	if whole {
+		out = append(out, mendedRoute)
 	}
 	return out
 }
@@ -141,6 +148,10 @@ func (r *peerRoutes) read(in *codec.Reader) {
 		r.ready.answers.read(in)
 		r.unsealed.answers.read(in)
 		r.unsealed.parked.read(in)
+	}
+	// That of rules 5 ends here at the latest.
+	if in.Len() > 0 && in.Byte() != mendedRoute {
+		in.Fail()
 	}
 }
 

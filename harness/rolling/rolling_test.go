@@ -116,6 +116,7 @@ func TestAMemberUpgradesAloneUnderLoad(t *testing.T) {
 		// The ledger then needs the node that had stopped.
 		n.install(next, "customs.node3")
 		n.Stop("customs.node0")
+		n.Expect("calls customs/echo --from "+n.Layout.NodeData("customs.node0"), 1, "is under "+nextRules, "install")
 		n.settleSome()
 		n.install(next, "customs.node0")
 		n.finish(height)

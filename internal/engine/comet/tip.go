@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
@@ -76,8 +77,11 @@ func contradicts(cfg Config, other Place) (differs bool, err error) {
 	return differs, err
 }
 
-// EndOf fails if the data is of another ledger. A last block that is decided and not stored has no name until it is
-// run, so this runs and stores it, as the node's next start would.
+// ErrNewerRules refuses data whose records may decode, and yet mean what this program does not know.
+var ErrNewerRules = errors.New("which this program lacks: install a build whose `ferry version` lists them")
+
+// EndOf fails if the data is of another ledger, or under newer rules. A last block that is decided and not stored has
+// no name until it is run, so this runs and stores it, as the node's next start would.
 func EndOf(cfg Config) (end End, err error) {
 	if end.Generation, err = generation.Read(cfg.Disk, cfg.DataDir); err != nil {
 		return end, err
@@ -93,6 +97,9 @@ func EndOf(cfg Config) (end End, err error) {
 		state := s.blocks.Final()
 		defer state.Release()
 		view := newExecutor(s.cfg).broker.View(state)
+		if rules := view.Registry().InForce().Rules; rules > broker.NewestRules {
+			return fmt.Errorf("this data of %s is under rules %d, %w", cfg.Ledger, rules, ErrNewerRules)
+		}
 		end.Height, end.Commitment = last.GetHeight(), event.CommitmentOf(last)
 		end.Tip = hindsight.Tip{
 			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,

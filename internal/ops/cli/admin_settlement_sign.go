@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -109,6 +110,8 @@ func (a *app) heedCopies(
 		})
 		if abandoned := process.CheckKept(lineages...); abandoned != nil {
 			return nil, abandoned
+		} else if errors.Is(err, comet.ErrNewerRules) {
+			return nil, err
 		} else if err != nil {
 			return nil, hint.Next(err,
 				"nothing is signed: correct the file, or add --no-archive if the archive is lost")

@@ -81,7 +81,9 @@ func ReadStored(
 	defer func() { err = errors.Join(err, handDirBack(from)) }()
 	cfg := storedConfig(p)
 	cfg.DataDir = from
-	if s.question.data, err = comet.EndOf(cfg); err != nil || s.question.data.Height == 0 {
+	if s.question.data, err = comet.EndOf(cfg); errors.Is(err, comet.ErrNewerRules) {
+		return hint.Next(err, "the copy is sound, so run this again with that build")
+	} else if err != nil || s.question.data.Height == 0 {
 		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
 			"name a directory that `ferry backup` has made and this user may write, or the ledger's archive")
 	}
