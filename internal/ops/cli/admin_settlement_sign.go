@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
-	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -110,7 +109,7 @@ func (a *app) heedCopies(
 		})
 		if abandoned := process.CheckKept(lineages...); abandoned != nil {
 			return nil, abandoned
-		} else if errors.Is(err, comet.ErrNewerRules) {
+		} else if errors.Is(err, process.ErrNewerRules) {
 			return nil, err
 		} else if err != nil {
 			return nil, hint.Next(err,

@@ -25,6 +25,9 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+// ErrNewerRules refuses a copy that only a later program can read.
+var ErrNewerRules = comet.ErrNewerRules
+
 // Stored is a ledger as a backup or its archive has it. It is a proof.Ledger, for one goroutine.
 type Stored struct {
 	// View reads the state after the last block.
@@ -81,7 +84,7 @@ func ReadStored(
 	defer func() { err = errors.Join(err, handDirBack(from)) }()
 	cfg := storedConfig(p)
 	cfg.DataDir = from
-	if s.question.data, err = comet.EndOf(cfg); errors.Is(err, comet.ErrNewerRules) {
+	if s.question.data, err = comet.EndOf(cfg); errors.Is(err, ErrNewerRules) {
 		return hint.Next(err, "the copy is sound, so run this again with that build")
 	} else if err != nil || s.question.data.Height == 0 {
 		return hint.Next(errors.Join(fmt.Errorf("%s gives no block of ledger %s", from, l.Name), err),
