@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -115,10 +116,10 @@ func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
 	e.Expect("call port/echo bank/echo --detach --wait 2s", 1)
 }
 
-func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
-	e := newEstate(t)
+// pauseThreeBehind is leaveThreeBehind for validators that make no start. The function lets them run on.
+func (e *estate) pauseThreeBehind() (dark []*machine, resume func()) {
 	formerFile, err := os.ReadFile(e.Layout.File)
-	dark := e.machines[1:]
+	dark = e.machines[1:]
 	e.machines[0].Stop(e.machines[0].node)
 	e.Stop("port.gateway0")
 	for _, m := range dark {
@@ -132,17 +133,43 @@ func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
 	e.killPort()
 	e.Must(err)
 	e.returnToFormer(formerFile)
-	for _, m := range dark {
-		e.Must(m.Group.Process(m.node).Signal(syscall.SIGCONT))
+	return dark, func() {
+		for _, m := range dark {
+			e.Must(m.Group.Process(m.node).Signal(syscall.SIGCONT))
+		}
 	}
+}
+
+func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	dark, resume := e.pauseThreeBehind()
+	resume()
 	e.Start()
+	// The other two are then no quorum.
+	e.until("one of them stands down", func() bool {
+		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "10s"); code == 0 {
+			t.Fatalf("they have confirmed a call: %s", said)
+		}
+		return slices.ContainsFunc(dark, func(m *machine) bool {
+			log, _ := os.ReadFile(m.Layout.Log(m.node))
+			return bytes.Contains(log, []byte("their admins' order has replaced them"))
+		})
+	})
+}
+
+func TestUnseatedValidatorsThatReachNobodyConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	_, resume := e.pauseThreeBehind()
+	e.Stop("bank.node0")
+	resume()
+	e.Start("port.gateway0")
 	var wrong error
 	for deadline := time.Now().Add(90 * time.Second); wrong == nil && time.Now().Before(deadline); {
 		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "10s"); code == 0 {
 			wrong = fmt.Errorf("they have confirmed a call: %s", said)
 		}
 	}
-	openbug.Shows(t, "Validators that were only cut off run on after a reseat", wrong)
+	openbug.Shows(t, "Validators that reach no other member run on after a reseat", wrong)
 }
 
 func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {

@@ -178,6 +178,10 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 		return c
 	}
 	c.Verify()
+	if from.client && c.Admission == 0 && h.isDismissed(c) {
+		c.Admission = mempool.Full
+		return c
+	}
 	var rehearse func()
 	started := in.with(func(pool *mempool.Pool) {
 		if rehearsal := pool.Add(c); rehearsal != nil {

@@ -42,6 +42,10 @@ func (h *Host) sightingConfig() sighting.Config {
 		_ = h.readStored(func(view *broker.View) { change = settlementWith(view, peer) })
 		return change
 	}
+	config.Registry = func() (own *registry.Registry, err error) {
+		err = h.readStored(func(view *broker.View) { own = view.Registry() })
+		return own, err
+	}
 	config.IsOwn = func(key identity.PublicKey) (is bool) {
 		_ = h.readStored(func(view *broker.View) { is = isOwn(view.Registry(), registry.Key(key)) })
 		listed := h.config.Sightings.IsOwn

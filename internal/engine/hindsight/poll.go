@@ -71,6 +71,15 @@ func (p *poll) askForTheSilent() bool {
 	return len(p.open) > before
 }
 
+// askForTheUnheard is for members whose reserves have failed, and so count against them whatever their share now says.
+func (p *poll) askForTheUnheard() {
+	for _, u := range p.hearing().unheard {
+		if slices.ContainsFunc(p.reserves[u.Witness], func(s Source) bool { return p.said[s.Name] != nil }) {
+			p.askReserves(u.Witness)
+		}
+	}
+}
+
 func (p *poll) sendAll(sources []Source) {
 	for _, source := range sources {
 		p.said[source.Name] = cmp.Or(p.said[source.Name], ErrNotYet)

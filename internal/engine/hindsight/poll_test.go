@@ -71,6 +71,22 @@ func TestAMembersOtherNodesAreAskedIfItsShareDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestAMemberAmongManyIsHeardOnceItIsBack(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		back := time.Now().Add(time.Minute)
+		found, took := n.start(manyMembers(func(context.Context, Tip) ([][]byte, error) {
+			if time.Now().Before(back) {
+				return nil, errors.New("down")
+			}
+			return nil, nil
+		})...)
+		if found.Awaited != "" || took > 2*time.Minute {
+			n.t.Errorf("after %v: %.200q", took, found.Awaited)
+		}
+	})
+}
+
 // A processor shares its time among the requests that it holds, and gives up on one as a handshake does.
 type processor struct {
 	perSecond           int
@@ -119,11 +135,10 @@ func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
 	for delay, most := range map[time.Duration]time.Duration{far: 15 * time.Second, never: time.Minute} {
 		onNode(t, func(n *node) {
 			n.tip.Continuity = watermark.Unbroken
-			sources := manyMembers(showing("", delay).Ask)
 			if delay == never {
-				sources = append(sources, of("bank", 1, showing("bank", 0))) // No start goes on without any member.
+				n.tip.Continuity = watermark.Vouched // A remembered start would wait for them.
 			}
-			if _, took := n.start(sources...); took > most {
+			if _, took := n.start(manyMembers(showing("", delay).Ask)...); took > most {
 				n.t.Errorf("with answers after %v it went on after %v", delay, took)
 			}
 		})

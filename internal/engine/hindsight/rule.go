@@ -77,7 +77,7 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 	h := hearing{denials: map[Role]int{}}
 	for _, source := range sources {
 		next := Unheard{source.Of, source.Name, failures[source.Name]}
-		if source.Of != (Witness{}) && errors.Is(next.Why, ErrDismissed) {
+		if !source.Overruled && errors.Is(next.Why, ErrDismissed) {
 			h.dismissal = next
 		}
 		switch first, has := failed[source.Of]; {
@@ -123,15 +123,15 @@ func (t Tip) awaited(h hearing) string {
 			"in every copy of the network file", genesis.UTC().Format(time.RFC3339))
 	}
 	cold := t.IsCold()
-	// A member's word has no proof, so it does not outweigh an operator's, or a machine's memory.
+	// A member's word has no proof, so it does not outweigh an operator's.
 	objecting := Only(h.unheard, func(u Unheard) bool {
 		return u.Objects() && (u.Role == Archive || cold || t.isNew())
 	})
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
 	switch {
 	case h.dismissal.Why != nil:
-		return fmt.Sprintf("%s: %v; only to run them all the same, use `ferry proceed LEDGER --without %s`",
-			h.dismissal.Source, h.dismissal.Why, h.dismissal.Name)
+		return fmt.Sprintf("%s: %v; only to run them all the same, name that node's member with "+
+			"`ferry proceed LEDGER --without NAME`", h.dismissal.Source, h.dismissal.Why)
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))
@@ -140,8 +140,9 @@ func (t Tip) awaited(h hearing) string {
 	case cold && t.Height > 0 && h.denials[Member]+h.denials[Operator] == 0:
 		return "its start is cold, and it knows of no member that could have seen a later block; if its data is the " +
 			"latest, say so with `ferry proceed LEDGER`"
-	case t.isRemembered() && len(members) > 0 && h.denials[Member] == 0:
-		return fmt.Sprintf("its machine remembers its last block, so it waits for one member to say that it has seen "+
+	case t.isRemembered() && len(members) > 0:
+		// The memory may have gone back with the disk, or the ledger may have run on other machines since.
+		return fmt.Sprintf("its whole ledger has stopped, so it waits for every member to say that it has seen "+
 			"no later block, and has no such answer from %s; %s", Describe(members), orName)
 	}
 	return ""

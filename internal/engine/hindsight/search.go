@@ -41,6 +41,8 @@ type Source struct {
 	// Reserve says that a sibling asks it. Among many sources, a start that is not cold turns to it only if another
 	// node of its member does not answer. Siblings show each other what they find.
 	Reserve bool
+	// Overruled says that the operator has set aside any dismissal that it has shown.
+	Overruled bool
 	// Ask fails if the source may have seen more than it shows. What it does show counts all the same.
 	Ask func(ctx context.Context, tip Tip) (untrusted [][]byte, err error)
 }
@@ -165,6 +167,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		case <-again:
 			p.ask(s.sources(), true)
 			if awaited != "" {
+				p.askForTheUnheard()
 				p.askOneAgain()
 			}
 			again = time.After(p.retryAfter(time.Since(began), settled))

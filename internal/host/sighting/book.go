@@ -22,6 +22,7 @@ import (
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -55,6 +56,10 @@ type Config struct {
 	Shelf   *archive.Recovery
 	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless it has those blocks.
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
+	// AskForDismissal, if set, puts one question for IsDismissed. It calls heard when a node has shown none, and ends
+	// the run if it reports one. The host sets Registry, by which that is checked.
+	AskForDismissal func(ctx context.Context, own *registry.Registry, member string, heard func()) (dismissed bool)
+	Registry        func() (*registry.Registry, error)
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
 	// IsOwn, if set, says whether a key is of the ledger's gateways or admins. The host adds those in its state.
@@ -73,6 +78,7 @@ type Book struct {
 	unwritten, published, writable wake.Signal
 
 	own          own
+	vigil        vigil
 	standInAfter time.Duration
 	// kept has the last height that each keeper's node has taken, by its key.
 	kept sync.Map
@@ -110,6 +116,8 @@ func Open(config Config, logger *slog.Logger) *Book {
 	b.byPeer, b.changed = byPeer, map[string][]entry{}
 	b.unshelved = wake.NewSignal()
 	wake.Raise(b.unshelved)
+	b.vigil.ctx, b.vigil.end = context.WithCancel(context.Background())
+	b.vigil.watches = map[string]*watch{}
 	b.measureLists()
 	return b
 }

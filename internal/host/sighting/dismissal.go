@@ -28,6 +28,20 @@ func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dism
 		})
 }
 
+// Dismissals returns what a node of another member holds of a ledger that is after every block, among other things.
+func Dismissals(
+	ctx context.Context, node ledger.Node, key ed25519.PrivateKey, of string,
+) (untrusted [][]byte, _ error) {
+	link, err := dial(node, key)
+	if err != nil {
+		return nil, err
+	}
+	defer link.Close()
+	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
+		&sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
+	return bounded(seen.GetAttestations()), err
+}
+
 func (s service) Dismiss(
 	ctx context.Context, request *sightingv1.DismissRequest,
 ) (_ *sightingv1.DismissResponse, err error) {

@@ -46,7 +46,10 @@ func nodesOf(o *testnet.Operator, ledger string) (names []string) {
 	return names
 }
 
-const awaitsPeer = "its start is cold, so it waits for every member to say that it has seen no later block"
+const (
+	awaitsPeer    = "its start is cold, so it waits for every member to say that it has seen no later block"
+	awaitsMembers = "its whole ledger has stopped, so it waits for every member"
+)
 
 // Promises 1 and 6: the only witness is away when the ledger starts.
 func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
@@ -71,7 +74,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 
 			// The operator's word ends the wait. The machine's memory does not, since it may be old too.
 			latest()
-			for index, reason := range []string{awaitsPeer, "waits for one member"} {
+			for index, reason := range []string{awaitsPeer, awaitsMembers} {
 				o.Start(port...)
 				o.Eventually("doctor", reason)
 				o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
@@ -239,7 +242,12 @@ func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) 
 			for _, node := range port {
 				copyDir(o, o.Layout.ProcessKeys(node), filepath.Join(kept, node))
 			}
-			o.Start(port...)
+			startRemembered := func() {
+				o.Start(port...)
+				o.Eventually("doctor", awaitsMembers, "no such answer from bank (")
+				o.OK("proceed", "port", "--without", "bank")
+			}
+			startRemembered()
 			o.Eventually("call port/echo customs/echo next --key next --wait 5s", "executed")
 			o.Stop(port...)
 
@@ -247,7 +255,7 @@ func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) 
 				mark := o.Layout.Watermark(node)
 				o.Must(os.Rename(filepath.Join(kept, node, filepath.Base(mark)), mark))
 			}
-			o.Start(port...)
+			startRemembered()
 			o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 2")
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -105,11 +107,15 @@ func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
 
 // settledWith returns a network in which bank has settled with port, whose node is stopped.
 func settledWith(t *testing.T) *testnet.Operator {
+	return settledAfter(t, func(o *testnet.Operator) { o.Stop("port.node0") })
+}
+
+func settledAfter(t *testing.T, fault func(*testnet.Operator)) *testnet.Operator {
 	o := testnet.Running(t, "--ledgers", "port,customs,bank")
 	t.Cleanup(o.LogOnFailure)
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	o.Expect("call port/echo customs/echo first", 0, "executed")
-	o.Stop("port.node0")
+	fault(o)
 	o.OK("admin", "peer", "suspend", "bank", "port")
 	o.OK("admin", "settlement", "draft", "bank", "port", file)
 	o.OK("admin", "settlement", "sign", "port", file, "--no-archive")
@@ -130,11 +136,43 @@ func TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown(t *testing.T)
 	o := settledWith(t)
 	o.Stop("bank.node0")
 	o.Start("port.node0")
+	waitForLog(o, []string{"port.node0"}, awaitsMembers, "no such answer from bank (")
+	o.Expect("call port/echo customs/echo --key ghost --wait 2s", 1)
+	o.Start("bank.node0")
+	waitForLog(o, []string{"port.node0"}, signedAway)
+}
+
+// To name a member as absent is no word on a settlement that the node has yet to be shown.
+func TestASurvivorThatWasNamedAsAbsentStillEndsTheLedger(t *testing.T) {
+	o := settledWith(t)
+	o.Stop("bank.node0")
+	o.Start("port.node0")
+	o.Eventually("proceed port --without bank", "Told")
+	o.Succeeds("admin show port")
+	o.Start("bank.node0")
+	waitForLog(o, []string{"port.node0"}, signedAway)
+	<-o.Group.Process("port.node0").Done()
+}
+
+// pausedAndSettledWith is settledWith for a node that makes no start. The function lets it run on.
+func pausedAndSettledWith(t *testing.T) (_ *testnet.Operator, resume func()) {
+	o := settledAfter(t, func(o *testnet.Operator) { o.Pause(o.Group.Process("port.node0")) })
+	return o, func() { o.Must(o.Group.Process("port.node0").Signal(syscall.SIGCONT)) }
+}
+
+func TestALedgerThatNeverStoppedEndsOnceItReachesTheSurvivor(t *testing.T) {
+	o, resume := pausedAndSettledWith(t)
+	o.Stop("bank.node0")
+	resume()
 	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
 	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
 		errors.New("it has made a call"))
 	o.Start("bank.node0")
-	waitForLog(o, []string{"port.node0"}, signedAway)
+	waitUntil(o, "port has heard of the settlement", func() bool {
+		o.Try("call", "port/echo", "customs/echo", "--wait", "1s")
+		log, _ := os.ReadFile(o.Layout.Log("port.node0"))
+		return strings.Contains(string(log), signedAway)
+	})
 	<-o.Group.Process("port.node0").Done()
 }
 

@@ -52,17 +52,19 @@ func dismiss(ctx context.Context, p *process, carried unseating) map[string]stri
 	return untold
 }
 
-// checkNotDismissed fails if a member has shown a starting node what its own member has signed against its validators.
+// checkNotDismissed fails if a member has shown a node what its own member has signed against its validators.
 // No member's own word counts, or any could halt another.
 func (w witnesses) checkNotDismissed(tip hindsight.Tip, member string, untrusted [][]byte) error {
-	if tip.Registry == nil || w.isAbsent(member) {
+	if tip.Registry == nil || w.isOverruled(member) {
 		return nil
 	}
 	for _, shown := range untrusted {
 		var carried unseating
 		if change, _, err := registry.DecodeChange(shown); err == nil && w.hasSigned(tip, member, change.Settle) {
+			w.Latest.dismissed.Store(true)
 			return fmt.Errorf("%w, since their member has signed a settlement with %s", hindsight.ErrDismissed, member)
 		} else if json.Unmarshal(shown, &carried) == nil && w.isUnseated(tip, carried) {
+			w.Latest.dismissed.Store(true)
 			return fmt.Errorf("%w, since their admins' order has replaced them in generation %s",
 				hindsight.ErrDismissed, carried.Generation)
 		}

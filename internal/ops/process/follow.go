@@ -30,6 +30,10 @@ type latest struct {
 	network *netfile.Network
 	changed chan struct{}
 	heard   directory.Heard
+	// dismissed says that the process has been shown a dismissal. overruled has the members that its operator has
+	// named since.
+	dismissed atomic.Bool
+	overruled sync.Map
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.

@@ -70,7 +70,9 @@ func runLedger(ctx context.Context, p *process) error {
 	}
 	headroom.Limit()
 	defer threads.FitLight()()
-	node := func(ctx context.Context) error { return afterLedger(run(ctx, p, past)) }
+	node := func(ctx context.Context) error {
+		return afterLedger(untilDismissed(ctx, p, func(ctx context.Context) error { return run(ctx, p, past) }))
+	}
 	return abandonIfStuck(ctx, p, func() error { return leaveWhileStalled(ctx, p, node) })
 }
 

@@ -36,10 +36,14 @@ type witnesses struct {
 
 // sourcesOf lists the witnesses for a node that starts.
 func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight.Sources {
-	// The engine refuses a generation that it cannot read.
+	return witnesses{process: p, past: past, siblings: siblings, generation: storedGeneration(p)}.list
+}
+
+// storedGeneration is the one in which a node runs. The engine refuses one that it cannot read.
+func storedGeneration(p *process) generation.Generation {
 	ofState, _ := generation.Read(vfs.Default, p.Layout.NodeState(p.Name))
 	ofData, _ := generation.Read(vfs.Default, p.Layout.NodeData(p.Name))
-	return witnesses{process: p, past: past, siblings: siblings, generation: generation.Latest(ofState, ofData)}.list
+	return generation.Latest(ofState, ofData)
 }
 
 func (w witnesses) list() (sources []hindsight.Source) {
@@ -103,7 +107,7 @@ func (w witnesses) nodesOf(
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
 			return untrusted, cmp.Or(w.checkNotDismissed(tip, other.Name, untrusted), err)
 		}
-		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask}
+		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)
 		if id != "" {
 			source.Name += " of record " + id

@@ -31,6 +31,7 @@ func sightingsOf(p *process) sighting.Config {
 	}
 	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
 		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed
+		config.AskForDismissal = (&vigil{witnesses: witnesses{process: p, generation: storedGeneration(p)}}).ask
 		config.IsOwn = func(key identity.PublicKey) bool {
 			return slices.ContainsFunc(p.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Key == key })
 		}

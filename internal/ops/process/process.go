@@ -88,6 +88,8 @@ type process struct {
 	Ready func(ready bool)
 	// served is set once a node has been Ready on its data, and not only for its launcher.
 	served *atomic.Bool
+	// standDown ends a node's present run with a dismissal.
+	standDown context.CancelCauseFunc
 	// Launched ends the launcher's wait for a process that is not ready, and may not be for long.
 	Launched func()
 	// Waiting has /readyz say why the process is not ready.

@@ -1,0 +1,59 @@
+package sighting
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 200 * time.Millisecond
+		var asked atomic.Int64
+		var hung, shows atomic.Bool
+		b := Open(Config{
+			Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
+			AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ string, heard func()) bool {
+				if asked.Add(1); hung.Load() {
+					<-ctx.Done()
+					return false
+				}
+				if wake.Sleep(ctx, trip) && !shows.Load() {
+					heard()
+				}
+				return shows.Load()
+			},
+		}, slog.New(slog.DiscardHandler))
+		defer b.vigil.close()
+		takeAfter := func(idle, wantWait time.Duration, wantDismissed bool) {
+			t.Helper()
+			time.Sleep(idle)
+			began := time.Now()
+			if dismissed := b.IsDismissed(AnyMember); dismissed != wantDismissed || time.Since(began) != wantWait {
+				t.Fatalf("dismissed is %v after %v", dismissed, time.Since(began))
+			}
+		}
+		takeAfter(time.Hour, trip, false)
+		for range 100 {
+			takeAfter(renewAfter/10, 0, false)
+		}
+		if asked.Load() != 11 {
+			t.Errorf("it asked %d times", asked.Load())
+		}
+		hung.Store(true)
+		takeAfter(time.Minute, vigilPatience, false)
+		takeAfter(time.Minute, 0, false)
+		synctest.Wait()
+		hung.Store(false)
+		takeAfter(time.Minute, 0, false)
+		time.Sleep(time.Second)
+		shows.Store(true)
+		takeAfter(time.Minute, trip, true)
+	})
+}
