@@ -19,7 +19,24 @@ Every start that is not warm asks the other members. So they show it a **dismiss
 
 An order that was given up holds up the former validators' starts until they rotate, or are vouched for. A member's node that loses its disk forgets an order, and any one other is enough.
 
+## Nodes that make no start
+
+A quorum that was paused or cut off ran on for good, even beside a member that held its dismissal. Now a node takes a client's transaction only if it has put the question within the last 3 s.
+
+| Option | Why, or why not |
+|---|---|
+| Ask with each telling of the keepers | That comes after the block, so the first calls are confirmed and lost. |
+| Ask on a timer | An idle network pays for it, and after a pause the timer races with the first call. |
+| Have members send it | They would dial dead addresses for ever, and race in the same way. |
+| **Ask before taking work.** Chosen. | An idle node asks nothing. A busy one asks again after 2 s, so nothing waits. |
+
+Only the last was built. It costs a busy node three handshakes in 2 s, and the first call after a quiet time one request. If the nodes that it asks all hang, it costs 1 s, once.
+Every member has an order, but only the survivor has a settlement, and in a large network its turn is rare. So a delivery that is over 30 s old also waits for its own source. Asking for every delivery would cost a handshake for each route.
+
 ## What has no fix
 
-A quorum that was only cut off makes no start, and sees just what it would in any partition. It must go on saving calls then, since its peers may merely be down.
-Telling it afterwards would race with the relay that holds a refunded call. A remembered start that reaches no survivor is the [same as a crash](bugs/remembered-start-outruns-a-paused-witness.md) beside a dead member.
+Take a quorum, with its gateway and a relay, that reaches no other member. In one run the others are down. In another they are up, and have taken an order or a settlement. The quorum gets the same messages in both, so it acts alike.
+In the first it must go on saving calls to its peers, and serving the pairs that it can. So it does in the second. The same holds for a ledger that reaches all but the survivor, and nothing that the admins sign can reach it sooner than its own question would.
+A lease from the other members would end the loss only by halting a running ledger whenever they are down. So the commands guard instead: `settlement sign` refuses while any node's address takes connections, unless the admin names that node.
+
+Two narrowings are not built. Third members could hold a settlement too, and validators that reach their archive could look there for a later generation before each signature.

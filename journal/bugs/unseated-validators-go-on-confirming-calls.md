@@ -9,3 +9,6 @@ An independent tester, a model, reseated a ledger on one validator, and then had
 **Test.** `TestUnseatedValidatorsThatComeBackConfirmNothing`.
 
 A restore now also [leaves the order with every member](../dismissals.md), so the former validators learn of it when they start. `TestAMemberTellsUnseatedValidatorsOfTheOrder` shows that.
+
+Validators that were only paused make no start, and confirmed calls beside a member that held the order. A node now [asks before it takes work](../dismissals.md#nodes-that-make-no-start). `TestUnseatedValidatorsThatNeverStoppedConfirmNothing` shows that.
+Those that reach nobody [still run](../dismissals.md#what-has-no-fix), as `TestUnseatedValidatorsThatReachNobodyConfirmNothing` shows.

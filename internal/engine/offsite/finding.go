@@ -91,7 +91,8 @@ func (r *Reader) judge(f folder, height uint64, ofFolder bool) (found finding, _
 	if err := cmp.Or(errCopies, errManifests); err != nil {
 		return found, err
 	}
-	signers := map[route.Hash][]identity.PublicKey{}
+	// No voucher covers a copy's time, so that too needs an honest validator's word, in an object of its own.
+	signers := map[route.Attested][]identity.PublicKey{}
 	for i, o := range slices.Concat(copies[height], manifests[height]) {
 		if r.owners.isForeign(o) {
 			continue
@@ -111,8 +112,10 @@ func (r *Reader) judge(f folder, height uint64, ofFolder bool) (found finding, _
 			continue
 		}
 		claimed := route.Attested{Height: height, TimeMs: c.record.GetTimeUnixMs(), Commitment: c.commitment}
-		signers[c.commitment] = append(signers[c.commitment], c.validator)
-		vouches := func(root route.TrustRoot) bool { return vouched(root, signers[c.commitment]) }
+		if !isCopy || tagIn(o) == publicTag(c.validator[:]) {
+			signers[claimed] = append(signers[claimed], c.validator)
+		}
+		vouches := func(root route.TrustRoot) bool { return vouched(root, signers[claimed]) }
 		attested, known := r.attestedIn(c)
 		switch {
 		case slices.ContainsFunc(r.trusted(), vouches):

@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"tidewater.example/ferry/internal/engine/generation"
@@ -13,7 +14,7 @@ import (
 func (r *Reader) Later(height uint64, known generation.Generation) (uint64, error) {
 	latest, last, err := r.begunAfter(known)
 	if err == nil && latest == known {
-		last, err = r.lastFinding(folder{r.site, known}, height)
+		last, err = r.lastInReach(folder{r.site, known}, height)
 	}
 	if err == nil && last.unknown != nil {
 		// The validators may have changed since, and any node can add to the end.
@@ -37,6 +38,27 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 	}
 	moved, err := r.moved(r.roots[len(r.roots)-1])
 	return 0, cmp.Or(err, moved)
+}
+
+// lastInReach is lastFinding, less unproved copies that no blocks lead to. Any node can write those. True blocks are
+// copied in order and pruned from the oldest, so a folder that still proves one and has nothing of the next ends there.
+func (r *Reader) lastInReach(f folder, after uint64) (finding, error) {
+	last, failure := r.lastFinding(f, after)
+	if !errors.Is(last.unknown, errStrangers) {
+		return last, failure
+	}
+	if next, err := r.listing(f.blocksPrefix((after + 1) / folderBlocks)); err != nil || len(next[after+1]) > 0 {
+		return last, err
+	}
+	// The data's own last block may have been decided and not copied.
+	for found := range r.findings(f, max(after, 2)-2, false, &failure) {
+		if found.isProof() && found.Height <= after {
+			return finding{}, nil
+		} else if !errors.Is(found.unknown, errStrangers) {
+			break
+		}
+	}
+	return last, failure
 }
 
 // overlooked is Later for the generations from which one may have been restored. It leaves out those that a vouch has

@@ -168,6 +168,45 @@ func TestAValidatorComparesEachBlockThatTheArchiveHadAtItsStart(t *testing.T) {
 	}
 }
 
+func TestOneValidatorsDateMakesNoRival(t *testing.T) {
+	for liar := range 4 {
+		h := newHistory(t)
+		h.addMany(1)
+		misdated := &ledgerv1.Block{Height: 1, TimeUnixMs: h.last.TimeUnixMs + 1, Statements: h.last.Statements}
+		h.must(h.putBlock(t.Context(), h.keys[liar], Block{Record: misdated, Writes: [][]byte{}}))
+		k := NewKeeper(Config{Site: *h.Site, Verifiers: attest.NewVerifiers(), Rival: func(uint64) {}})
+		h.must(k.checkUnrivalled(t.Context(), Seat{h.root, h.keys[0]}, h.last))
+	}
+}
+
+func TestACopyThatNoBlocksLeadToCastsNoDoubt(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(3)
+	first := h.root
+	strangers, _ := newValidators()
+	h.must(h.putBlock(t.Context(), h.keys[0], Block{Record: &ledgerv1.Block{Height: 1e9}}))
+	h.must(h.putBlock(t.Context(), strangers[0], Block{Record: &ledgerv1.Block{Height: 20}}))
+	if later, err := h.read(first).Later(3, h.generation); later != 0 || err != nil {
+		t.Errorf("after the last block comes %d: %v", later, err)
+	}
+	// Nor does it hide true blocks, whether or not their validators are known, or those before them are kept.
+	h.rotate()
+	h.addMany(3)
+	wantNoDenial := func(heights ...uint64) {
+		for _, height := range heights {
+			if later, err := h.read(first).Later(height, h.generation); later == 0 && err == nil {
+				t.Errorf("block %d passes for the last", height)
+			}
+		}
+	}
+	wantNoDenial(2, 3, 4, 5)
+	pruned, _ := filepath.Glob(filepath.Join(h.dir, "port.recovery", h.blocksPrefix(0)+"00000000000[1-5].*"))
+	for _, path := range pruned {
+		h.must(os.Remove(path))
+	}
+	wantNoDenial(0, 1, 2, 3, 4)
+}
+
 func TestALoneCopyIsNoProofAndNoDenial(t *testing.T) {
 	h := newHistory(t)
 	h.addMany(2)

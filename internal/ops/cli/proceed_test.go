@@ -118,7 +118,7 @@ func settledAfter(t *testing.T, fault func(*testnet.Operator)) *testnet.Operator
 	fault(o)
 	o.OK("admin", "peer", "suspend", "bank", "port")
 	o.OK("admin", "settlement", "draft", "bank", "port", file)
-	o.OK("admin", "settlement", "sign", "port", file, "--no-archive")
+	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--without", "port.node0")
 	o.OK("admin", "settlement", "apply", "bank", file)
 	return o
 }

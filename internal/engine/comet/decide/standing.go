@@ -354,8 +354,11 @@ func (s *standing) tooFarBehind() bool {
 }
 
 // isLeftBehind reports whether over a third of the validators are past, or of the nodes, whose keys may all have
-// changed since this node's last block. As many spares may lie as validators.
+// changed since this node's last block. Any number of spares may lie, so it takes a proof for them to outweigh a quorum.
 func (s *standing) isLeftBehind(isPast func(*peer) bool) bool {
+	if s.isQuorumNear() && s.proven <= s.height {
+		return false
+	}
 	nodes, past := 1, 0
 	for _, p := range s.peers {
 		if p.heard {
@@ -371,7 +374,9 @@ func (s *standing) isLeftBehind(isPast func(*peer) bool) bool {
 }
 
 // canFollow reports whether a quorum is within this node's reach without any copying.
-func (s *standing) canFollow() bool {
+func (s *standing) canFollow() bool { return s.isQuorumNear() && !s.tooFarBehind() }
+
+func (s *standing) isQuorumNear() bool {
 	near := s.selves() + s.count(func(p *peer) bool { return p.connected && !s.isPast(p) })
-	return 3*near > 2*len(s.turns) && !s.tooFarBehind()
+	return 3*near > 2*len(s.turns)
 }

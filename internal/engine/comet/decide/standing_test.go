@@ -274,6 +274,24 @@ func TestOverAThirdOfTheNodesMakeAWorkingNodeCopyTheState(t *testing.T) {
 	}
 }
 
+func TestNoNumberOfSparesSendsAQuorumOffToCopy(t *testing.T) {
+	s := newStanding(len(peerNames), 0, 2)
+	s.advance(9, fourValidators, []Address{"a"})
+	for _, peer := range peerNames {
+		report := from(peer, 9, true)
+		if peer != "b" && peer != "c" {
+			report.Height, report.Oldest = 1<<40, 1<<39
+		}
+		s.hear(peer, report)
+	}
+	if s.tooFarBehind() || !s.canFollow() {
+		t.Error("five spares and a validator were believed against three validators")
+	}
+	if s.proven = 40; !s.tooFarBehind() {
+		t.Error("it does not copy, though a later block is proved")
+	}
+}
+
 // Nodes b and c have lost their data too, and report their watermarks.
 func TestPeersThatHaveLostTheirBlocksKeepNoNodeFromCopying(t *testing.T) {
 	s := newStanding(len(peerNames), 40, 2)
