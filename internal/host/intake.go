@@ -180,6 +180,7 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 	c.Verify()
 	if from.client && c.Admission == 0 && h.isDismissed(c) {
 		c.Admission = mempool.Full
+		in.with(func(*mempool.Pool) { h.decided(c, from) })
 		return c
 	}
 	var rehearse func()

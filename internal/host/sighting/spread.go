@@ -69,6 +69,7 @@ func handoverOf(block *ledgerv1.Block) *sightingv1.Handover {
 func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.Block, error)) {
 	defer b.vigil.close()
 	if b.config.Keepers == nil {
+		<-ctx.Done()
 		return
 	}
 	if b.config.Shelf != nil {

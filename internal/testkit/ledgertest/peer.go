@@ -22,6 +22,8 @@ import (
 
 // A Peer is another ledger, in memory, which makes a block when told to.
 type Peer struct {
+	// Age is how long ago its next blocks are attested to have been made.
+	Age time.Duration
 	t         *testing.T
 	world     *World
 	name      string
@@ -136,7 +138,7 @@ func (p *Peer) Block(transactions ...[]byte) (deliveries [][]byte) {
 	}
 	commitment := route.Commit(out.Statements)
 	attestation, err := quorum.Attest(rootOf(p.validator), []ed25519.PrivateKey{p.validator},
-		quorum.Header{Height: p.height, TimeMs: now.UnixMilli(), Commitment: commitment.Root()})
+		quorum.Header{Height: p.height, TimeMs: now.Add(-p.Age).UnixMilli(), Commitment: commitment.Root()})
 	must(p.t, err)
 	if at := slices.IndexFunc(out.Statements, route.KeyTopic.Matches); at >= 0 {
 		p.Announcement = route.EncodeAnnouncement(nil, commitment.Prove(at, attestation).Append(nil))
