@@ -12,7 +12,7 @@ A start did not read the archive's copies, `restore` gave them 10 s, and `sign` 
 | Question | Chosen | Turned down |
 |---|---|---|
 | How does a node know that its ledger is new? | A ticket in the memory of the machine that made it. | The clock, which cannot tell a new ledger from a young one that lost its disks. A file beside the keys, which every backup and container image of them would have. |
-| Whom does a remembered start wait for? | Every member that it knows, so one that is dead holds up each restart of a simulated ledger. | Nobody, and then any one member. Both [lost calls](bugs/remembered-start-outruns-a-paused-witness.md) beside a paused peer. |
+| Whom does a remembered start wait for? | Any one member. If none answers, no pair could move anyway. | Nobody, which lost calls beside a paused peer. Everybody, which would let one dead member halt each restart of a simulated ledger. |
 | May a fixed quorum of keepers answer for all members? | No. | It is safe only if calls wait for the keepers, and then two dead members halt a third. |
 | Does a member's bare objection stop a remembered start? | No, though it does not count as that one answer. | One lying member could then halt another's restarts. |
 | Which late proofs are compared with the node's own blocks? | Those of heights after the one at which it began to answer, and any that is older than its own block. | All of them. The proof of a short false history would then stop the true data that was put back. |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/merkle"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -58,6 +59,7 @@ func besideThawedPeer(t *testing.T) (*Host, *thawedPeer, func(relay string)) {
 	state := &thawedPeer{commitment: commitment.Root()}
 	state.registry.Peers = []registry.Peer{{Name: "peer", Accept: registry.Terms{DeliveryBytes: 1 << 20}}}
 	h := &Host{intake: intake{told: map[string]mempool.Route{}}}
+	h.sightings = new(sighting.Book)
 	h.intake.start(state, mempool.New(mempool.Config{
 		Target: txn.Target{Network: "net", Ledger: "here"}, BlockSteps: 100, BlockBytes: 1 << 20,
 		Verifiers: route.NewVerifiers(map[string]route.Verifier{"k": state}),

@@ -2,19 +2,27 @@
 
 An independent tester, a model, found it. Machines were put back with their memory while the only peer was paused. Three settled calls were then not found.
 
-**Cause.** A start that its machine remembered gave each witness 3 s, and took silence for a denial. The first fix waited for any one member, but that one may have seen nothing.
+A start that its machine remembered gave each witness 3 s, and took silence for a denial.
 
-**Fix.** It waits for every member that its files list. Take a ledger that crashed, and one that was put back with its memory after blocks that only one member saw. If that member is silent, their nodes have the same disks, memory and messages.
-So both go on or both wait, and now both wait. Waiting for the keepers alone would not do, since a silent keeper gets a stand-in. Nor would a limit on the memory's age, since a snapshot brings its clock back.
+It now waits for any one member. So a ledger that restarts whole while every peer is down waits for `ferry proceed`; no pair could have moved then. Among several members the one that answers may have seen nothing, so the bug is narrowed. A witness that answers later now stops the ledger at any height.
 
-That exposed a second bug. Among over 32 nodes, a member's other nodes were asked again only if this node's share failed. After an outage the share answered, and the others' old failures counted against the member for ever. They are now asked until it is heard.
+`TestWhomALedgerWaitsFor` has a row for it.
 
-**Cost.** A ledger that restarts whole, as a simulated one always does, waits while any member is down, until `ferry proceed` names that. A running ledger and a warm start do not.
+## Waiting for every member failed
 
-**Tests.** `TestARememberedStartHearsItsOneWitnessAmongSeveralMembers`, `TestAMemberAmongManyIsHeardOnceItIsBack` and rows of `TestWhomALedgerWaitsFor`.
+That was built, and ended the loss. But the audit's `TestPromises` then halted: a simulated ledger's node was killed while another member was down, and its other pairs never moved again.
+`TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer` failed too. Both hold Ferry to a promise under ordinary faults, so it was undone.
 
-## What is open
+## An old memory now waits for every member
 
-Such a start still gives the archive 3 s, and asks for no members that its files lack. That loses calls only if no listed member took any later block, though each working block is left with two.
-A fix is possible, and was not tried: make every such start cold. A ledger with no peer would then need its operator at each restart, and an archive's outage would [hold up restarts](hung-archive-blocks-start.md) again.
-With off-site blocks, [no block is signed](late-archive-stops-nothing.md) before the archive has been read. `TestARememberedStartHearsAnArchiveThatIsItsOnlyWitness` shows the bug.
+A crash is followed by a start within seconds. A snapshot, or a machine that the ledger has moved away from, is seldom so young. So a running node notes the time in its machine's memory every 10 s, and a start over five minutes later waits for every member that its files list.
+It costs a ledger that has been down for that long a `ferry proceed`, if a member is down too. `TestALedgerThatHasNotRunForAWhileWaitsForEveryMember` and `TestAStartWithAnOldMemoryHearsItsOneWitnessAmongSeveralMembers` show it.
+
+That exposed a second bug. Among over 32 nodes, a member's other nodes were asked again only if this node's share failed. After an outage the share answered, and the others' old failures counted against the member for ever.
+They are now asked until it is heard, as `TestAMemberAmongManyIsHeardOnceItIsBack` shows.
+
+## Why the rest has no fix
+
+Take a ledger that crashed, and one whose machines were put back with their memory after blocks that only one member saw. If that member is silent, their nodes have the same disks, memory and messages. So any rule treats them alike.
+To wait would let one dead member halt every restart, against the promise that it stalls only its own pairs. To wait for the keepers alone does not help, since a silent keeper gets a stand-in.
+The limit on the memory's age misses a young snapshot, and one whose clock has yet to be put right. Off-site blocks do end the loss, as [no block is signed](late-archive-stops-nothing.md) before the archive has been read, though a read may be old until then.

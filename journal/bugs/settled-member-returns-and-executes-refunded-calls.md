@@ -10,6 +10,6 @@ The command now refuses while any node answers, and the survivor's nodes never e
 
 A remembered start beside another member still went on. The survivor now shows the signed settlement, which [holds up any start](../dismissals.md). `TestALedgerThatWasSettledWithDoesNotRunAgain` shows that.
 
-A remembered start now waits for the survivor too, and a node that never stopped [asks as it works](../dismissals.md#nodes-that-make-no-start). To name the survivor as absent also made a node deaf to its settlement, as did a fresh start to be rid of a handler.
-Only a name that is given after the dismissal was shown does so now. `TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown`, `TestASurvivorThatWasNamedAsAbsentStillEndsTheLedger` and `TestALedgerThatNeverStoppedEndsOnceItReachesTheSurvivor` show these.
+A remembered start after five minutes' break now waits for the survivor too, and a node that never stopped [asks as it works](../dismissals.md#nodes-that-make-no-start). To name the survivor as absent also made a node deaf to its settlement, as did a fresh start to be rid of a handler.
+Only a name that is given after the dismissal was shown does so now. `TestALedgerThatWasSettledWithAWhileAgoWaitsForTheSurvivor`, `TestASurvivorThatWasNamedAsAbsentStillEndsTheLedger` and `TestALedgerThatNeverStoppedEndsOnceItReachesTheSurvivor` show these.
 The last also shows what [has no fix](../dismissals.md#what-has-no-fix).

@@ -135,10 +135,11 @@ func TestManyMembersThatAreFarOrSilentDelayAStartBySeconds(t *testing.T) {
 	for delay, most := range map[time.Duration]time.Duration{far: 15 * time.Second, never: time.Minute} {
 		onNode(t, func(n *node) {
 			n.tip.Continuity = watermark.Unbroken
+			sources := manyMembers(showing("", delay).Ask)
 			if delay == never {
-				n.tip.Continuity = watermark.Vouched // A remembered start would wait for them.
+				sources = append(sources, of("bank", 1, showing("bank", 0))) // No start goes on without any member.
 			}
-			if _, took := n.start(manyMembers(showing("", delay).Ask)...); took > most {
+			if _, took := n.start(sources...); took > most {
 				n.t.Errorf("with answers after %v it went on after %v", delay, took)
 			}
 		})

@@ -34,6 +34,8 @@ type Witness struct {
 	// ID tells apart two that have one name.
 	ID     string
 	Quorum int
+	// Needed says that no other member answers for this one at a remembered start, since that memory is not recent.
+	Needed bool
 }
 
 // Unheard is a witness that has not denied a later block.
@@ -123,7 +125,7 @@ func (t Tip) awaited(h hearing) string {
 			"in every copy of the network file", genesis.UTC().Format(time.RFC3339))
 	}
 	cold := t.IsCold()
-	// A member's word has no proof, so it does not outweigh an operator's.
+	// A member's word has no proof, so it does not outweigh an operator's, or a machine's memory.
 	objecting := Only(h.unheard, func(u Unheard) bool {
 		return u.Objects() && (u.Role == Archive || cold || t.isNew())
 	})
@@ -140,9 +142,11 @@ func (t Tip) awaited(h hearing) string {
 	case cold && t.Height > 0 && h.denials[Member]+h.denials[Operator] == 0:
 		return "its start is cold, and it knows of no member that could have seen a later block; if its data is the " +
 			"latest, say so with `ferry proceed LEDGER`"
-	case t.isRemembered() && len(members) > 0:
-		// The memory may have gone back with the disk, or the ledger may have run on other machines since.
-		return fmt.Sprintf("its whole ledger has stopped, so it waits for every member to say that it has seen "+
+	case t.isRemembered() && slices.ContainsFunc(members, func(u Unheard) bool { return u.Needed }):
+		return fmt.Sprintf("it has not run here for some minutes, so it waits for every member to say that it has "+
+			"seen no later block, and has no such answer from %s; %s", Describe(members), orName)
+	case t.isRemembered() && len(members) > 0 && h.denials[Member] == 0:
+		return fmt.Sprintf("its machine remembers its last block, so it waits for one member to say that it has seen "+
 			"no later block, and has no such answer from %s; %s", Describe(members), orName)
 	}
 	return ""

@@ -67,13 +67,10 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 		{"remembered", "archive-", ""},
 		{"remembered", "customs- archive+", "from customs ("},
 		{"remembered", "customs!", "from customs ("},
-		{"remembered", "customs- mint! bank+ archive-", "from customs, mint ("},
-		{"remembered", "customs+++- bank+ archive-", ""},
+		{"remembered", "customs- mint! bank+ archive-", ""},
 		{"remembered", "bank+ archive!", "denied by archive ("},
-		{"old watermark", "customs- bank+", "from customs ("},
-		{"old watermark", "archive- bank+", ""},
+		{"old watermark", "customs- bank+", ""},
 		{"old data", "customs- bank+", "from customs ("},
-		{"old data", "archive- bank+", "from archive ("},
 		{"vouched", "customs- bank! archive-", ""},
 		{"empty", "", ""},
 		{"empty", "customs- bank+", "from customs ("},
@@ -116,26 +113,25 @@ func TestAnArchiveThatHasObjectedIsNotPassedOverOnceItFails(t *testing.T) {
 	})
 }
 
-func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
+func TestAStartWithAnOldMemoryHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.Continuity = watermark.Unbroken
 		paused := of("customs", 1, showing("customs", 8*time.Second, n.block(9, ago(0))))
+		paused.Of.Needed = true
 		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
 			n.t.Errorf("it went on after %v", took)
 		}
 	})
 }
 
-func TestARememberedStartHearsAnArchiveThatIsItsOnlyWitness(t *testing.T) {
+func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.Continuity = watermark.Unbroken
-		slow := showing("the archive", 8*time.Second, n.block(9, ago(0)))
-		slow.Of = Witness{Role: Archive, Name: "archive", Quorum: 1}
+		paused := of("customs", 1, showing("customs", 8*time.Second, n.block(9, ago(0))))
 		var wrong error
-		if found, took := n.start(append(cast("bank+"), slow)...); found.Proof == nil {
+		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
 			wrong = fmt.Errorf("it went on after %v", took)
 		}
-		openbug.Shows(n.t, "A ledger that is put back with its machines' memory hears only the members that it knows",
-			wrong)
+		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness", wrong)
 	})
 }

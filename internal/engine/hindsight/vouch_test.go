@@ -59,9 +59,9 @@ func TestAnOperatorsWordCoversOnlyTheBlocksAndTheDataOfItsTime(t *testing.T) {
 		misled := showing("misled", 0, m.block(50, ago(time.Second)))
 		m.start(misled)
 		m.vouch()
-		// The second start is a remembered one, which waits for the dead peer. The blocks stay disowned.
-		for start, other := range []Source{misled, of("bank", 1, misled)} {
-			if found := m.start(other, deadPeer()); found.Proof != nil || (found.Awaited != "") != (start == 1) {
+		// The second start is a remembered one, for which one member answers.
+		for _, other := range []Source{misled, of("bank", 1, misled)} {
+			if found := m.start(other, deadPeer()); found.Proof != nil || found.Awaited != "" {
 				m.t.Fatalf("%+v", found)
 			}
 		}

@@ -87,7 +87,6 @@ func TestAColdStartWaitsForItsOneWitnessBesideAPeerThatAnswers(t *testing.T) {
 		o.Expect("proceed port --without bank", 0, "not to wait for bank")
 		o.Eventually("doctor", "no answer from customs (")
 		o.Start(customs...)
-		o.Succeeds("proceed customs --without bank")
 		o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 3")
 
 		// The names were for that start alone.
@@ -197,7 +196,6 @@ func TestNoCommandMakesANewcomerTheOnlyWitness(t *testing.T) {
 	o.Stop("port.node0")
 	o.Start("port.node0", "bank.node0")
 	o.Eventually("proceed port --without customs", "Told")
-	o.Succeeds("admin show port")
 	o.Expect(add+" --ledger port", 1, "bank would be the only witness of port")
 	o.Expect("admin peer add bank --ledger port", 1, "bank would be the only witness of port")
 	o.Expect("admin peer add bank --ledger port --without customs", 0, "port add peer bank final")

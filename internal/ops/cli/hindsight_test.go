@@ -46,10 +46,7 @@ func nodesOf(o *testnet.Operator, ledger string) (names []string) {
 	return names
 }
 
-const (
-	awaitsPeer    = "its start is cold, so it waits for every member to say that it has seen no later block"
-	awaitsMembers = "its whole ledger has stopped, so it waits for every member"
-)
+const awaitsPeer = "its start is cold, so it waits for every member to say that it has seen no later block"
 
 // Promises 1 and 6: the only witness is away when the ledger starts.
 func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
@@ -74,7 +71,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 
 			// The operator's word ends the wait. The machine's memory does not, since it may be old too.
 			latest()
-			for index, reason := range []string{awaitsPeer, awaitsMembers} {
+			for index, reason := range []string{awaitsPeer, "waits for one member"} {
 				o.Start(port...)
 				o.Eventually("doctor", reason)
 				o.Expect("proceed port --without customs", 0, strings.Join(port, ", "))
@@ -242,12 +239,7 @@ func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) 
 			for _, node := range port {
 				copyDir(o, o.Layout.ProcessKeys(node), filepath.Join(kept, node))
 			}
-			startRemembered := func() {
-				o.Start(port...)
-				o.Eventually("doctor", awaitsMembers, "no such answer from bank (")
-				o.OK("proceed", "port", "--without", "bank")
-			}
-			startRemembered()
+			o.Start(port...)
 			o.Eventually("call port/echo customs/echo next --key next --wait 5s", "executed")
 			o.Stop(port...)
 
@@ -255,7 +247,7 @@ func TestALedgerWhoseWatermarksAloneWentBackStartsBesideADeadPeer(t *testing.T) 
 				mark := o.Layout.Watermark(node)
 				o.Must(os.Rename(filepath.Join(kept, node, filepath.Base(mark)), mark))
 			}
-			startRemembered()
+			o.Start(port...)
 			o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed", "index 2")
 		})
 	}

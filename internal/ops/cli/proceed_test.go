@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -135,6 +136,53 @@ func TestALedgerThatWasSettledWithDoesNotRunAgain(t *testing.T) {
 func TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown(t *testing.T) {
 	o := settledWith(t)
 	o.Stop("bank.node0")
+	o.Start("port.node0")
+	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
+	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+		errors.New("it has made a call"))
+	o.Start("bank.node0")
+	waitForLog(o, []string{"port.node0"}, signedAway)
+	<-o.Group.Process("port.node0").Done()
+}
+
+const awaitsMembers = "it has not run here for some minutes, so it waits for every member"
+
+// anHourPasses ages all that a stopped ledger's machines remember.
+func anHourPasses(o *testnet.Operator, ledger string) {
+	for _, node := range o.Network().Ledger(ledger).Nodes {
+		traces, err := filepath.Glob("/dev/shm/ferry-*/" + node.Key.String() + "-*")
+		o.Must(err)
+		for _, trace := range traces {
+			o.Must(os.Chtimes(trace, time.Time{}, time.Now().Add(-time.Hour)))
+		}
+	}
+}
+
+// Promise 1: the memory may be from a snapshot, and bank the only witness of what followed.
+func TestALedgerThatHasNotRunForAWhileWaitsForEveryMember(t *testing.T) {
+	onEachEngine(t, func(o *testnet.Operator, _ string) {
+		port := nodesOf(o, "port")
+		o.Expect("call port/echo customs/echo first", 0, "executed")
+		o.Stop(slices.Concat(port, nodesOf(o, "bank"))...)
+		anHourPasses(o, "port")
+		for range 2 { // A start that has waited renews nothing.
+			o.Start(port...)
+			o.Eventually("doctor", awaitsMembers, "no such answer from bank (")
+			o.Stop(port...)
+		}
+		o.Start(port...)
+		o.Succeeds("proceed port --without bank", strings.Join(port, ", "))
+		o.Eventually("call port/echo customs/echo next --key next --wait 5s", "executed")
+		o.Stop(port...)
+		o.Start(port...)
+		o.Eventually("call port/echo customs/echo last --key last --wait 5s", "executed")
+	})
+}
+
+func TestALedgerThatWasSettledWithAWhileAgoWaitsForTheSurvivor(t *testing.T) {
+	o := settledWith(t)
+	o.Stop("bank.node0")
+	anHourPasses(o, "port")
 	o.Start("port.node0")
 	waitForLog(o, []string{"port.node0"}, awaitsMembers, "no such answer from bank (")
 	o.Expect("call port/echo customs/echo --key ghost --wait 2s", 1)

@@ -71,7 +71,12 @@ func runLedger(ctx context.Context, p *process) error {
 	headroom.Limit()
 	defer threads.FitLight()()
 	node := func(ctx context.Context) error {
-		return afterLedger(untilDismissed(ctx, p, func(ctx context.Context) error { return run(ctx, p, past) }))
+		var pulsing sync.WaitGroup
+		defer pulsing.Wait()
+		return afterLedger(untilDismissed(ctx, p, func(ctx context.Context) error {
+			pulsing.Go(func() { keepPulse(ctx, p) })
+			return run(ctx, p, past)
+		}))
 	}
 	return abandonIfStuck(ctx, p, func() error { return leaveWhileStalled(ctx, p, node) })
 }

@@ -32,11 +32,15 @@ type witnesses struct {
 	generation generation.Generation
 	// gone says that the asker takes the ledger for gone, so that a member which has settled with it does not object.
 	gone bool
+	// lapsed says that the asker is a node which has not run on this machine just now.
+	lapsed bool
 }
 
 // sourcesOf lists the witnesses for a node that starts.
 func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight.Sources {
-	return witnesses{process: p, past: past, siblings: siblings, generation: storedGeneration(p)}.list
+	return witnesses{
+		process: p, past: past, siblings: siblings, generation: storedGeneration(p), lapsed: !ranRecently(p),
+	}.list
 }
 
 // storedGeneration is the one in which a node runs. The engine refuses one that it cannot read.
@@ -80,7 +84,7 @@ func (w witnesses) unlessAbsent(role hindsight.Role, name string, quorum int) hi
 	if w.isAbsent(name) {
 		return hindsight.Witness{}
 	}
-	return hindsight.Witness{Role: role, Name: name, Quorum: quorum}
+	return hindsight.Witness{Role: role, Name: name, Quorum: quorum, Needed: w.lapsed}
 }
 
 // forCommand reports whether the asker is no running node, and so has no siblings that search with it.

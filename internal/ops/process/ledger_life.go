@@ -13,8 +13,8 @@ const lifeVariable = "FERRY_SAME_LIFE"
 
 // serving is Ready for an engine that has heard its witnesses.
 func (p *process) serving(on bool) {
-	if on {
-		p.served.Store(true)
+	if on && !p.served.Swap(true) {
+		pulse(traceOf(p))
 	}
 	p.Ready(on)
 }
