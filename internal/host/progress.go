@@ -39,7 +39,7 @@ func (h *Host) awaitedHeight() (_ uint64, err error) {
 	}
 	defer latest.Release()
 	r, signed := h.reading(latest), h.config.Stuck.Signed
-	if h.Backlogged() || signed != nil && signed() > r.height || r.Due() || r.Registry().Upgrade != nil {
+	if h.Backlogged() || signed != nil && signed() > r.height || r.Due() {
 		return r.height + 1, nil
 	}
 	return 0, nil

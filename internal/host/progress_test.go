@@ -7,15 +7,11 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/api/ferry/member/v1/memberv1connect"
-	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/ledgertest"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpc"
-	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestABlockIsOverdueOnlyWhileWorkWaitsForIt(t *testing.T) {
@@ -41,15 +37,6 @@ func TestABlockIsOverdueOnlyWhileWorkWaitsForIt(t *testing.T) {
 	await(true)
 	f.Step()
 	await(false)
-
-	plan := &registry.Upgrade{Height: 1000, Versions: registry.Versions{Rules: broker.NewestRules + 1}}
-	change := txn.Op{Kind: txn.Admin, Body: registry.Change{Upgrade: plan}.Encode()}
-	batch := txn.Batch{Session: ledgertest.NewSession(f.world.Admin), Sequence: 1, Ops: []txn.Op{change}}
-	f.Host.Offer(batch.Sign(txn.Target{Network: f.world.Network, Ledger: f.world.Ledger}, f.world.Admin), "")
-	for range 3 {
-		f.Step()
-	}
-	await(true)
 }
 
 func TestANodeThatDoesNotServeTellsOnlyASiblingItsArchive(t *testing.T) {
