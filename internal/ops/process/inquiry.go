@@ -53,7 +53,7 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	state := p.Layout.NodeState(p.Name)
 	own, _ := generation.Read(vfs.Default, state) // Without it, more blocks count against the data.
 	known := generation.Latest(q.data.Generation, own, q.named)
-	asked := witnesses{p, past, live.Of(siblings), known, q.gone}
+	asked := witnesses{process: p, past: past, siblings: live.Of(siblings), generation: known, gone: q.gone}
 	search, err := hindsight.Open(vfs.Default, state, p.Verifiers, asked.list)
 	if err != nil {
 		return last, err
