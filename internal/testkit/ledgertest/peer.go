@@ -23,7 +23,7 @@ import (
 // A Peer is another ledger, in memory, which makes a block when told to.
 type Peer struct {
 	// Age is how long ago its next blocks are attested to have been made.
-	Age time.Duration
+	Age       time.Duration
 	t         *testing.T
 	world     *World
 	name      string

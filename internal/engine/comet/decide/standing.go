@@ -354,7 +354,7 @@ func (s *standing) tooFarBehind() bool {
 }
 
 // isLeftBehind reports whether over a third of the validators are past, or of the nodes, whose keys may all have
-// changed since this node's last block. Any number of spares may lie, so it takes a proof for them to outweigh a quorum.
+// changed since this node's last block. Any number of spares may lie, so they need a proof to outweigh a quorum.
 func (s *standing) isLeftBehind(isPast func(*peer) bool) bool {
 	if s.isQuorumNear() && s.proven <= s.height {
 		return false
