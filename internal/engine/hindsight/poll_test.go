@@ -71,6 +71,22 @@ func TestAMembersOtherNodesAreAskedIfItsShareDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestAMemberAmongManyIsHeardOnceItIsBack(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		back := time.Now().Add(time.Minute)
+		found, took := n.start(manyMembers(func(context.Context, Tip) ([][]byte, error) {
+			if time.Now().Before(back) {
+				return nil, errors.New("down")
+			}
+			return nil, nil
+		})...)
+		if found.Awaited != "" || took > 2*time.Minute {
+			n.t.Errorf("after %v: %.200q", took, found.Awaited)
+		}
+	})
+}
+
 // A processor shares its time among the requests that it holds, and gives up on one as a handshake does.
 type processor struct {
 	perSecond           int
