@@ -27,7 +27,7 @@ func (b *Block) decide(p *pair) bool {
 	r := p.routes
 	if p.awaitsAck() {
 		// A call that is already stalling keeps its hold, or a busy route could restart its limit for ever (R5).
-		if !p.held() {
+		if !p.held() || b.renewForAck(p) {
 			b.holdUp(p, ferryv1.Hold_HOLD_UNACKED, "")
 		}
 		return false

@@ -75,6 +75,18 @@ func (b *Block) followHolder(p *pair) {
 	}
 }
 
+// renewForAck reports whether a pair that awaits an ack gives up its hold, and so begins its limit again afterwards.
+// Gateways offer such a pair to no new shift. Short waits use up no renewal.
+func (b *Block) renewForAck(p *pair) bool {
+	service := b.service(p.name.To)
+	if !b.settings.mended() || p.hold != ferryv1.Hold_HOLD_WORKER || p.custody.renewals == maxRenewals ||
+		service == nil || b.waited(p) < service.StallLimit()/2 {
+		return false
+	}
+	p.custody.renewals++
+	return true
+}
+
 func (b *Block) takeRenew(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	holds := op.Round == b.round(p)
 	if op.Index <= p.done || op.Index > p.received || !holds && !w.Admits(txn.ShiftOf(op.Round, p.round)) {

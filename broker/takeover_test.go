@@ -111,3 +111,30 @@ func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
 	f.b.Do(renewalOf(f.yeses(f.newShift(2), 0, 0)[0], true), recall, recall, votes[1])
 	f.equal([]uint64{f.jobsOn(0).Round, f.jobsOn(0).Inbound}, []uint64{1, 1})
 }
+
+func TestACallHasAWholeStallLimitAfterALongWaitForAnAckW6(t *testing.T) {
+	terms := smallWindows()
+	terms.PairCalls, terms.RouteCalls = 100, 200
+	f := newFixture(t, terms)
+	lanes, calls := uint8(terms.RouteBytes/terms.PayloadBytes)+1, f.jobs(0, 1, 0)
+	for lane := range lanes {
+		calls = append(calls, f.jobs(1+lane, 1, 0)...)
+	}
+	f.a.Do(calls...)
+	f.b.Receive(f.a)
+	shift := f.newShift(1)
+	for lane := range lanes {
+		vote := f.yeses(shift, 1+lane, 0)[0]
+		vote.Body = make([]byte, terms.PayloadBytes)
+		f.b.Do(ballotOf(vote))
+	}
+	for range 2 * stallBlocks {
+		f.b.Step()
+	}
+	f.equal(f.jobsOn(0).AwaitsAck, true)
+	for f.jobsOn(0).AwaitsAck {
+		f.a.Receive(f.b)
+		f.b.Receive(f.a)
+	}
+	f.equal(f.blocksUntilStalled(func(int) []txn.Op { return nil }), stallBlocks)
+}

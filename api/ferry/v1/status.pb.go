@@ -888,7 +888,7 @@ type PairStatus struct {
 	FirstPending uint64 `protobuf:"varint,16,opt,name=first_pending,json=firstPending,proto3" json:"first_pending,omitempty"`
 	// Source: if set, the hold is that of this long call's outcome. It holds up only other calls that were pending.
 	HeldIndex uint64 `protobuf:"varint,17,opt,name=held_index,json=heldIndex,proto3" json:"held_index,omitempty"`
-	// Destination: how often the first call's stall limit has begun again because it changed hands, which is 3 at most.
+	// Destination: how often the first call's stall limit has begun again, which is 3 at most.
 	Renewals      uint32 `protobuf:"varint,18,opt,name=renewals,proto3" json:"renewals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
