@@ -71,7 +71,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N58 | A hung validator or archive costs a returning node 30 s | Not reached | Not reproduced |
 | N59 | Two adapters are less available than one | Not reached | It is [the price of believing neither alone](bugs/attached-ledger-believes-one-adapter.md), and waits for N26 |
 | N60 | A faulty one of two adapters keeps replacing the key | Not reached | The fifth release [shares out the time](bugs/adapter-keeps-its-key-in-force.md) |
-| N61 | A route stays shut after missed or lost rotations | Not reached | Not reproduced |
+| N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. Not reached: a newcomer's early rotation, and a lost block, for which the manual has the commands |
 | N62 | `restore` refuses a gap that other nodes have | Fixed | [Entry](bugs/restore-refuses-a-gap-that-other-nodes-have.md), `TestRestoreTakesOldBlocksFromANodeThatRunsElsewhere` |
 | N63 | A Cosmos full node with one peer waits for a part for ever | Not reached | The fault is in the chain's own CometBFT |
 | N64 | A Cosmos app leaves out `Mempool` or `Lift` | Fixed | [Entry](bugs/app-can-leave-out-its-mempool.md), `TestAnAppCannotLeaveOutItsMempool`. Without `Lift` a node stops and says so: `TestOnlyTheChainsOwnUpgradeOrRestartLiftsItsLedger` |
