@@ -16,7 +16,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N3 | A refused `Invoke` takes effect | Fixed | [Entry](bugs/refused-invoke-takes-effect.md), `TestAnErrorAfterAnUnansweredAttemptIsUnknownL5` |
 | N4 | A rolled-back long call keeps its writes | Fixed | Rules 6. [Entry](bugs/rolled-back-long-call-keeps-its-writes.md), the golden story "effects with no handler" |
 | N5 | A failed timer is dropped | Fixed | Rules 6. [Entry](bugs/timer-is-dropped-without-a-trace.md), the golden story "failing timers" |
-| N6 | A restored database pays twice | Partly fixed | [Entry](bugs/restored-database-pays-twice.md), `TestCodeThatRunsAgainAfterARestoreMakesNoSecondCall`. Open: "A trigger that waits for several pairs can pay twice", `TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt` |
+| N6 | A restored database pays twice | Fixed | [Entry](bugs/restored-database-pays-twice.md), `TestCodeThatRunsAgainAfterARestoreMakesNoSecondCall`, `TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt` |
 | N7 | A remembered start outruns its witness | Partly fixed | [Entry](bugs/remembered-start-outruns-a-paused-witness.md), `TestWhomALedgerWaitsFor`. Open: "A ledger that is put back with its machines' memory", `TestARememberedStartHearsItsOneWitnessAmongSeveralMembers` |
 | N8 | A young ledger starts again from nothing | Fixed | [Entry](bugs/young-ledger-starts-again-from-nothing.md), `TestAFoundersWordLastsUntilTheFirstBlock` |
 | N9 | No start waits for the archive | Fixed | [Entry](bugs/cold-start-passes-over-a-silent-archive.md), `TestAColdStartHeedsTheArchive`, `TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy` |
@@ -29,7 +29,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N16 | A revoked token saves a call under rules 4 | Fixed | As N15 |
 | N17 | `init` opens services to everyone | Fixed | [Entry](bugs/deployed-services-are-open-to-every-member.md), `TestServicesOnHostsStartClosed` |
 | N18 | Nodes keep retired keys | Fixed | [Entry](bugs/nodes-keep-their-retired-keys.md), `TestANodeDeletesItsRetiredKeys` |
-| N19 | A survivor signs both sides of a settlement | Known issue | "A survivor's admins can sign both sides", `TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify` |
+| N19 | A survivor signs both sides of a settlement | Fixed | [Entry](bugs/survivor-signs-both-sides-of-a-settlement.md), `TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify` |
 | N20 | Approvals do not cover the record key | Known issue | "Approvals do not cover whoever has a member's record key", `TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals` |
 | N21 | A restore drops a block with one copy | Fixed | [Entry](bugs/restore-drops-a-block-with-one-copy.md), `TestALastBlockWithOneCopyIsRunAgain` |
 | N22 | New disks forget the former archive | Fixed | [Entry](bugs/new-disks-forget-the-former-archive.md), `TestANewDiskLearnsTheFormerPlaceFromItsSiblings` |
@@ -39,7 +39,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N26 | A Cosmos chain's only adapter is believed | Known issue | "A Cosmos chain's only adapter is believed", `TestALedgersOnlyAdapterIsNotBelieved` |
 | N27 | An adapter follows a rehearsal | Fixed | [Entry](bugs/adapter-follows-a-rehearsal-with-real-keys.md), `TestANewChainIDIsFollowedOnlyOnceItIsTrusted` |
 | N28 | One full node counts twice for a root | Fixed | [Entry](bugs/full-node-with-two-names-counts-twice.md), `TestOnlyARootThatFollowsIsPrinted`. Nothing proves a root after an expired one (N145) |
-| N29 | The connector takes any `INVALID` for a result that is too large | Not reached | It held under six faults |
+| N29 | The connector takes any `INVALID` for a result that is too large | Fixed | [Entry](bugs/any-invalid-completion-refuses-its-call.md), `TestACompletionThatIsInvalidForAnotherReasonDoesNotBecomeARefusal` |
 | N30 | A slow full node's queries are blamed on the contract | Partly fixed | [Entry](bugs/reads-of-a-millisecond-blame-the-contract.md), `TestReadsOfAMillisecondAreNotBlamedOnTheQueryHandler`. Not reached: the words for a query that was never run |
 | N31 | A waived `Commit` does not show | Fixed | Rules 6, in the leg's verdict. [Entry](bugs/waived-commit-is-proved-as-executed.md), the golden story "commits given up" |
 | N32 | An early member has other fingerprints | Not reached | The changelog has the step that ends it, `member publish` |
@@ -65,7 +65,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N52 | A bare claim halts a restored ledger | Fixed | [Entry](bugs/one-false-claim-halts-a-restored-ledger.md), `TestABareClaimHaltsNoRestoredLedger` |
 | N53 | A failed `Abandon` never runs again | Fixed | Rules 6. [Entry](bugs/abandon-that-is-not-ready-never-runs-again.md), the golden story "abandon is not ready" |
 | N54 | A silent leg of two leaves the source in doubt | Not a bug | The deal touches a ledger that is out of reach, and both cures split deals: [entry](bugs/two-leg-deal-commits-and-leaves-its-source-in-doubt.md), `spec/two_legs.pml` |
-| N55 | A third ledger holds up a pair's outcomes | Known issue | "A third ledger can hold up", `TestR6ASuspendedThirdLedgerHoldsUpNoOutcome` |
+| N55 | A third ledger holds up a pair's outcomes | Partly fixed | Rules 6. [Entry](bugs/third-ledger-holds-up-outcomes.md), `broker/insist_test.go`. Open: "A third ledger that has left", `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome` |
 | N56 | A thawed peer is frozen again | Partly fixed | Rules 6. [Entry](bugs/thaw-needs-the-archive.md), `TestR15AThawAllowsForTheEvidencesClockThoughItsAdminCouldNot`. Open: "A false history whose clock jumped ahead", `TestR15NoSealFromBeforeAThawFreezesAgain` |
 | N57 | Forty slow `Send` handlers delay all others | Fixed | [Entry](bugs/many-slow-sends-begin-together.md), `TestManySendsThatProveSlowAtOnceCostAFewBlocks` |
 | N58 | A hung validator or archive costs a returning node 30 s | Not reached | Not reproduced |
@@ -89,10 +89,10 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N76 | Large results hold up a route's other pairs | Speed | |
 | N77 | Backlogs delay a recovered ledger's receipts | Speed | |
 | N78 | Calls that multiply outgrow the waitlist | Known issue | "Calls that multiply for several generations", `TestR8CallsThatMultiplyForGenerationsAllSettle` |
-| N79 | Calls that turn slow stall a run, and a moved call has less time | Known issue | "A Go worker can stall calls", `TestQuickCallsThatTurnSlowDoNotStallW6`, and "A slow call that moves", `TestACopyThatTakesOverACallHasAWholeStallLimitW6` |
-| N80 | A second copy stalls a slow first one's calls | Known issue | "A second copy of a worker can stall calls", `TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` |
-| N81 | Calls behind an expired one stall unoffered | Not reached | |
-| N82 | A call that is never handed over holds its pair | Not reached | |
+| N79 | Calls that turn slow stall a run, and a moved call has less time | Fixed | Rules 6. [Entry](renewals.md), `TestQuickCallsThatTurnSlowDoNotStallW6`, `TestACopyThatTakesOverACallHasAWholeStallLimitW6` |
+| N80 | A second copy stalls a slow first one's calls | Fixed | Rules 6. [Entry](bugs/second-copy-stalls-calls-near-the-limit.md), `TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` |
+| N81 | Calls behind an expired one stall unoffered | Known issue | "After an expiry, a worker's calls", `TestACallThatNoWorkerWasOfferedDoesNotStallAfterAnExpiryW4` |
+| N82 | A call that is never handed over holds its pair | Not a bug | The wait is [bounded in turns](bugs/call-waits-its-turn-until-its-deadline.md), and no bound in time can hold: `TestEachPairHasItsTurnWithinALapHoweverBusyTheOthersAreW6` |
 | N83 | Cancelled calls are read in every block; a restored caller's call stalls | Partly fixed | The first went with rules 4 (N15). Not reached: the second |
 | N84 | Stalls and uneven cuts under rules 4 | Fixed | As N15 |
 | N85 | Held pairs pass for an overload | Speed | |

@@ -10,4 +10,4 @@ Only CometBFT nodes can prove that, so for another ledger the relay's machine ne
 
 **Cost.** A relay now writes a small file for each record, and logs an error if it cannot. It still needs none of them to run.
 
-**Test.** `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`.
+**Test.** `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`, and `TestARelayOnItsOwnMachineCarriesAfterEveryNodeHasMovedAndItHasRestarted` on real processes.
