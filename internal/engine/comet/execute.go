@@ -28,6 +28,9 @@ type executor struct {
 	afterRun func(kept bool)
 	// afterHandlers, if set, follows the last.
 	afterHandlers func()
+	// afterWaste, if set, follows each transaction that changed nothing, unless it only lacked room. It may stop the
+	// block as afterRun does.
+	afterWaste func(took time.Duration)
 }
 
 func newExecutor(cfg *Config) executor {
@@ -164,8 +167,15 @@ func (x *execution) apply(txs [][]byte) {
 			if len(raw) == 0 || raw[0] != tag {
 				continue
 			}
-			if tx, err := x.parse(raw); err == nil && x.block.Apply(tx) == nil {
+			began := time.Now()
+			tx, err := x.parse(raw)
+			if err == nil {
+				err = x.block.Apply(tx)
+			}
+			if err == nil {
 				x.skipped, x.operations = x.skipped-1, x.operations+tx.Steps()
+			} else if x.afterWaste != nil && !errors.Is(err, broker.ErrNoRoom) {
+				x.afterWaste(time.Since(began))
 			}
 		}
 	}

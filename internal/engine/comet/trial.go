@@ -26,6 +26,8 @@ type trial struct {
 	began atomic.Pointer[time.Time]
 	// passed is set once no handler is left to run, and failed if the node must not vote for the block.
 	passed, failed atomic.Bool
+	// wasted is the time.Duration that has gone on transactions which a sound proposer's mempool turns away.
+	wasted atomic.Int64
 	// abandoned stops the run after the handler in hand, and quit ends its wait for another part.
 	abandoned atomic.Bool
 	quit      wake.Signal
@@ -41,6 +43,12 @@ func (t *trial) manifest() *manifest { return t.latest.Load().manifest }
 func (t *trial) abandon() {
 	t.abandoned.Store(true)
 	wake.Raise(t.quit)
+}
+
+func (t *trial) stopIfAbandoned() {
+	if t.abandoned.Load() {
+		panic(kv.Failure{Err: errAbandoned})
+	}
 }
 
 // try starts the height's first trial or goes on with it, until it has had a whole content. Any goroutine may call it.
@@ -87,10 +95,10 @@ func (b *ballot) tryAfter(before *trial, c *content) {
 		b.host.Attempting(&t.Attempt)
 		defer b.host.Attempting(nil)
 		e := b.chain.executor
-		e.afterRun = func(bool) {
-			if t.abandoned.Load() {
-				panic(kv.Failure{Err: errAbandoned})
-			}
+		e.afterRun = func(bool) { t.stopIfAbandoned() }
+		e.afterWaste = func(took time.Duration) {
+			t.wasted.Add(int64(took))
+			t.stopIfAbandoned()
 		}
 		e.afterHandlers = sync.OnceFunc(func() {
 			t.passed.Store(true)
@@ -157,6 +165,14 @@ func (b *ballot) watchTrial() (seen decide.Trial) {
 func (b *ballot) judgeTrial(tolerated time.Duration) {
 	t := b.watched
 	if t.failed.Load() || t.passed.Load() {
+		return
+	}
+	// Unlike an overrun, this is the proposer's fault, so the lost round counts against it.
+	if wasted := time.Duration(t.wasted.Load()); wasted >= tolerated {
+		t.failed.Store(true)
+		t.abandon()
+		b.cfg.Logger.Warn("not voting for a block that its proposer has filled with unsound transactions",
+			"height", b.height, "wasted", wasted)
 		return
 	}
 	limits := t.manifest().riders.decode(b.chain.services).limits
