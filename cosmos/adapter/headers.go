@@ -143,7 +143,7 @@ func (s *source) checkAnchor(ctx context.Context, root attestation.Root, untrust
 
 // rootAfter returns the root that a trusted one handed over to.
 func (s *source) rootAfter(ctx context.Context, trusted attestation.Root) (next attestation.Root, err error) {
-	first, err := s.node.Module.Record(ctx, &modulev1.RecordRequest{Height: trusted.After + 1})
+	first, err := s.node.Module.Record(ctx, &modulev1.RecordRequest{Height: trusted.After + 1, AttestedOnly: true})
 	if err != nil {
 		return next, err
 	}
@@ -155,7 +155,7 @@ func (s *source) rootAfter(ctx context.Context, trusted attestation.Root) (next 
 	if err != nil {
 		return next, err
 	}
-	last, err := s.node.Module.Record(ctx, &modulev1.RecordRequest{Height: handover.Height})
+	last, err := s.node.Module.Record(ctx, &modulev1.RecordRequest{Height: handover.Height, AttestedOnly: true})
 	if err != nil {
 		return next, err
 	}

@@ -55,24 +55,24 @@ func (n *Node) proofs(
 	ctx context.Context, chainHeight int64, store string, key []byte,
 ) (_ *ics23.CommitmentProof, _ *ics23.ExistenceProof, err error) {
 	defer withstand(&err)
-	// The RPC's own query would wait for any block that is running. This one does not.
-	client, request := cmtservice.NewServiceClient(n.GRPC), &cmtservice.ABCIQueryRequest{
+	request := &cmtservice.ABCIQueryRequest{
 		Path: "/store/" + store + "/key", Data: key, Height: chainHeight, Prove: true,
 	}
-	proven, err := client.ABCIQuery(ctx, request)
+	proven, err := n.askProof(ctx, request)
 	// While the next block commits, IAVL's index lacks the keys that it deletes. The SDK then sets out to prove their
 	// absence, and panics.
 	began := time.Now()
 	for err == nil && proven.Code == sdkerrors.ErrPanic.ABCICode() && time.Since(began) < commitLimit {
 		time.Sleep(commitPoll)
-		proven, err = client.ABCIQuery(ctx, request)
+		proven, err = n.askProof(ctx, request)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the node gives no proof of its state at height %d: %w", chainHeight, err)
 	}
 	var inStore, inChain ics23.CommitmentProof
 	steps := proven.GetProofOps().GetOps()
-	if len(steps) != 2 || inStore.Unmarshal(steps[0].Data) != nil || inChain.Unmarshal(steps[1].Data) != nil ||
+	if len(steps) != 2 || !proofShape.admits(steps[0].Data) || !proofShape.admits(steps[1].Data) ||
+		inStore.Unmarshal(steps[0].Data) != nil || inChain.Unmarshal(steps[1].Data) != nil ||
 		inStore.GetExist() == nil && inStore.GetNonexist() == nil || inChain.GetExist() == nil {
 		return nil, nil, fmt.Errorf("the node cannot prove its state at height %d: %.400s", chainHeight, proven.Log)
 	}

@@ -5,15 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	grpctypes "github.com/cosmos/cosmos-sdk/types/grpc"
 	"github.com/cosmos/gogoproto/proto"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
@@ -29,8 +30,9 @@ type Node struct {
 	GRPC   *grpc.ClientConn
 	Module modulev1.QueryClient
 
-	transport *http.Transport
-	lastSet   atomic.Pointer[validatorSet]
+	transport  *http.Transport
+	lastSet    atomic.Pointer[validatorSet]
+	largeProof *semaphore.Weighted
 }
 
 // Dial takes two addresses of the form host:port. The node need not be up yet.
@@ -39,7 +41,8 @@ func Dial(rpcAddress, grpcAddress string) (*Node, error) {
 		return nil, errors.New("a chain's node needs both an rpc and a grpc address")
 	}
 	transport := &http.Transport{DisableCompression: true}
-	rpc, err := rpchttp.NewWithClient("http://"+rpcAddress, "/websocket", &http.Client{Transport: transport})
+	client := &http.Client{Transport: boundedTransport{transport}}
+	rpc, err := rpchttp.NewWithClient("http://"+rpcAddress, "/websocket", client)
 	if err != nil {
 		return nil, fmt.Errorf("rpc address %q: %w", rpcAddress, err)
 	}
@@ -50,11 +53,14 @@ func Dial(rpcAddress, grpcAddress string) (*Node, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}),
 		// A request that times out leaves its connection in use, even if that has gone dead.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
-		grpc.WithDefaultCallOptions(grpc.ForceCodec(gogoCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(gogoCodec{}), grpc.MaxCallRecvMsgSize(grpcAnswerBytes)))
 	if err != nil {
 		return nil, fmt.Errorf("grpc address %q: %w", grpcAddress, err)
 	}
-	return &Node{RPC: rpc, GRPC: connection, Module: modulev1.NewQueryClient(connection), transport: transport}, nil
+	return &Node{
+		RPC: rpc, GRPC: connection, Module: modulev1.NewQueryClient(connection), transport: transport,
+		largeProof: semaphore.NewWeighted(1),
+	}, nil
 }
 
 // Close ends the connection.
@@ -103,5 +109,8 @@ func (gogoCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(mes
 
 func (gogoCodec) Unmarshal(data []byte, message any) (err error) {
 	defer withstand(&err)
+	if _, isProof := message.(*cmtservice.ABCIQueryResponse); isProof && !queryShape.admits(data) {
+		return errMalformed
+	}
 	return proto.Unmarshal(data, message.(proto.Message))
 }

@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"errors"
-	"net"
 	"testing"
 
 	"github.com/cometbft/cometbft/types"
@@ -67,19 +66,7 @@ func (*muteBank) SpendableBalanceByDenom(
 }
 
 func TestAnAnswerWithNoBalanceIsAnError(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := grpc.NewServer(grpc.ForceServerCodec(gogoCodec{}))
-	banktypes.RegisterQueryServer(server, new(muteBank))
-	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	node, err := Dial(listener.Addr().String(), listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer node.Close()
+	node := served(t, func(s *grpc.Server) { banktypes.RegisterQueryServer(s, new(muteBank)) })
 	account := &Account{node: node, gasPrice: sdk.NewDecCoins(sdk.NewInt64DecCoin("stake", 1))}
 	account.tariff.Store(new(tariff))
 	if _, _, err := account.Affords(t.Context(), 1, 1); !errors.Is(err, errMalformed) {

@@ -8,8 +8,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/chain"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 )
 
@@ -80,7 +82,19 @@ func (q queries) Record(ctx context.Context, request *modulev1.RecordRequest) (*
 		response.Handover = s.handover(registered.Rotations[next])
 		response.Root = response.Handover.FormerRoot
 	}
-	return response, nil
+	if request.AttestedOnly {
+		response.Block.Record, err = attestedPart(response.Block.Record)
+	}
+	return response, err
+}
+
+func attestedPart(record []byte) ([]byte, error) {
+	var whole chain.Block
+	if err := proto.Unmarshal(record, &whole); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(
+		&chain.Block{Height: whole.GetHeight(), TimeUnixMs: whole.GetTimeUnixMs(), Statements: whole.GetStatements()})
 }
 
 func (q queries) Path(ctx context.Context, request *modulev1.PathRequest) (*modulev1.PathResponse, error) {
