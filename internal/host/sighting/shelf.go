@@ -4,6 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"iter"
+	"maps"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -14,31 +17,102 @@ import (
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
-// Each node also keeps its lists in its ledger's archive, as one object, so that a ledger which is restored from there
-// is still a witness. shelfPrefix and the node's key make that object's name.
+// Each node also keeps its lists in its ledger's archive, so that a ledger which is restored from there is still a
+// witness. shelfPrefix and the node's key make the name of the object that they share.
 const shelfPrefix = "w"
 
-// shelve writes the object after each change, until ctx ends.
+// sharedBytes bounds that object, which is written after every change. A list that finds no room gets one of its own,
+// whose name goes on with the list's ledger and node.
+const sharedBytes = mostListBytes + 1<<10
+
+// shelve writes the objects after each change, until ctx ends.
 func (b *Book) shelve(ctx context.Context) {
-	name := shelfPrefix + identity.Public(b.config.Key).String()
+	s := &shelf{Recovery: *b.config.Shelf, name: shelfPrefix + identity.Public(b.config.Key).String()}
 	for wait := tellGap; ; wake.Sleep(ctx, wait) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-b.unshelved:
 		}
-		var content bytes.Buffer
-		for list := range b.lendable() {
-			_, _ = protodelim.MarshalTo(&content, list) // It was read from such bytes.
-		}
 		// The nodes report an archive that fails.
-		if content.Len() == 0 || b.config.Shelf.Put(ctx, name, content.Bytes()) == nil {
+		if s.write(ctx, b.lendable()) == nil {
 			wait = tellGap
 		} else {
 			wait = min(2*wait, longestRetry)
 			wake.Raise(b.unshelved)
 		}
 	}
+}
+
+// shelf is one node's objects.
+type shelf struct {
+	archive.Recovery
+	name string
+	// apart has the objects of single lists, each with a digest of what this process last wrote there, and for whom.
+	apart map[string][sha256.Size]byte
+}
+
+// write puts a list in its new place before it takes it from the old.
+func (s *shelf) write(ctx context.Context, lists iter.Seq[*sightingv1.LendResponse]) error {
+	if err := s.survey(ctx); err != nil {
+		return err
+	}
+	var shared []byte
+	unused := maps.Clone(s.apart)
+	for list := range lists {
+		var encoded bytes.Buffer
+		_, _ = protodelim.MarshalTo(&encoded, list) // It was read from such bytes.
+		if len(shared)+encoded.Len() <= sharedBytes {
+			shared = append(shared, encoded.Bytes()...)
+			continue
+		}
+		name := s.name + "." + list.GetLedger() + "." + list.GetNode()
+		delete(unused, name)
+		if err := s.putApart(ctx, name, encoded.Bytes()); err != nil {
+			return err
+		}
+	}
+	if len(shared) == 0 {
+		return nil
+	} else if err := s.Put(ctx, s.name, shared); err != nil {
+		return err
+	}
+	for name := range unused {
+		if s.Remove(ctx, name) == nil { // A bucket may forbid that, which must not slow the writes.
+			delete(s.apart, name)
+		} else {
+			s.apart[name] = [sha256.Size]byte{}
+		}
+	}
+	return nil
+}
+
+// survey finds what earlier processes have left, once.
+func (s *shelf) survey(ctx context.Context) error {
+	if s.apart != nil {
+		return nil
+	}
+	objects, err := s.List(ctx, s.name+".", false)
+	if err != nil {
+		return err
+	}
+	s.apart = map[string][sha256.Size]byte{}
+	for _, o := range objects {
+		s.apart[o.Name] = [sha256.Size]byte{}
+	}
+	return nil
+}
+
+func (s *shelf) putApart(ctx context.Context, name string, content []byte) error {
+	digest := sha256.Sum256(append([]byte(s.Readers()), content...))
+	if s.apart[name] == digest {
+		return nil
+	}
+	err := s.Put(ctx, name, content)
+	if err == nil {
+		s.apart[name] = digest
+	}
+	return err
 }
 
 // Unshelve takes the lists that the ledger's nodes have left in an archive. It passes over what is damaged there.
@@ -48,7 +122,8 @@ func (b *Book) Unshelve(ctx context.Context, shelf archive.Recovery) error {
 		return err
 	}
 	for _, o := range objects {
-		lender, err := identity.ParsePublicKey(strings.TrimPrefix(o.Name, shelfPrefix))
+		key, _, _ := strings.Cut(strings.TrimPrefix(o.Name, shelfPrefix), ".")
+		lender, err := identity.ParsePublicKey(key)
 		if err != nil {
 			continue
 		}
