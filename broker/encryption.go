@@ -1,8 +1,6 @@
 package broker
 
 import (
-	"fmt"
-
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -120,8 +118,8 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 
 // checkKey follows no rotation to another kind of root, since validators' builds may differ in their verifiers.
 func (s *state) checkKey(receiver route.Receiver, untrusted *route.Announcement) (route.HeldKey, error) {
-	if s.settings.mended() && untrusted.Leaves(receiver.Root.Kind) {
-		return route.HeldKey{}, fmt.Errorf("%w: a rotation changes the kind of trust root", route.ErrProof)
+	if err := untrusted.CheckKind(receiver.Root.Kind); err != nil && s.settings.mended() {
+		return route.HeldKey{}, err
 	}
 	return receiver.CheckKey(s.broker.config.Verifier, untrusted)
 }

@@ -65,3 +65,11 @@ func TestR19APoolRefusesAKeyThatIsEarlierThanOneFromRules3(t *testing.T) {
 	}
 	openbug.Shows(t, "After rules 3 a faulty relay can bring back a peer's retired encryption key", wrong)
 }
+
+func TestR19AnAnnouncementThatBlocksRefuseKeepsOutNoSoundOne(t *testing.T) {
+	l := newLedger(t, "a")
+	forged := claim(t, validator+1, route.RotationTopic, 1, route.TrustRoot{Kind: "rare", Data: []byte{1}}.Encode())
+	key := claim(t, validator, route.KeyTopic, 100, route.Key{Number: 1, Public: route.PublicKey{1}}.Append(nil))
+	l.expect(route.EncodeAnnouncement([][]byte{forged}, key), Invalid)
+	l.expect(route.EncodeAnnouncement(nil, key), Accepted)
+}

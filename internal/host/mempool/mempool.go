@@ -323,6 +323,9 @@ func (p *Pool) extend(l *lane, e entry) error {
 
 // extendKey queues the announcement of a later key among the peer's deliveries, which may change its trust root.
 func (p *Pool) extendKey(l *lane, e entry) error {
+	if err := e.tx.Announcement.CheckKind(l.pending.Root.Kind); err != nil {
+		return err
+	}
 	key, err := l.pending.CheckKey(p.config.Verifiers, e.tx.Announcement)
 	if err != nil {
 		return err

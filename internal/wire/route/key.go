@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strings"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -120,12 +119,14 @@ func rootIn(rotation []byte) []byte {
 	return claim.Value
 }
 
-// Leaves reports whether any of its rotations is to another kind of root, as no ledger's is (R14).
-func (a *Announcement) Leaves(kind string) bool {
-	return slices.ContainsFunc(a.rotations, func(rotation []byte) bool {
-		root, err := DecodeTrustRoot(rootIn(rotation))
-		return err == nil && root.Kind != kind
-	})
+// CheckKind returns ErrProof if any of its rotations is to another kind of root, as no ledger's is (R14).
+func (a *Announcement) CheckKind(kind string) error {
+	for _, rotation := range a.rotations {
+		if root, err := DecodeTrustRoot(rootIn(rotation)); err == nil && root.Kind != kind {
+			return fmt.Errorf("%w: a rotation changes the kind of trust root", ErrProof)
+		}
+	}
+	return nil
 }
 
 // Place returns ErrReplay unless the announced key is later than the one that is held.
