@@ -78,14 +78,14 @@ func (p *prover) ABCIQuery(context.Context, *cmtservice.ABCIQueryRequest) (*cmts
 }
 
 func TestOnlyAProofThatASoundNodeCouldGiveIsDecoded(t *testing.T) {
-	ask := func(neighbour *ics23.ExistenceProof, moreSteps int) error {
+	ask := func(neighbour *ics23.ExistenceProof, padding int) error {
 		inStore, errStore := (&ics23.CommitmentProof{Proof: &ics23.CommitmentProof_Nonexist{
 			Nonexist: &ics23.NonExistenceProof{Left: neighbour, Right: neighbour},
 		}}).Marshal()
 		inChain, errChain := (&ics23.CommitmentProof{
 			Proof: &ics23.CommitmentProof_Exist{Exist: new(ics23.ExistenceProof)},
 		}).Marshal()
-		steps := append([]cmtservice.ProofOp{{Data: inStore}, {Data: inChain}}, make([]cmtservice.ProofOp, moreSteps)...)
+		steps := append([]cmtservice.ProofOp{{Data: inStore}, {Data: inChain}}, make([]cmtservice.ProofOp, padding)...)
 		node := served(t, func(s *grpc.Server) { cmtservice.RegisterServiceServer(s, &prover{steps: steps}) })
 		_, _, err := node.proofs(t.Context(), 1, "ferry", []byte("key"))
 		return errors.Join(errStore, errChain, err)
