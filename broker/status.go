@@ -158,12 +158,13 @@ func (v *View) pairStatus(p *pair) *ferryv1.PairStatus {
 	}
 	terms := &p.routes.peer.Send
 	if p.source {
+		status.Withheld = p.withheld
 		if status.Callback = p.done; v.longTally(p.routes.id).pending > 0 {
 			status.FirstPending = v.longTally(p.longID()).first
 		}
 	} else {
 		status.Inbound, terms = p.done, &p.routes.peer.Accept
-		status.AwaitsAck, status.HandedOver = p.awaitsAck(), p.handedOver()
+		status.AwaitsAck, status.HandedOver, status.Renewals = p.awaitsAck(), p.handedOver(), p.custody.renewals
 	}
 	status.Window = new(p.window()).window(p.source, terms.PairCalls, terms.PairBytes)
 	return status

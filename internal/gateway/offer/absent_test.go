@@ -62,6 +62,8 @@ func (r *roster) runBlock(ops []txn.Op) {
 	for _, op := range ops {
 		if left := r.baton.Left(txn.NameOf(op.Round)); op.Kind == txn.Leave && (len(left.Crew) > 0 || op.Index == 0) {
 			r.baton = left
+		} else if op.Kind == txn.Keep {
+			r.baton = r.baton.Keeping(txn.NameOf(op.Round), op.Index)
 		}
 	}
 	r.block++
@@ -186,13 +188,19 @@ func TestAnInheritedCallExcusesNoOtherRunInHandW5(t *testing.T) {
 }
 
 func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	r, _ := busyHeir(t)
-	var wrong error
-	last := r.desk.runs[len(r.desk.runs)-1]
-	if last.begun.IsZero() && r.serves(last.pair) && r.crew.bench.since.IsZero() {
-		wrong = errors.New("another pair's run still waits behind the slow call")
+	r, now := busyHeir(t)
+	slow, other := r.desk.runs[0], r.desk.runs[1].pair
+	r.keepSlowLots(now)
+	r.runBlock(<-r.submitted)
+	if r.serves(other) || r.roundOf(slow.pair) != slow.round {
+		t.Error("another pair's run still waits behind the slow call, or that call is void")
 	}
-	openbug.Shows(t, "A slow call holds up the other pairs of one shared copy", wrong)
+	<-r.handing
+	r.desk.answer(slow, 1, now)
+	r.keepSlowLots(now)
+	if r.runBlock(<-r.submitted); !r.serves(other) {
+		t.Error("the copy does not get its part again")
+	}
 }
 
 func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {
@@ -212,4 +220,31 @@ func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {
 		o.decide(1, streamHeight)
 		clear(s.offering.signs)
 	}
+}
+
+func TestOnlyACallThatAnotherCopyHasHadIsInheritedW5(t *testing.T) {
+	for name, had := range map[string]bool{"in hand": true, "waiting": false} {
+		t.Run(name, func(t *testing.T) {
+			r := besideTheDead(t, 1, false)
+			r.rollCall()
+			r.handOut(r.waiting, time.Now())
+			if r.inherit(r.waiting, &ferryv1.PairStatus{HandedOver: had}); (r.waiting.inherited == 1) != had {
+				t.Errorf("the inherited call is %d", r.waiting.inherited)
+			}
+		})
+	}
+}
+
+func TestASlowCallHoldsUpNoOtherPairOfItsLotW5(t *testing.T) {
+	r, now := busyHeir(t)
+	other := r.desk.runs[1].pair
+	other.lot = r.waiting.lot
+	if r.keepSlowLots(now); r.crew.keeping.lots != 0 {
+		r.runBlock(<-r.submitted)
+	}
+	var wrong error
+	if r.serves(other) {
+		wrong = errors.New("another pair's run still waits behind the slow call")
+	}
+	openbug.Shows(t, "A slow call holds up the pairs in its lot", wrong)
 }
