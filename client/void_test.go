@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -39,6 +41,28 @@ func TestACallThatWaitsForAVoidVoteDoesNotStallW6(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallThatWaitsForAnEarlierStreamsVoteDoesNotStallW6(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	hanging, finish := context.WithCancel(n.Ctx)
+	defer finish()
+	var begun atomic.Bool
+	serve(t, n, client.Worker{Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		begun.Store(true)
+		<-hanging.Done()
+		return accept(run)
+	}, Concurrency: 8})
+	next := order(n, port, slowLane, 2)
+	n.Until("the first call is begun", begun.Load)
+	n.Process("bank.gateway0").Kill()
+	setStallLimit(n, 5*time.Second)
+	var wrong error
+	if reasonOf(n, port, next) == ferryv1.Reason_REASON_STALLED {
+		wrong = errors.New("a call that Vote never got has stalled")
+	}
+	openbug.Shows(t, "A call can stall behind a void `Vote` after a Go worker reconnects", wrong)
 }
 
 // crewOf starts shared copies, each of which gives its number as its result, and returns once all have a lane.
