@@ -66,7 +66,7 @@ func (c *Client) traceCompletion(
 	return void, nil
 }
 
-var errDealRolledBack = errors.New("the deal is rolled back, and its verdict does not tell whether the leg was prepared")
+var errDealRolledBack = errors.New("the deal is rolled back, and its verdict does not tell if the leg was prepared")
 
 // names takes a call to the completion's own service.
 func names(req *ferryv1.CompleteRequest, pair *ferryv1.Pair, index uint64) bool {

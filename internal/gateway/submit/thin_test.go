@@ -14,7 +14,7 @@ import (
 func (m *model) thinBlock() {
 	block := new(ledgerv1.Block)
 	for _, call := range m.sent {
-		outcome := event.Outcome{Place: event.Place{Peer: "bank", Pair: route.Pair{From: "busy", To: call.op.Peer.Service}}}
+		outcome := event.Outcome{Place: event.Place{Peer: "bank", Pair: route.Pair{To: call.op.Peer.Service}}}
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
 	}
 	for _, call := range m.held {

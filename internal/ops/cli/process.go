@@ -92,8 +92,8 @@ func (a *app) verifiers() *broker.Verifiers { return chain.NewVerifiers(a.Verifi
 // gatewayStopWait is well past the time that a gateway gives its requests to end.
 const gatewayStopWait = 5 * time.Second
 
-// stopAnyway returns soon after ctx ends, even if run waits for a file, which nothing can interrupt. It is for a process
-// that is about to exit, and loses nothing by doing so at any moment.
+// stopAnyway returns soon after ctx ends, even if run waits for a file, which nothing can interrupt. It is for a
+// process that is about to exit, and loses nothing by doing so at any moment.
 func stopAnyway(ctx context.Context, log *slog.Logger, run func() error) error {
 	done := make(chan error, 1)
 	go func() { done <- run() }()
