@@ -24,7 +24,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [alerts-page-for-old-calls](alerts-page-for-old-calls.md): A restart or a missed scrape paged for old or quick calls.
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
-- [answers-over-4-mib](answers-over-4-mib.md): A gRPC client dropped the answer to a large batch.
+- [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
 - [any-warning-stops-the-postgres-connector](any-warning-stops-the-postgres-connector.md): Any warning from PostgreSQL stopped the connector.
 - [app-can-leave-out-its-mempool](app-can-leave-out-its-mempool.md): A Cosmos app could leave out its mempool.
 - [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
@@ -439,7 +439,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [repeated-member-add-revives-a-replaced-relay-key](repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
 - [repeated-removals-fail](repeated-removals-fail.md): Repeating a removal failed.
 - [repeated-token-create-destroys-the-secret](repeated-token-create-destroys-the-secret.md): Repeating `token create` destroyed the secret, and said "already so".
-- [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` could seat a leaked key again, or pass no seat.
+- [replace-seats-a-retired-key](replace-seats-a-retired-key.md): `node add --replace` seated a retired key.
 - [replaced-admin-key-starts-the-ledger-afresh](replaced-admin-key-starts-the-ledger-afresh.md): A replaced admin key could start an emptied ledger afresh.
 - [replaced-nodes-forget-a-rewritten-span](replaced-nodes-forget-a-rewritten-span.md): Replaced nodes forgot that a span had been written again.
 - [replaced-nodes-go-back-to-former-archive](replaced-nodes-go-back-to-former-archive.md): New machines were given the archive's former place.
@@ -558,7 +558,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-archive-fails-every-look-up](slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
 - [slow-bucket-lets-a-backup-replace-later-blocks](slow-bucket-lets-a-backup-replace-later-blocks.md): `restore` went on when the archive was slow.
 - [slow-call-hands-every-pair-to-a-dead-copy](slow-call-hands-every-pair-to-a-dead-copy.md): One slow call handed every pair to a dead copy.
-- [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload (open).
+- [slow-callbacks-make-an-outage-an-overload](slow-callbacks-make-an-outage-an-overload.md): Slow callbacks make an outage pass for an overload.
 - [slow-callee-is-throttled-without-load](slow-callee-is-throttled-without-load.md): A callee that only took longer had nearly all calls to its ledger refused, for good.
 - [slow-directory-fills-with-parts](slow-directory-fills-with-parts.md): A slow archive directory took no span, and filled with copies of one part.
 - [slow-finality-leaves-a-worker-idle](slow-finality-leaves-a-worker-idle.md): Slow finality left a Go worker idle.
