@@ -13,9 +13,14 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | `quiet`, at `1d620378` | CPU a call | 139, 142 and 141 ms | 135, 137 and 136 ms |
 | | The gateways' part of that | 9.7, 10.0 and 9.4 ms | 10.4, 10.6 and 10.2 ms |
 | | Peak memory, less the shared program | 4,088, 4,017 and 4,050 MiB | 4,050, 4,051 and 3,986 MiB |
+| `patch-day`, at `5fa8ffc2` | p99 latency while validators restart | 2,685, 2,564 and 2,661 ms | 2,692, 2,614 and 2,708 ms |
+| | The slowest node votes again after | 3.5, 3.4 and 3.4 s | 3.6, 3.6 and 3.6 s |
+| | CPU a call | 4,892, 4,471 and 4,772 µs | 4,867, 4,863 and 5,105 µs |
+| | The gateways' part of that | 391, 371 and 393 µs | 411, 414 and 434 µs |
+| | Peak memory, less the shared program | 16,186, 16,133 and 16,277 MiB | 16,389, 16,350 and 16,296 MiB |
 
-Only the gateways' CPU is outside the release's range on the worse side. Each now syncs a file for every block that does work, as a witness.
-`patch-day` has not been run.
+The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
+In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.
 
 These scenarios leave out the connectors and off-site blocks, where single runs on a busy machine did show a cost. The PostgreSQL connector fell from about 3,200 payments a second to 2,000,
 and a call's uploads rose from 1,750 bytes to 2,900. What each fix costs in availability is in [its entry](bugs/README.md).
