@@ -139,6 +139,7 @@ type Block struct {
 	// origin is what the calls of the operation being run record in the place of a parent.
 	origin []byte
 	tokens event.TokenList
+	longs  event.LongList
 
 	lastService *service
 	handler     handlerContext
@@ -254,7 +255,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 			result = b.withdraw(op, &targets[i].key)
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
-		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped:
+		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew, txn.Keep:
 			result = b.work(op)
 		case txn.Report:
 			result = b.takeReport(op)
@@ -324,6 +325,7 @@ func (b *Block) End() Output {
 	}
 
 	b.events.Notices = b.tokens.AppendTo(b.events.Notices)
+	b.events.Notices = b.longs.AppendTo(b.events.Notices, b.events.Verdicts)
 	b.hashEvents()
 	b.claimTree(route.OutcomesTopic, &b.outcomes, &out)
 	b.claimTree(route.VerdictsTopic, &b.verdicts, &out)

@@ -178,6 +178,11 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 		return c
 	}
 	c.Verify()
+	if from.client && c.Admission == 0 && h.isDismissed(c) {
+		c.Admission = mempool.Full
+		in.with(func(*mempool.Pool) { h.decided(c, from) })
+		return c
+	}
 	var rehearse func()
 	started := in.with(func(pool *mempool.Pool) {
 		if rehearsal := pool.Add(c); rehearsal != nil {

@@ -113,6 +113,17 @@ func TestAnArchiveThatHasObjectedIsNotPassedOverOnceItFails(t *testing.T) {
 	})
 }
 
+func TestAStartWithAnOldMemoryHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.Continuity = watermark.Unbroken
+		paused := of("customs", 1, showing("customs", 8*time.Second, n.block(9, ago(0))))
+		paused.Of.Needed = true
+		if found, took := n.start(append(cast("bank+"), paused)...); found.Proof == nil {
+			n.t.Errorf("it went on after %v", took)
+		}
+	})
+}
+
 func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.tip.Continuity = watermark.Unbroken

@@ -109,6 +109,8 @@ func (a *app) heedCopies(
 		})
 		if abandoned := process.CheckKept(lineages...); abandoned != nil {
 			return nil, abandoned
+		} else if errors.Is(err, process.ErrNewerRules) {
+			return nil, err
 		} else if err != nil {
 			return nil, hint.Next(err,
 				"nothing is signed: correct the file, or add --no-archive if the archive is lost")
