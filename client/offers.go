@@ -51,7 +51,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		a.silence.Reset(a.patience)
 	}
 	req := &ferryv1.OffersRequest{
-		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, InOrder: w.InOrder,
+		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared,
 		Concurrency: uint32(cap(w.hands)), MaxRun: uint32(w.MaxRun), InParts: true, Replaces: w.round,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.

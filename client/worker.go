@@ -52,9 +52,6 @@ type Worker struct {
 	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
 	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.
 	Shared bool
-	// InOrder keeps Shared copies from being first offered a call after another has had a later one of its pair. Calls
-	// that are about to expire are then given up whenever their pair changes copies.
-	InOrder bool
 }
 
 // Vote is a worker's answer to one offer.

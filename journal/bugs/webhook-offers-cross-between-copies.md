@@ -13,7 +13,7 @@ An independent tester, a model, wrote two loads of 40 calls a second with timeou
 
 The wait was merged, and then undone. Each pass cost a round trip, which made more passes, so a pair never recovered. Without early passes an overloaded service does about half as much, in every overload, to prevent a misorder that also takes a gateway's failure.
 
-The fix is a rule that both gateways can apply with no message, for streams that set `in_order`. A new holder passes every call that was within a second of its deadline when the pair moved.
+[The third design](../../experiments/webhook-order/README.md) was a rule that both gateways can apply with no message, for streams that set `in_order`. A new holder passes every call that was within a second of its deadline when the pair moved.
 So the old holder need not wait for a pass within that second, which is where a quick service's passes fall. It waits for any other, in the gateway, where the wait does not count towards the margin.
 
 That alone failed on real processes. With a copy replaced about every second under overload, 21 offers came out of order, against 9 before. The old copy was still posting its run while the new one went past those calls.
@@ -26,8 +26,13 @@ So a new holder also waits for its passes of the calls that it found waiting, an
 | Answers of 1.5 s, two calls a second, of 80 | 21 | 20 |
 | Overloaded, with the copy replaced about every second | 878, and 9 out of order | 491 to 518 in three runs, and none out of order |
 
-The connector first waited for all its undelivered verdicts. That stalled a new call behind a long backlog, so it now waits only if the pair's last call ended with no vote.
-A gateway of the fifth release ignores `in_order`.
+That was merged too. Another tester, a model, then found two bugs that took only one copy and no fault, and a way past it. So it is undone.
 
-`TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy`, `TestANewHolderGoesPastACallOnlyWithItsVerdict` and `TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer` show it.
-The first used to hand two connectors the misordered runs itself, with no gateway or ledger, so no fix could pass it. It now has two streams make those runs.
+- The connector waited until a pair's last verdict was one with a vote, and each call that expired meanwhile added one without. An overloaded pair executed 77, 0, 0 and 0 calls in four spans of 10 s, against 107, 40, 34 and 37.
+  After an outage, a new call stalled behind 1,000 such verdicts. `TestANewCallDoesNotWaitForTheVerdictsOfABacklogThatExpired` guards against that.
+- No block says when a lot moved, so a stream dated the move by its next read. An idle stream reads only when a call comes, so it gave up nine of its first ten calls if their timeout was 1 s.
+- A cancelled call is not in the inbox that the new copy reads, so the old copy could still offer it late.
+
+A repair needs the ledger to date each lot's move, and a run to say that it is the first since one. It would still give up sound calls at each handover.
+
+The bug is open. `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy` shows that two connectors pass on such runs. It has no gateway, so a fix there must replace it, as the patch does.

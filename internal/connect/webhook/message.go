@@ -44,11 +44,6 @@ type data struct {
 	ResultBase64  []byte        `json:"result_base64,omitempty"`
 }
 
-// wasVoted reports whether a verdict shows that the service has had the call's offer.
-func (d *data) wasVoted() bool {
-	return d.Reason == "" || d.Reason == connect.Word(ferryv1.Reason_REASON_REFUSED)
-}
-
 func render(content []byte) (text string, other []byte) {
 	if utf8.Valid(content) {
 		return string(content), nil

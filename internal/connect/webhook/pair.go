@@ -101,7 +101,7 @@ func (k *connector) drain(name string) {
 // vote answers one offer at a time, so that no vote waits for a later call that hangs.
 func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	p, offer := k.pair(s.Pair), run.Offers[0]
-	if !k.awaitReplay(ctx) || run.Restart && !k.awaitDeliveries(ctx, s) {
+	if !k.awaitReplay(ctx) {
 		return nil, ctx.Err()
 	}
 	for enough := p.delivered.Load() + deliveriesPerOffer; p.delivered.Load() < enough; {
@@ -127,20 +127,6 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 		return nil, ctx.Err()
 	}
 	return []client.Vote{vote}, nil
-}
-
-// awaitDeliveries returns true once the service has had the verdicts of the calls that the pair has just gone past.
-// Another copy may still be offering those, and the service refuses an offer whose verdict it has.
-func (k *connector) awaitDeliveries(ctx context.Context, s *connect.Setback) bool {
-	for ok := true; ok; ok = connect.Sleep(ctx, behindPause) {
-		if last, err := k.spool.lastVerdict(s.Pair); err != nil {
-			k.end(err)
-		} else if last == nil || last.wasVoted() {
-			return true
-		}
-		s.Held.Store(true)
-	}
-	return false
 }
 
 // insist repeats a request until it succeeds or ctx ends, and reports which.

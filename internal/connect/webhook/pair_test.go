@@ -1,33 +1,41 @@
-package webhook_test
+package webhook
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
-	"sync/atomic"
+	"net/http/httptest"
 	"testing"
-	"time"
 
-	"tidewater.example/ferry/client"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/connect"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-// Another copy may still be offering those calls. The gateway's part is tested in internal/gateway/offer.
-func TestACopyThatTakesAPairDeliversItsEarlierVerdictsBeforeAnyOffer(t *testing.T) {
-	t.Parallel()
-	d := newDesk(t)
-	d.start("hook")
-	d.Process("hook").Kill()
-	port := d.Client("port")
-	_, err := port.Call(d.Ctx, client.Call{From: "echo", To: "customs/desk", Timeout: time.Second})
-	d.Must(err)
-	_, err = port.Send(d.Ctx, client.Call{From: "echo", To: "customs/desk"})
-	d.Must(err)
-	var tries atomic.Int64
-	d.interfere(func(w http.ResponseWriter, e *event) bool {
-		fails := e.Type == "call.verdict" && tries.Add(1) <= 5
-		if fails {
-			w.WriteHeader(http.StatusServiceUnavailable)
+func TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy(t *testing.T) {
+	offered := make(chan uint64, 2)
+	service := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request struct{ Data data }
+		_ = json.NewDecoder(r.Body).Decode(&request)
+		offered <- request.Data.Index
+		fmt.Fprint(w, `{"vote": "accept"}`)
+	}))
+	defer service.Close()
+	cfg := &Config{URL: service.URL, Config: connect.Config{Connections: 1}}
+	for _, index := range []uint64{2, 1} {
+		e, err := newEndpoint(cfg)
+		if err == nil {
+			k := &connector{Config: cfg, ctx: t.Context(), endpoint: e}
+			run := &ferryv1.Run{Pair: new(ferryv1.Pair), Offers: []*ferryv1.Offer{{Index: index}}}
+			_, err = k.vote(t.Context(), run, &connect.Setback{Retries: connect.NewRetries(1)})
 		}
-		return fails
-	})
-	d.Revive("hook")
-	d.hears(0, "verdict 1 rolled_back expired", "offer 2", "verdict 2 executed cleared")
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	var wrong error
+	if len(offered) == 2 {
+		wrong = fmt.Errorf("call %d was offered before call %d", <-offered, <-offered)
+	}
+	openbug.Shows(t, "A webhook's offers can come out of order when its pair changes copies", wrong)
 }

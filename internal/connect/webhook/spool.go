@@ -250,30 +250,6 @@ func (s *spool) read(pair string) (page []message, err error) {
 	return page, nil
 }
 
-// lastVerdict returns the last of a pair's undelivered verdicts that is its call's first, or nil.
-func (s *spool) lastVerdict(pair string) (last *data, err error) {
-	err = s.db.View(func(tx *bbolt.Tx) error {
-		queue := tx.Bucket(s.service).Bucket([]byte(pair))
-		if queue == nil {
-			return nil
-		}
-		entries := queue.Cursor()
-		for _, value := entries.Last(); value != nil && last == nil; _, value = entries.Prev() {
-			var m spooled
-			var request struct{ Data data }
-			if err := json.Unmarshal(value, &m); err != nil {
-				return err
-			} else if err := json.Unmarshal(m.Body, &request); err != nil {
-				return err
-			} else if !request.Data.WasPending {
-				last = &request.Data
-			}
-		}
-		return nil
-	})
-	return last, err
-}
-
 // drop removes so many of a pair's first messages.
 func (s *spool) drop(pair string, count int) error {
 	return s.db.Batch(func(tx *bbolt.Tx) error {

@@ -94,7 +94,6 @@ func (k *connector) start(c *client.Client) error {
 	if k.Serve {
 		server := &connect.Server{
 			Service: k.Service, Retries: k.retries, Cursor: cursors[verdicts], Vote: k.vote, Commit: k.takeVerdicts,
-			InOrder: true,
 		}
 		k.tasks.Go(func() { k.end(server.Run(k.ctx, c)) })
 	}

@@ -72,7 +72,6 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	height, timeMs := s.feed.Tip()
-	s.order.ask(timeMs)
 	if _, atWork := s.rival(height); atWork {
 		s.shift.losses = max(s.shift.losses, waryLosses)
 	}
@@ -139,8 +138,6 @@ func (s *stream) followBaton(res *ledgerv1.InboxResponse) (bool, error) {
 func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*ferryv1.Run, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, nowMs := s.feed.Tip()
-	s.order.follow(res.Crew, nowMs)
 	if same, err := s.followBaton(res); !same {
 		s.rota.first = slices.Concat(reading, s.rota.first)
 		return nil, err
@@ -180,7 +177,7 @@ func (s *stream) putsOff(o *offered, inbox *ledgerv1.Inbox) bool {
 	// Votes that cannot decide anything yet are no reason to take the baton from another copy. Nor is a call
 	// that the other has not had the time to answer, unless it has let one end since it was last heard.
 	early := s.shift.wary() && s.unservedAt <= s.shift.quietSince && !s.waited(o.firstSince, o.height)
-	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early || o.decided < o.awaitedPass
+	return inbox.Barred || inbox.Pair.AwaitsAck && !s.shift.held || early
 }
 
 func (s *stream) runBytes() int {

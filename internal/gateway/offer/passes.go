@@ -39,10 +39,6 @@ type expiries struct {
 	// doubledMs doubles with each block in which calls expire while the worker is voting, until a vote decides one. The
 	// last such block was at doubledAtMs.
 	doubledMs, doubledAtMs int64
-	// awaitedPass is a call behind which none is offered until it is decided. See order.
-	awaitedPass uint64
-	// adopted is the last call that had arrived when the pair was first read in the shift adoptedIn.
-	adopted, adoptedIn uint64
 }
 
 type offerTime struct {
@@ -50,7 +46,7 @@ type offerTime struct {
 	timeMs  int64
 }
 
-func (e *expiries) restart() { e.passBeforeMs, e.offeredAt, e.awaitedPass = e.provenMs, nil, 0 }
+func (e *expiries) restart() { e.passBeforeMs, e.offeredAt = e.provenMs, nil }
 
 func (e *expiries) noteOffers(through uint64, timeMs int64) {
 	if last := len(e.offeredAt) - 1; last >= 0 && e.offeredAt[last].timeMs == timeMs {
@@ -104,9 +100,6 @@ func (s *stream) lateMarginMs(o *offered, timeMs int64) int64 {
 // the next call that can be offered, so that the ledger never comes to a late one before its pass does.
 func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.WaitingCall) {
 	var passes []txn.Cast
-	if s.order.adopt(o); o.awaitedPass > 0 {
-		o.awaitedPass, o.restarted = 0, false
-	}
 	_, nowMs := s.feed.Tip()
 	passing, through, bytes := s.speaks(), inbox.Through, 0
 	// The call with the most time left is always tried.
@@ -125,16 +118,12 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		if deadlineMs < nowMs {
 			o.passBeforeMs = max(o.passBeforeMs, s.notedMs+s.marginMs(o))
 		}
-		late := deadlineMs < max(nowMs, min(o.passBeforeMs, latestMs))
-		if passing && (late || s.order.bars(o, call.Index, deadlineMs)) {
+		if passing && deadlineMs < max(nowMs, min(o.passBeforeMs, latestMs)) {
 			passes = append(passes, txn.Cast{Index: call.Index, Answer: txn.Passes})
-			if !s.order.binds(o, call.Index, deadlineMs) {
-				o.awaitedPass = call.Index
-			}
 			continue
 		}
 		bytes += len(call.Payload) + proto.Size(call.Deal)
-		if uint64(len(offers)) == o.room || len(offers) > 0 && bytes > s.runBytes() || o.decided < o.awaitedPass {
+		if uint64(len(offers)) == o.room || len(offers) > 0 && bytes > s.runBytes() {
 			through = call.Index - 1
 			break
 		}
@@ -145,7 +134,6 @@ func (s *stream) sift(o *offered, inbox *ledgerv1.Inbox) (offers []*ferryv1.Wait
 		o.passBeforeMs = lastOfferMs
 		through, offers = offers[len(offers)-1].Index-1, offers[:len(offers)-1]
 		passes = slices.DeleteFunc(passes, func(pass txn.Cast) bool { return pass.Index > through })
-		o.awaitedPass = 0 // Any such pass was behind the last offer.
 	}
 	o.read = max(o.read, through)
 	if len(offers) > 0 {

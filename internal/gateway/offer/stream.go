@@ -62,7 +62,6 @@ type stream struct {
 	desk   *desk
 	window window
 	crew   *crew
-	order  *order
 	// pairs has those with undecided calls, and idle those that lately had some.
 	pairs, idle map[caller]*offered
 	// rota has those whose inbox is to be read, and blocked those that join it with the next block.
@@ -94,7 +93,6 @@ func (srv *Server) newStream(
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),
 	}
-	s.order = newOrder(req, srv.limits)
 	s.connection, _ = ctx.Value(connectionKey{}).(string)
 	_, s.notedMs = srv.feed.Tip()
 	if s.request, s.fail = context.WithCancelCause(ctx); req.Concurrency > 0 {
@@ -115,8 +113,6 @@ func (srv *Server) Offers(
 		return cause.InvalidError("concurrency is at most %d, and max_run at most %d", maxConcurrency, maxRunOffers)
 	case req.Concurrency == 0 && (req.MaxRun > 0 || req.Shared):
 		return cause.InvalidError("max_run and shared need concurrency")
-	case req.InOrder && !req.Shared:
-		return cause.InvalidError("in_order needs shared")
 	}
 	if err := wire.Send(&ferryv1.OffersResponse{}); err != nil {
 		return err
