@@ -309,7 +309,7 @@ var scenes = map[string]func(*testing.T, *stage){
 		s.play(verb{"admin settlement apply port " + file, 1, ""})
 		port.Eventually("trace open --from port", "done settled")
 		port.Eventually("proof port/echo open --out "+file+".proof", "verify")
-		port.Expect("verify "+file+".proof --json", 0, "proves neither")
+		port.Expect("verify "+file+".proof --json --trust-survivor", 0, "proves neither")
 	},
 	"upgrade": func(t *testing.T, s *stage) {
 		s.rules = 5

@@ -57,8 +57,9 @@ func checkRoles(s *session) {
 	}
 	forRelays := strings.Fields("Carry ReadRoute ReadTails Survey Info")
 	forMembers := strings.Fields("Survey Info Submit Follow Find Lookup Pairs Held Routes Inbox Registry " +
-		"Query Evidence Pending AdminLog")
-	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending AdminLog")
+		"Query Evidence Pending Unsettled AdminLog")
+	forReaders := strings.Fields("Survey Info Follow Find Lookup Pairs Held Routes Registry Evidence Pending " +
+		"Unsettled AdminLog")
 	reader := identity.NewKey()
 	s.change(registry.Change{SetKey: &registry.NamedKey{
 		Name: s.name, Key: registry.Key(identity.Public(reader)), Role: registry.RoleReader,
