@@ -37,7 +37,7 @@ func TestANewCallDoesNotWaitForTheVerdictsOfABacklogThatExpired(t *testing.T) {
 		return false
 	})
 	d.Revive("hook")
-	if status := d.call(port, 0, "new"); status.GetOutcome().GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED ||
+	if status := d.call(port, 0, "new"); status.GetVerdict() != ferryv1.Verdict_VERDICT_EXECUTED ||
 		verdicts.Load() >= backlog {
 		t.Errorf("after %d verdicts, the new call ended as %v", verdicts.Load(), status)
 	}
