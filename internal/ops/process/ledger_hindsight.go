@@ -32,14 +32,22 @@ type witnesses struct {
 	generation generation.Generation
 	// gone says that the asker takes the ledger for gone, so that a member which has settled with it does not object.
 	gone bool
+	// lapsed says that the asker is a node which has not run on this machine just now.
+	lapsed bool
 }
 
 // sourcesOf lists the witnesses for a node that starts.
 func sourcesOf(p *process, past history.Config, siblings *ledger.List) hindsight.Sources {
-	// The engine refuses a generation that it cannot read.
+	return witnesses{
+		process: p, past: past, siblings: siblings, generation: storedGeneration(p), lapsed: !ranRecently(p),
+	}.list
+}
+
+// storedGeneration is the one in which a node runs. The engine refuses one that it cannot read.
+func storedGeneration(p *process) generation.Generation {
 	ofState, _ := generation.Read(vfs.Default, p.Layout.NodeState(p.Name))
 	ofData, _ := generation.Read(vfs.Default, p.Layout.NodeData(p.Name))
-	return witnesses{process: p, past: past, siblings: siblings, generation: generation.Latest(ofState, ofData)}.list
+	return generation.Latest(ofState, ofData)
 }
 
 func (w witnesses) list() (sources []hindsight.Source) {
@@ -76,7 +84,7 @@ func (w witnesses) unlessAbsent(role hindsight.Role, name string, quorum int) hi
 	if w.isAbsent(name) {
 		return hindsight.Witness{}
 	}
-	return hindsight.Witness{Role: role, Name: name, Quorum: quorum}
+	return hindsight.Witness{Role: role, Name: name, Quorum: quorum, Needed: w.lapsed}
 }
 
 // forCommand reports whether the asker is no running node, and so has no siblings that search with it.
@@ -103,7 +111,7 @@ func (w witnesses) nodesOf(
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
 			return untrusted, cmp.Or(w.checkNotDismissed(tip, other.Name, untrusted), err)
 		}
-		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask}
+		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)
 		if id != "" {
 			source.Name += " of record " + id
