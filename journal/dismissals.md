@@ -13,6 +13,7 @@ Every start that is not warm asks the other members. So they show it a **dismiss
 |---|---|---|
 | What does a survivor show? | The signed change in its admins' log. Any ledger under rules 5 has that. | Its bare word, with which any member could hold up another's restarts. |
 | How do members come to have an order? | `restore --order` leaves it with each. They have all just answered. | Adding it to the keepers' lists. Only two would have it, and only after the first blocks. |
+| What shows that an order was used? | The [signatures](bugs/unused-order-holds-up-every-restart.md) of more of its validators than may lie. | The name of a generation, which any node could make up. |
 | What does a node do? | It waits, and `ferry proceed --without` ends that. | Stopping for good. A settlement may be signed and never applied, and an order may be given up. |
 | Who is spared an order? | A node in its generation, or in a later one. | One whose network file has the new set. Three such nodes on old data would still be a quorum. |
 | How does it travel? | Among the attestations. | A field of its own. Earlier askers pass over what they cannot check anyway. |

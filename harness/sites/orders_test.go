@@ -107,6 +107,73 @@ func (e *estate) wakeTheUnseated() {
 func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
 	e := newEstate(t)
 	e.wakeTheUnseated()
+	e.expectDismissal()
+}
+
+// reseatFromSeatless seats only the second machine, and restores only the first. It returns the other two.
+func (e *estate) reseatFromSeatless() (dark []*machine, restoreSecond func()) {
+	e.killPort()
+	all := e.machines
+	e.machines = all[1:2]
+	order := e.order()
+	e.machines = all[:2]
+	e.handOutFile()
+	var done struct{ Generation string }
+	all[0].Decode(all[0].OK("restore", "port", "--order", order, "--json"), &done)
+	e.startAll()
+	return all[2:], func() { all[1].OK("restore", "port", "--order", order, "--generation", done.Generation) }
+}
+
+func TestAReseatFromAMachineThatGetsNoSeatStarts(t *testing.T) {
+	e := newEstate(t)
+	_, restoreSecond := e.reseatFromSeatless()
+	var wrong error
+	if _, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--key", "k", "--wait", "15s"); code != 0 {
+		wrong = errors.New("the ledger saves no call until its validator is restored too")
+		e.killPort()
+		restoreSecond()
+		e.startAll()
+		e.Eventually("call port/echo bank/echo --detach --key k", "index 2")
+	}
+	openbug.Shows(t, "A reseat does not start if it is carried out only on a machine that gets no seat", wrong)
+}
+
+func TestAValidatorThatOnlyFollowedIntoAReseatVouchesForIt(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	e.Must(err)
+	dark, _ := e.reseatFromSeatless()
+	e.until("the member has both machines' word", func() bool {
+		return len(objects(e.Layout.NodeData("bank.node0"), "handovers/port/*.dismissal")) == 2
+	})
+	e.killPort()
+	e.returnToFormer(formerFile)
+	e.machines = dark
+	e.startAll()
+	e.expectDismissal()
+}
+
+func TestTwoMachinesWordDismissesForASetOfFour(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	e.Must(err)
+	e.killPort()
+	e.machines[0].newKey()
+	flags := []string{"--order", e.order()}
+	for _, m := range e.machines[:2] {
+		var done struct{ Generation string }
+		m.Decode(m.OK(append([]string{"restore", "port", "--json"}, flags...)...), &done)
+		flags = append(flags, "--generation", done.Generation)
+	}
+	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.machines = e.machines[2:]
+	e.handOutFile()
+	e.startAll()
+	e.expectDismissal()
+}
+
+func (e *estate) expectDismissal() {
+	e.Helper()
 	for _, m := range e.machines {
 		e.until(m.node+" stands down", func() bool {
 			log, _ := os.ReadFile(m.Layout.Log(m.node))

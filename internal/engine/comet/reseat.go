@@ -1,10 +1,12 @@
 package comet
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -98,6 +100,13 @@ func (n *node) unseated() (tips []hindsight.Tip) {
 		tips = append(tips, hindsight.Tip{Height: height - 1, GenesisMs: n.cfg.GenesisTime.UnixMilli(), Root: root})
 	}
 	return tips
+}
+
+// KeysIn returns those of a directory's validator keys that can be read.
+func KeysIn(dir string) []ed25519.PrivateKey {
+	held := newValidatorKeys(dir)
+	_ = held.refresh() // The seating logs what cannot be read.
+	return slices.Collect(maps.Values(held.keys))
 }
 
 // keptOrder returns nil unless one was carried out on this node's data.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,11 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	cfg.Answering, cfg.Waiting, cfg.Stuck = p.serving, p.Waiting, p.Stuck
 	// The launcher must not wait for a quorum, which may be on other machines. /readyz does.
 	cfg.Listening = func() { p.Ready(true); p.Ready(false) }
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	telling.Go(func() { newDismisser([]*process{p}, nil, storedGeneration(p)).keepTelling(ctx) })
 	return comet.Run(ctx, cfg)
 }
 

@@ -159,8 +159,8 @@ func Restore(
 	if err := enterAll(nodes, done.Generation); err != nil {
 		return nil, err
 	}
-	if source.Order != nil {
-		done.Untold = dismiss(ctx, local[0], unseating{source.Order, done.Generation})
+	if untold := newDismisser(local, source.Order, done.Generation).tell(ctx); source.Order != nil {
+		done.Untold = untold
 	}
 	return done, nil
 }
