@@ -90,7 +90,10 @@ func (e *estate) leaveThreeBehind() (dark []*machine) {
 func (e *estate) returnToFormer(formerFile []byte) {
 	// Their site has its own gateway, and no archive tells them of the new generation.
 	e.Must(errors.Join(os.WriteFile(e.Layout.File, formerFile, 0o600), os.RemoveAll(e.Layout.AnchorFile("port")),
-		os.RemoveAll(e.Layout.NodeData("port.gateway0")), os.RemoveAll(objects(e.archive, "port.recovery/g1-*")[0])))
+		os.RemoveAll(e.Layout.NodeData("port.gateway0"))))
+	for _, folder := range objects(e.archive, "port.recovery/g1-*") {
+		e.Must(os.RemoveAll(folder))
+	}
 }
 
 // wakeTheUnseated starts the three that a reseat has left behind, where they reach no reseated node.
