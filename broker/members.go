@@ -59,17 +59,6 @@ func (s *service) admits(p *pair) bool {
 	return !p.routes.peer.Suspended && !p.routes.gone() && s.Allows(p.routes.peer.Name, p.name.From)
 }
 
-// Drained reports whether this ledger has no open call to a peer that is leaving and no pending one from it, and will
-// save none. Only the peer's record shows that: a suspension can end.
-func (v *View) Drained(peer string) bool {
-	r, record := v.routesWith(peer), v.settings.Member(peer)
-	if r == nil {
-		return true
-	}
-	long := v.longTally(r.id)
-	return record != nil && record.Standing != member.Active && r.unanswered()+long.pending+long.deferred == 0
-}
-
 // maxPairsRead bounds the work of one answer from OpenPairs.
 const maxPairsRead = 10_000
 

@@ -72,17 +72,23 @@ func (v *View) Pending(service string, from uint64) (calls []*ferryv1.PendingCal
 		}
 		number++
 		if stored := v.reader.Get(key); stored != nil {
-			in := codec.NewReader(stored)
-			call := &ferryv1.PendingCall{Index: in.Uint(), Height: in.Uint(), DeadlineUnixMs: in.Int()}
-			_, peer, name := readPairID(in.Rest())
-			call.Pair = &ferryv1.Pair{
-				From: peer + "/" + name.From, To: v.broker.config.Ledger + "/" + service, Lane: uint32(name.Lane),
-			}
-			if l := v.legAt(v.pair(v.routesWith(peer), false, name), call.Index); l != nil {
+			call, l := v.enrolled(stored)
+			if l != nil {
 				l.describe(call)
 			}
 			calls, size = append(calls, call), size+proto.Size(call)
 		}
 	}
 	return calls, next
+}
+
+// enrolled decodes an entry of a roster, and returns the call's leg if it is one.
+func (v *View) enrolled(stored []byte) (*ferryv1.PendingCall, *leg) {
+	in := codec.NewReader(stored)
+	call := &ferryv1.PendingCall{Index: in.Uint(), Height: in.Uint(), DeadlineUnixMs: in.Int()}
+	_, peer, name := readPairID(in.Rest())
+	call.Pair = &ferryv1.Pair{
+		From: peer + "/" + name.From, To: v.broker.config.Ledger + "/" + name.To, Lane: uint32(name.Lane),
+	}
+	return call, v.legAt(v.pair(v.routesWith(peer), false, name), call.Index)
 }

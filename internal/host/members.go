@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -47,6 +48,7 @@ func (s memberService) Exchange(
 		current := r.roles.registry
 		r.roles.describeMembers(request, response)
 		if request.GetRoots() {
+			nameTheGone(r.View, request, response)
 			response.Archive = s.archiveFor(ctx)
 			s.describeRoots(r, request, response)
 		}
@@ -72,6 +74,18 @@ func (r *roles) describeMembers(request *memberv1.ExchangeRequest, response *mem
 	if sender := r.registry.Peer(request.GetSender()); sender != nil {
 		encoded, _ := json.Marshal(sender.Accept) // a struct of numbers
 		_ = json.Unmarshal(encoded, &response.Accepts)
+	}
+}
+
+// nameTheGone adds the peers that no newcomer is to wait for. Their own records cannot say so.
+func nameTheGone(view *broker.View, request *memberv1.ExchangeRequest, response *memberv1.ExchangeResponse) {
+	if request.GetDigestOnly() {
+		return
+	}
+	for _, peer := range view.Registry().Peers {
+		if view.Gone(peer.Name) {
+			response.Gone = append(response.Gone, peer.Name)
+		}
 	}
 }
 

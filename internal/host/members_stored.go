@@ -41,11 +41,14 @@ func (s hearingService) exchangeStored(request *memberv1.ExchangeRequest) (*memb
 		return nil, err
 	}
 	response := &memberv1.ExchangeResponse{Ledger: s.config.Ledger}
-	if latest := s.chain.latest.Load(); latest != nil {
-		latest.roles.describeMembers(request, response)
-		return response, nil
-	}
 	return response, s.readStored(func(view *broker.View) {
-		newRoles(view.Registry(), nil).describeMembers(request, response)
+		if latest := s.chain.latest.Load(); latest != nil {
+			latest.roles.describeMembers(request, response)
+		} else {
+			newRoles(view.Registry(), nil).describeMembers(request, response)
+		}
+		if len(response.Records) > 0 {
+			nameTheGone(view, request, response)
+		}
 	})
 }

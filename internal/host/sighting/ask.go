@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -16,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/member"
 )
 
 // answerBytes holds the attestations of an answer, or the records of some thousands of members.
@@ -69,7 +71,10 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	if q.Members == nil {
 		return untrusted, nil
 	}
-	return untrusted, q.Members(members.GetRecords())
+	return untrusted, q.Members(slices.DeleteFunc(members.GetRecords(), func(raw []byte) bool {
+		record, err := member.Decode(raw)
+		return err == nil && slices.Contains(members.GetGone(), record.Name)
+	}))
 }
 
 // Proceed has a node wait no longer for some members. The key is its own.

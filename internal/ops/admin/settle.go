@@ -94,7 +94,8 @@ func (a *Admin) routeWith(ctx context.Context, peer string) (*ferryv1.RouteStatu
 }
 
 // Settle carries out a signed settlement, and returns the height of its last part. That is zero if all were made
-// before. It changes nothing unless each part is signed, and every open call has an outcome.
+// before. It changes nothing unless each part is signed, every open call has an outcome, and no earlier settlement
+// says otherwise.
 func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ error) {
 	parts, err := s.Parts()
 	if err != nil {
@@ -122,6 +123,9 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 		return 0, err
 	}
 	closed := status.GetGone()
+	if err := a.checkInTime(ctx, s, now, closed); err != nil {
+		return 0, err
+	}
 	for _, part := range parts {
 		if closes := !closed && !part.IsPreface(); closes || now.needs(part) {
 			if height, err = a.Admin(ctx, registry.Change{Settle: part}); err != nil {

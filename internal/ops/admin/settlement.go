@@ -147,6 +147,12 @@ func (s *Settlement) MarkCommitted(deals []string) error {
 	return nil
 }
 
+// Lacks lists those of some deals that the settlement does not have as committed.
+func (s *Settlement) Lacks(deals []registry.Key) []registry.Key {
+	committed := setOf(s.Committed)
+	return slices.DeleteFunc(slices.Clone(deals), func(id registry.Key) bool { return committed[id] })
+}
+
 // Undecided counts the calls that have no outcome, and the locked deals that no copy shows as committed.
 func (s *Settlement) Undecided() (calls, deals int) {
 	for _, call := range s.Calls {
@@ -154,8 +160,7 @@ func (s *Settlement) Undecided() (calls, deals int) {
 			calls++
 		}
 	}
-	committed := setOf(s.Committed)
-	return calls, len(slices.DeleteFunc(slices.Clone(s.Locked), func(id registry.Key) bool { return committed[id] }))
+	return calls, len(s.Lacks(s.Locked))
 }
 
 // Sign rolls back the calls that are still open, and gives the gone member's word for all.

@@ -33,6 +33,11 @@ func WithAbsent(ctx context.Context, members []string) context.Context {
 // for the newcomer at its start, so another must be able to show that the backup is old.
 func (a *Admin) checkWitnessed(ctx context.Context, current *registry.Registry, newcomer string) error {
 	absent, _ := ctx.Value(absentKey{}).([]string)
+	gone, err := a.Gone(ctx)
+	if err != nil {
+		return err
+	}
+	absent = slices.Concat(absent, gone)
 	var older []string
 	for _, peer := range current.Peers {
 		if l := a.network.Ledger(peer.Name); (l == nil || !l.Retired) && !slices.Contains(absent, peer.Name) {

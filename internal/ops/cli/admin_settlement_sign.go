@@ -66,9 +66,16 @@ This takes the member's record key, or in a network without records the ledger's
 		if gone.Archive != "" && !*lost {
 			*from = append(*from, "archive")
 		}
+		before := s.Committed
 		doubt, err := a.heedCopies(cmd, network, gone, *from, s)
 		if err == nil {
 			err = s.MarkCommitted(*committed)
+		}
+		// The survivor may have written them, so they are neither kept nor dropped without the signer's word.
+		if dropped := s.Lacks(before); err == nil && len(dropped) > 0 {
+			err = hint.Next(fmt.Errorf("the file has %s that neither a copy nor --committed now shows, such as %x",
+				count(len(dropped), "committed deal"), dropped[0][:]),
+				"nothing is signed: give the same --from and --committed as before, or take them out of committed_deals")
 		}
 		if err == nil && !*rest {
 			err = checkNoGuess(s, doubt)

@@ -109,7 +109,11 @@ func (s *session) endorsementOf(ctx context.Context, own, name string) (e member
 		if why := r.Unheeded(name, func(string) bool { return false }); why != "" {
 			return fmt.Errorf("%s is %s", name, why)
 		}
-		return nil
+		gone, err := client.Gone(ctx)
+		if slices.Contains(gone, name) {
+			return fmt.Errorf("%s has settled with %s as gone for good", own, name)
+		}
+		return err
 	}); err != nil {
 		return e, err
 	}

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -48,9 +49,12 @@ unless you trust that one to name the rest. To edit your terms or services first
 				"choose another name: one is never used twice")
 		}
 		flags.plan.Name = roll.Entries[0].Record.Network
-		everyone := roll.Records()
+		everyone, gone := slices.Clone(roll.Entries), []string{}
 		roll.Entries = slices.DeleteFunc(roll.Entries, func(e directory.Entry) bool {
-			return e.Record.Standing != member.Active || slices.Contains(*leftOut, e.Record.Name)
+			if e.Gone {
+				gone = append(gone, e.Record.Name)
+			}
+			return hasLeft(e) || slices.Contains(*leftOut, e.Record.Name)
 		})
 		network, unfit := networkOf(roll, "")
 		if len(unfit) > 0 {
@@ -86,11 +90,15 @@ unless you trust that one to name the rest. To edit your terms or services first
 		}
 		result := map[string]any{
 			"network": path, "members": len(roll.Entries), "address": l.Nodes[0].Address,
-			"fingerprint": own.ExactFingerprint(), "stable_fingerprint": own.Fingerprint(),
+			"fingerprint": own.ExactFingerprint(), "stable_fingerprint": own.Fingerprint(), "gone": gone,
 		}
 		return Print(cmd, result, func(w io.Writer) {
 			fmt.Fprintf(w, "Wrote %s, with %s. Your secrets are in %s.\n\n", path,
 				count(len(roll.Entries), "other member"), a.layout().Keys)
+			if len(gone) > 0 {
+				fmt.Fprintf(w, "Left out, on that node's word that they are gone for good: %s.\n\n",
+					strings.Join(gone, ", "))
+			}
 			fmt.Fprintf(w, "Start your part:\tferry up%s\nThen have each member run:\t%s\n", a.pathFlags(),
 				approveLine(l, own))
 		})
@@ -98,16 +106,18 @@ unless you trust that one to name the rest. To edit your terms or services first
 	return cmd
 }
 
+func hasLeft(e directory.Entry) bool { return e.Gone || e.Record.Standing != member.Active }
+
 // checkAddressesUnused refuses a newcomer's part if a member that has left had one of its addresses. Nobody could
 // approve it. The network's own checks cover the active members.
-func checkAddressesUnused(own *netfile.Network, records []*member.Record) error {
-	for _, record := range records {
-		part, err := netfile.PartOf(record)
-		if err != nil || record.Standing == member.Active {
+func checkAddressesUnused(own *netfile.Network, entries []directory.Entry) error {
+	for _, e := range entries {
+		part, err := netfile.PartOf(e.Record)
+		if err != nil || !hasLeft(e) {
 			continue
 		}
 		if err := errors.Join(part.Add(own, 0), part.Validate()); err != nil {
-			return fmt.Errorf("it clashes with %s, which is %v: %w", record.Name, record.Standing, err)
+			return fmt.Errorf("it clashes with %s, which is %v: %w", e.Record.Name, standingOf(e), err)
 		}
 	}
 	return nil

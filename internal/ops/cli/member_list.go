@@ -23,6 +23,13 @@ type memberLine struct {
 	Stable   string `json:"stable_fingerprint"`
 }
 
+func standingOf(e directory.Entry) string {
+	if e.Gone {
+		return "gone"
+	}
+	return e.Record.Standing.String()
+}
+
 func (a *app) memberListCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list [LEDGER]",
@@ -45,7 +52,7 @@ func (a *app) memberListCommand() *cobra.Command {
 			members := []memberLine{}
 			for _, e := range roll.Entries {
 				members = append(members, memberLine{
-					e.Record.Name, e.Record.Standing.String(), e.Record.Number, len(e.Record.Relays),
+					e.Record.Name, standingOf(e), e.Record.Number, len(e.Record.Relays),
 					e.ExactFingerprint(), e.Fingerprint(),
 				})
 			}

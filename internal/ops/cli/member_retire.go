@@ -81,8 +81,8 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	askPeers := func() error {
 		if peers := slices.DeleteFunc(directory.Survey(ctx, network, name, key, request,
 			(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-			return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, "+
-				"as one that has suspended it may not: %s", name, hint.Some(peers))
+			return fmt.Errorf("these peers cannot be reached, have open calls or deals with %s, or have not taken its "+
+				"record, as one that has suspended it may not: %s", name, hint.Some(peers))
 		}
 		return nil
 	}

@@ -83,7 +83,7 @@ func (e Entry) beganAs(ctx context.Context, fingerprint string) bool {
 		return false
 	}
 	l := &part.Ledgers[0]
-	first := Entry{e.Record, l.GenesisRoot()}
+	first := Entry{Record: e.Record, Root: l.GenesisRoot()}
 	if first.Fingerprint() != fingerprint || time.Since(time.UnixMilli(l.GenesisUnixMS)) > light.TrustingPeriod {
 		return false
 	}

@@ -24,11 +24,13 @@ func TestAFingerprintStandsOnlyForTheMembersOwnRecords(t *testing.T) {
 	forged.Relays = []member.Relay{{Name: "port.thief", Key: [32]byte{1}}}
 	stolen.Sign(identity.NewKey())
 	for name, e := range map[string]Entry{
-		"later": {&later, root}, "other first": {&otherFirst, root}, "forged": {&forged, root},
-		"other key": {&stolen, root}, "other root": {&later, route.TrustRoot{Kind: "some", Data: []byte("thieves")}},
+		"later": {Record: &later, Root: root}, "other first": {Record: &otherFirst, Root: root},
+		"forged": {Record: &forged, Root: root}, "other key": {Record: &stolen, Root: root},
+		"other root": {Record: &later, Root: route.TrustRoot{Kind: "some", Data: []byte("thieves")}},
 	} {
 		roll := Roll{Ledger: "port", Entries: []Entry{e}}
-		if _, found := roll.Find(t.Context(), Entry{&first, root}.Fingerprint()); found != (name == "later") {
+		sent := Entry{Record: &first, Root: root}.Fingerprint()
+		if _, found := roll.Find(t.Context(), sent); found != (name == "later") {
 			t.Errorf("%s: found is %v", name, found)
 		}
 	}
@@ -37,10 +39,10 @@ func TestAFingerprintStandsOnlyForTheMembersOwnRecords(t *testing.T) {
 func TestAFingerprintOutlastsTheRenewalOfARoot(t *testing.T) {
 	record := &member.Record{Network: "net", Name: "bank"}
 	root := cosmos.Root{ExpiresMs: 1000, ChainID: "bank", Validators: []cosmos.Validator{{Key: [32]byte{1}, Power: 1}}}
-	sent := Entry{record, root.TrustRoot()}.Fingerprint()
+	sent := Entry{Record: record, Root: root.TrustRoot()}.Fingerprint()
 	root.ExpiresMs, root.After = 2000, 9
 	var wrong error
-	if now := (Entry{record, root.TrustRoot()}).Fingerprint(); now != sent {
+	if now := (Entry{Record: record, Root: root.TrustRoot()}).Fingerprint(); now != sent {
 		wrong = fmt.Errorf("the fingerprint went from %s to %s", sent, now)
 	}
 	openbug.Shows(t, "A Cosmos chain's fingerprint changes whenever it renews its trust root", wrong)
@@ -53,7 +55,7 @@ func TestOnlyARootThatWillBeRenewedInTimeStandsForThePresentOne(t *testing.T) {
 			ExpiresMs: 1000 * (n + 3), After: uint64(n), ChainID: "bank",
 			Validators: []cosmos.Validator{{Key: [32]byte{1}, Power: n + 1}},
 		}
-		return &Roll{Entries: []Entry{{&member.Record{Network: "net", Name: "bank"}, root.TrustRoot()}}}
+		return &Roll{Entries: []Entry{{Record: &member.Record{Network: "net", Name: "bank"}, Root: root.TrustRoot()}}}
 	}
 	former := []*memberv1.FormerRoot{
 		{Ledger: "bank", Root: []byte("junk")},

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 
@@ -23,6 +24,8 @@ type Entry struct {
 	// Root is the trust root in use, which comes from the ledger and never from the record. It is empty for a
 	// member that has no ledger.
 	Root route.TrustRoot
+	// Gone says that the ledger has settled with the member. No fingerprint covers that.
+	Gone bool
 }
 
 // Roll is every member that one ledger has approved, by name.
@@ -59,7 +62,8 @@ func ReadRoll(ctx context.Context, l Ledger, key ed25519.PrivateKey) (*Roll, err
 	}
 	switch {
 	case len(agreed) == 1:
-		return agreed[0], nil
+		return withAgreedGone(agreed[0], alike[[2]string{agreed[0].Ledger, agreed[0].ExactFingerprint()}],
+			rolls.set.Enough()), nil
 	case len(alike) == 0:
 		return nil, err
 	}
@@ -68,12 +72,21 @@ func ReadRoll(ctx context.Context, l Ledger, key ed25519.PrivateKey) (*Roll, err
 		"no one list of members comes from %d of the ledger's nodes", rolls.set.Enough()), err))
 }
 
+// withAgreedGone counts the nodes' word on each member apart, since those of the last release name none as gone.
+func withAgreedGone(roll *Roll, alike []*Roll, enough int) *Roll {
+	for i := range roll.Entries {
+		saying := slices.DeleteFunc(slices.Clone(alike), func(other *Roll) bool { return !other.Entries[i].Gone })
+		roll.Entries[i].Gone = len(saying) >= enough
+	}
+	return roll
+}
+
 func rollIn(answer *memberv1.ExchangeResponse, address string) (*Roll, error) {
 	roll := &Roll{Ledger: answer.GetLedger(), Address: address}
 	var alone Answers
 	alone.seated = append(alone.seated, answer)
 	for _, record := range alone.Records() {
-		entry := Entry{Record: record}
+		entry := Entry{Record: record, Gone: slices.Contains(answer.GetGone(), record.Name)}
 		if encoded := answer.GetRoots()[record.Name]; encoded != nil {
 			in := codec.NewReader(encoded)
 			entry.Root = route.ReadTrustRoot(&in)

@@ -40,5 +40,6 @@ func inDoubt(r *Route) Finding {
 	return routeFinding(DealsInDoubt, r,
 		fmt.Sprintf("legs between %s and %s whose deals are open past their deadlines: %d", r.From, r.To,
 			r.Destination.InDoubt),
-		"`ferry pending` and `ferry trace` name each deal's ledgers; they end once those can all reach each other")
+		"`ferry pending` and `ferry trace` name each deal's ledgers; they end once those can all reach each other, "+
+			"or have all settled with one that is gone")
 }

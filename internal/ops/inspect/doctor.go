@@ -118,6 +118,9 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 	for i := range s.Routes {
 		v.route(&s.Routes[i])
 	}
+	for i := range s.fromDeparted {
+		v.pending(&s.fromDeparted[i])
+	}
 	for i := range s.Held {
 		v.pair(&s.Held[i])
 	}
@@ -232,14 +235,8 @@ func processDown(l *Ledger, down Down) Finding {
 	return f
 }
 
-func (v *visit) route(r *Route) {
-	if r.Source != nil && r.Source.Suspended {
-		v.add(suspended(r))
-	}
-	if r.Destination != nil && r.Destination.Frozen != "" {
-		v.add(frozen(r))
-		return
-	}
+// pending finds the calls that are stuck at a route's destination, whatever has become of their source.
+func (v *visit) pending(r *Route) {
 	if r.Destination != nil && r.Destination.Overdue > 0 {
 		v.add(routeFinding(OverdueCalls, r,
 			fmt.Sprintf("still pending because Abandon, Commit or Abort failed: %d calls", r.Destination.Overdue),
@@ -247,6 +244,17 @@ func (v *visit) route(r *Route) {
 	}
 	if r.Destination != nil && r.Destination.InDoubt > 0 {
 		v.add(inDoubt(r))
+	}
+}
+
+func (v *visit) route(r *Route) {
+	v.pending(r)
+	if r.Source != nil && r.Source.Suspended {
+		v.add(suspended(r))
+	}
+	if r.Destination != nil && r.Destination.Frozen != "" {
+		v.add(frozen(r))
+		return
 	}
 	destination := v.snapshot.Ledger(r.To)
 	endStopped := v.Stopped[r.From] != "" || v.Stopped[r.To] != ""

@@ -15,7 +15,7 @@ func (r *reading) noteEndorsers() {
 	}
 	frozen := func(peer string) bool {
 		return slices.ContainsFunc(r.routes.GetRoutes(), func(status *ferryv1.RouteStatus) bool {
-			return status.GetPeer() == peer && status.GetFrozen() != ""
+			return status.GetPeer() == peer && whyShut(status) != ""
 		})
 	}
 	endorsers := r.registry.Endorsers

@@ -35,6 +35,9 @@ type Snapshot struct {
 	Held []PairEnd `json:"held"`
 	// Relays are in the order of the network file.
 	Relays []Relay `json:"relays"`
+
+	// fromDeparted are the routes from the ledgers that are left out. Calls that came by them may still be pending.
+	fromDeparted []Route
 }
 
 // Ledger is what is known of one ledger.
@@ -327,7 +330,12 @@ func (s *Snapshot) dropRetired() {
 		if l.Unreachable != retired && (l.Read() || !closed[l.Name]) || owed[l.Name] {
 			return false
 		}
-		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool { return r.From == l.Name || r.To == l.Name })
+		s.Routes = slices.DeleteFunc(s.Routes, func(r Route) bool {
+			if r.From == l.Name {
+				s.fromDeparted = append(s.fromDeparted, r)
+			}
+			return r.From == l.Name || r.To == l.Name
+		})
 		return true
 	})
 }

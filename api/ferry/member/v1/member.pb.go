@@ -228,7 +228,9 @@ type ExchangeResponse struct {
 	// The answer to `attestation`.
 	Block Block `protobuf:"varint,9,opt,name=block,proto3,enum=ferry.member.v1.Block" json:"block,omitempty"`
 	// Expiring roots that this node has shown, and that rotations have replaced since. The last to be replaced is first.
-	FormerRoots   []*FormerRoot `protobuf:"bytes,10,rep,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
+	FormerRoots []*FormerRoot `protobuf:"bytes,10,rep,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
+	// The peers whose routes a settlement has closed. They come with the records, for `roots` or `stored`.
+	Gone          []string `protobuf:"bytes,11,rep,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *ExchangeResponse) GetBlock() Block {
 func (x *ExchangeResponse) GetFormerRoots() []*FormerRoot {
 	if x != nil {
 		return x.FormerRoots
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetGone() []string {
+	if x != nil {
+		return x.Gone
 	}
 	return nil
 }
@@ -757,7 +766,7 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x06stored\x18\x10 \x01(\bR\x06stored\x12!\n" +
 	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\x12 \n" +
 	"\vattestation\x18\x12 \x01(\fR\vattestation\x12!\n" +
-	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\"\xb6\x04\n" +
+	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\"\xca\x04\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
@@ -769,7 +778,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x06digest\x18\b \x01(\fR\x06digest\x12,\n" +
 	"\x05block\x18\t \x01(\x0e2\x16.ferry.member.v1.BlockR\x05block\x12>\n" +
 	"\fformer_roots\x18\n" +
-	" \x03(\v2\x1b.ferry.member.v1.FormerRootR\vformerRoots\x1a8\n" +
+	" \x03(\v2\x1b.ferry.member.v1.FormerRootR\vformerRoots\x12\x12\n" +
+	"\x04gone\x18\v \x03(\tR\x04gone\x1a8\n" +
 	"\n" +
 	"RootsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
