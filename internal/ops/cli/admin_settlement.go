@@ -120,8 +120,11 @@ func (a *app) settlementApplyCommand() *cobra.Command {
 			return hint.Next(fmt.Errorf("%s is not signed with the key %s of %s", args[1], signer, gone.Name),
 				"have its admin run `ferry admin settlement sign`")
 		}
-		return session.on(s.Ledger, "settle with "+s.Gone, func(client *admin.Admin) (uint64, error) {
+		if err := session.on(s.Ledger, "settle with "+s.Gone, func(client *admin.Admin) (uint64, error) {
 			return client.Settle(ctx, s)
-		})
+		}); err != nil {
+			return err
+		}
+		return session.withdrawOutdated(ctx, s.Ledger, s.Gone)
 	})
 }

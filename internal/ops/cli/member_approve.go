@@ -73,7 +73,15 @@ It is safe to run again, and it never changes the trust root of a ledger that yo
 		if err := s.approve(ctx, ledgers, record, enter); err != nil {
 			return err
 		}
-		return netfile.Keep(a.layout().File, record)
+		if err := netfile.Keep(a.layout().File, record); err != nil || !*replace {
+			return err
+		}
+		for _, l := range ledgers {
+			if err := s.withdrawOutdated(ctx, l.Name, record.Name); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 

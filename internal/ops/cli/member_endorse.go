@@ -38,11 +38,7 @@ Withdrawing one does not remove the newcomer from a ledger that has admitted it.
 		}
 		isOf := func(e member.Endorsement) bool { return e.Record.Name == name }
 		if *withdraw {
-			return s.publish(ctx, own, "stop endorsing "+name, func(next *draftRecord) error {
-				next.Endorsements = slices.DeleteFunc(next.Endorsements, isOf)
-				_, err := findLedger(s.network, name)
-				return err
-			})
+			return s.stopEndorsing(ctx, own, name)
 		}
 		endorsement, err := s.endorsementOf(ctx, own, name)
 		if err != nil {

@@ -57,6 +57,9 @@ Your name stays yours, with its counters.`,
 					"run this again; for a peer that is gone for good, keep the list from `ferry admin peer calls%s "+
 						"%s PEER` and give --without PEER", a.pathFlags(), name)
 			}
+			if err := s.checkUnendorsed(ctx, name, *gone); err != nil {
+				return err
+			}
 		}
 		s.result.Next = "stop your processes, and keep the ledger's data: it holds your outcomes and their proofs"
 		return s.publish(ctx, name, "close the routes", func(next *draftRecord) error {
