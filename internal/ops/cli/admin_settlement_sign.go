@@ -75,7 +75,7 @@ This takes the member's record key, or in a network without records the ledger's
 		if dropped := s.Lacks(before); err == nil && len(dropped) > 0 {
 			err = hint.Next(fmt.Errorf("the file has %s that neither a copy nor --committed now shows, such as %x",
 				count(len(dropped), "committed deal"), dropped[0][:]),
-				"nothing is signed: give the same --from and --committed as before, or take them out of committed_deals")
+				"nothing is signed: give the same --from and --committed as before, or edit its committed_deals")
 		}
 		if err == nil && !*rest {
 			err = checkNoGuess(s, doubt)
