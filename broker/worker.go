@@ -117,7 +117,7 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	case cast.Index <= p.done:
 		return event.Result{Code: event.TooLate, Detail: "the call is decided"}
 	case !holds:
-		w.Holder, w.Crew = shift, nil
+		w.Baton = txn.Baton{Holder: shift, Version: w.Version}
 		w.outdate()
 		b.touch(p)
 	}
