@@ -30,7 +30,7 @@ A quorum that was paused or cut off ran on for good, even beside a member that h
 | Have members send it | They would dial dead addresses for ever, and race in the same way. |
 | **Ask before taking work.** Chosen. | An idle node asks nothing. A busy one asks again after 2 s, so nothing waits. |
 
-Only the last was built. It costs a busy node three handshakes in 2 s, and the first call after a quiet time one request. If the nodes that it asks all hang, it costs 1 s, once.
+Only the last was built. It costs a busy node three handshakes in 2 s, and the first call after a quiet time one request. Each node that hangs costs 1 s, once.
 Every member has an order, but only the survivor has a settlement, and in a large network its turn is rare. So a delivery that is over 30 s old also waits for its own source. Asking for every delivery would cost a handshake for each route.
 
 ## What has no fix
@@ -38,5 +38,7 @@ Every member has an order, but only the survivor has a settlement, and in a larg
 Take a quorum, with its gateway and a relay, that reaches no other member. In one run the others are down. In another they are up, and have taken an order or a settlement. The quorum gets the same messages in both, so it acts alike.
 In the first it must go on saving calls to its peers, and serving the pairs that it can. So it does in the second. The same holds for a ledger that reaches all but the survivor, and nothing that the admins sign can reach it sooner than its own question would.
 A lease from the other members would end the loss only by halting a running ledger whenever they are down. So the commands guard instead: `settlement sign` refuses while any node's address takes connections, unless the admin names that node.
+
+A remembered start within five minutes that reaches no survivor is the [same as a crash](bugs/remembered-start-outruns-a-paused-witness.md) beside a dead member.
 
 Two narrowings are not built. Third members could hold a settlement too, and validators that reach their archive could look there for a later generation before each signature.

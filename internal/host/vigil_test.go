@@ -14,8 +14,8 @@ import (
 func TestAnOldDeliveryWaitsForWordOfASettlementFromItsSource(t *testing.T) {
 	f := newFixture(t)
 	f.Configure = func(config *host.Config) {
-		config.Sightings.AskForDismissal = func(_ context.Context, _ *registry.Registry, member string, _ func()) bool {
-			return member == peerName
+		config.Sightings.AskForDismissal = func(_ context.Context, _ *registry.Registry, of string, heard func(bool)) {
+			heard(of == peerName)
 		}
 	}
 	f.Stop()

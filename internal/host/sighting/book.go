@@ -56,9 +56,9 @@ type Config struct {
 	Shelf   *archive.Recovery
 	// Weigh, if set, judges attestations that a witness holds of this ledger. It fails unless it has those blocks.
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
-	// AskForDismissal, if set, puts one question for IsDismissed. It calls heard when a node has shown none, and ends
-	// the run if it reports one. The host sets Registry, by which that is checked.
-	AskForDismissal func(ctx context.Context, own *registry.Registry, member string, heard func()) (dismissed bool)
+	// AskForDismissal, if set, puts one question for IsDismissed. It calls heard when there is nobody left to wait
+	// for, and as it judges one. The last call counts. The host sets Registry, by which that is checked.
+	AskForDismissal func(ctx context.Context, own *registry.Registry, member string, heard func(dismissed bool))
 	Registry        func() (*registry.Registry, error)
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error

@@ -5,10 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
@@ -46,13 +50,33 @@ func (s service) Dismiss(
 	ctx context.Context, request *sightingv1.DismissRequest,
 ) (_ *sightingv1.DismissResponse, err error) {
 	caller, _ := rpcserver.Caller(ctx)
-	list := listOf(nil, &sightingv1.Handover{
-		Height: math.MaxUint64, TimeUnixMs: time.Now().UnixMilli(), Attestation: request.GetDismissal(),
-	})
 	for _, peer := range s.ledgersOfCaller(ctx) {
-		err = errors.Join(err, s.keepAs(peer, caller.String()+dismissalSuffix, list))
+		err = errors.Join(err, s.keepDismissal(peer, caller, request.GetDismissal()))
 	}
 	return &sightingv1.DismissResponse{}, err
+}
+
+func (b *Book) keepDismissal(peer string, author identity.PublicKey, dismissal []byte) error {
+	return b.keepAs(peer, author.String()+dismissalSuffix, listOf(nil, &sightingv1.Handover{
+		Height: math.MaxUint64, TimeUnixMs: time.Now().UnixMilli(), Attestation: dismissal,
+	}))
+}
+
+// KeepOwnDismissal returns once the node has on its disk what Dismiss leaves with a sibling.
+func (c Config) KeepOwnDismissal(dismissal []byte) error {
+	return (&Book{config: c}).keepDismissal(c.Ledger, identity.Public(c.Key), dismissal)
+}
+
+// OwnDismissals returns the last that each of the ledger's own nodes has left with this one.
+func (c Config) OwnDismissals() (untrusted [][]byte) {
+	dir := (&Book{config: c}).listsOf(c.Ledger)
+	lists, _ := os.ReadDir(dir) // Usually there is none, and the members are asked anyway.
+	for _, list := range lists {
+		if strings.Contains(list.Name(), dismissalSuffix) {
+			untrusted = append(untrusted, lastOf(ReadList(filepath.Join(dir, list.Name()))).GetAttestation())
+		}
+	}
+	return untrusted
 }
 
 // settlementWith returns nil unless the ledger has closed its routes with a peer.

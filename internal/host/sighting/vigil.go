@@ -12,12 +12,12 @@ const (
 	fresh = 3 * time.Second
 	// renewAfter leaves a node that is kept busy time to ask again, so that no transaction waits.
 	renewAfter = 2 * time.Second
-	// vigilPatience covers a handshake with a distant node. No event marks a silence.
-	vigilPatience = time.Second
+	// VigilPatience covers a handshake with a distant node. No event marks a silence.
+	VigilPatience = time.Second
 )
 
 // A vigil has a running node ask for dismissals before it takes on work, since validators that were only paused or cut
-// off make no start. It asks nothing while there is no work, and waits once for those who stay silent.
+// off make no start. It asks nothing while there is no work.
 // See journal/dismissals.md.
 type vigil struct {
 	ctx       context.Context
@@ -36,9 +36,8 @@ type watch struct {
 	// began is when the last question did, and over is closed once that has been answered or has had its patience.
 	began time.Time
 	over  chan struct{}
-	// asOf is when the last question that is over began, and inVain says that no answer has come since a wait ran out.
-	asOf   time.Time
-	inVain bool
+	// asOf is when the last question that is over began.
+	asOf time.Time
 }
 
 // IsDismissed returns once a member has had a fresh chance to show a dismissal. It reports whether any has.
@@ -68,7 +67,7 @@ func (b *Book) awaited(member string) (over <-chan struct{}) {
 	if isOlder(w.began, renewAfter) {
 		b.beginQuestion(w, member)
 	}
-	if w.inVain || !isOlder(w.asOf, fresh) {
+	if !isOlder(w.asOf, fresh) {
 		return nil
 	}
 	return w.over
@@ -84,28 +83,24 @@ func (b *Book) beginQuestion(w *watch, member string) {
 	v, began, over := &b.vigil, time.Now(), make(chan struct{})
 	w.began, w.over = began, over
 	release := sync.OnceFunc(func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
 		if w.over == over {
 			w.asOf = began
 		}
 		close(over)
 	})
-	end := func(inVain bool) {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		w.inVain = inVain
-		release()
-	}
-	// A timer that is very late shows that this node stood still, and not that the member did.
-	patience := time.AfterFunc(vigilPatience, func() { end(!isOlder(began, fresh)) })
+	patience := time.AfterFunc(VigilPatience, release)
 	v.asking.Go(func() {
+		defer release()
+		defer patience.Stop()
 		ctx, cancel := context.WithTimeout(v.ctx, tellWithin)
 		defer cancel()
-		own, err := b.config.Registry()
-		if err == nil && b.config.AskForDismissal(ctx, own, member, func() { patience.Stop(); end(false) }) {
-			v.dismissed.Store(true)
-		}
-		if patience.Stop() {
-			end(false)
+		if own, err := b.config.Registry(); err == nil {
+			b.config.AskForDismissal(ctx, own, member, func(dismissed bool) {
+				v.dismissed.Store(dismissed)
+				release()
+			})
 		}
 	})
 }

@@ -19,15 +19,12 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 		var hung, shows atomic.Bool
 		b := Open(Config{
 			Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
-			AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ string, heard func()) bool {
+			AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ string, heard func(bool)) {
 				if asked.Add(1); hung.Load() {
 					<-ctx.Done()
-					return false
+				} else if wake.Sleep(ctx, trip) {
+					heard(shows.Load())
 				}
-				if wake.Sleep(ctx, trip) && !shows.Load() {
-					heard()
-				}
-				return shows.Load()
 			},
 		}, slog.New(slog.DiscardHandler))
 		defer b.vigil.close()
@@ -47,12 +44,8 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 			t.Errorf("it asked %d times", asked.Load())
 		}
 		hung.Store(true)
-		takeAfter(time.Minute, vigilPatience, false)
-		takeAfter(time.Minute, 0, false)
-		synctest.Wait()
+		takeAfter(time.Minute, VigilPatience, false)
 		hung.Store(false)
-		takeAfter(time.Minute, 0, false)
-		time.Sleep(time.Second)
 		shows.Store(true)
 		takeAfter(time.Minute, trip, true)
 	})

@@ -108,18 +108,19 @@ func TestAGatewayHoldsItsLedgerToWhatItHasConfirmed(t *testing.T) {
 
 // settledWith returns a network in which bank has settled with port, whose node is stopped.
 func settledWith(t *testing.T) *testnet.Operator {
-	return settledAfter(t, func(o *testnet.Operator) { o.Stop("port.node0") })
+	return settledAfter(t, "sim", func(o *testnet.Operator) { o.Stop("port.node0") })
 }
 
-func settledAfter(t *testing.T, fault func(*testnet.Operator)) *testnet.Operator {
-	o := testnet.Running(t, "--ledgers", "port,customs,bank")
+func settledAfter(t *testing.T, engine string, fault func(*testnet.Operator)) *testnet.Operator {
+	o := testnet.Running(t, "--engine", engine, "--ledgers", "port,customs,bank")
 	t.Cleanup(o.LogOnFailure)
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	o.Expect("call port/echo customs/echo first", 0, "executed")
 	fault(o)
 	o.OK("admin", "peer", "suspend", "bank", "port")
 	o.OK("admin", "settlement", "draft", "bank", "port", file)
-	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--without", "port.node0")
+	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--without",
+		strings.Join(nodesOf(o, "port"), ","))
 	o.OK("admin", "settlement", "apply", "bank", file)
 	return o
 }
@@ -204,7 +205,7 @@ func TestASurvivorThatWasNamedAsAbsentStillEndsTheLedger(t *testing.T) {
 
 // pausedAndSettledWith is settledWith for a node that makes no start. The function lets it run on.
 func pausedAndSettledWith(t *testing.T) (_ *testnet.Operator, resume func()) {
-	o := settledAfter(t, func(o *testnet.Operator) { o.Pause(o.Group.Process("port.node0")) })
+	o := settledAfter(t, "sim", func(o *testnet.Operator) { o.Pause(o.Group.Process("port.node0")) })
 	return o, func() { o.Must(o.Group.Process("port.node0").Signal(syscall.SIGCONT)) }
 }
 

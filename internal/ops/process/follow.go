@@ -34,6 +34,8 @@ type latest struct {
 	// named since.
 	dismissed atomic.Bool
 	overruled sync.Map
+	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
+	shown, void sync.Map
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.

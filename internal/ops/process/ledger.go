@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/sim"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/network/light"
@@ -108,6 +109,10 @@ func afterLedger(err error) error {
 	if errors.Is(err, store.ErrRemoved) {
 		return hint.Next(err, "stop whatever removes its files, put them back, and start it again; a node "+
 			"whose ledger goes on without it may instead have what is left moved aside")
+	}
+	if errors.Is(err, hindsight.ErrDismissed) {
+		return hint.Next(err, "stop all of this ledger's nodes for good; only to run them all the same, stop and "+
+			"start them all, and then use `ferry proceed` as they say")
 	}
 	if errors.Is(err, light.ErrExpired) {
 		return hint.Next(err, "renew that trust as docs/trust.md shows, and start it again")

@@ -59,6 +59,9 @@ func (w witnesses) list() (sources []hindsight.Source) {
 			Name: "the archive", Of: w.unlessAbsent(hindsight.Archive, archiveName(w.Ledger), 1), Ask: w.askArchive,
 		})
 	}
+	if !w.forCommand() {
+		sources = append(sources, hindsight.Source{Name: ownDisk, Ask: w.askOwnDisk})
+	}
 	for _, node := range w.siblings.Get() {
 		sources = append(sources, w.sibling(node))
 	}
@@ -109,7 +112,7 @@ func (w witnesses) nodesOf(
 				}
 			}
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
-			return untrusted, cmp.Or(w.checkNotDismissed(tip, other.Name, untrusted), err)
+			return untrusted, cmp.Or(w.heed(tip, other.Name, untrusted), err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)

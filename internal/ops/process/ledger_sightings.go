@@ -18,16 +18,21 @@ import (
 	"tidewater.example/ferry/internal/transport/live"
 )
 
-// sightingsOf says where a node keeps what it has seen of other ledgers, and how it knows their nodes.
-func sightingsOf(p *process) sighting.Config {
+// bookOf says where a node keeps what it has seen of other ledgers, and how it knows their nodes.
+func bookOf(p *process) sighting.Config {
 	listers := derive(p.Latest, ledgersByNodeKey)
-	config := sighting.Config{
+	return sighting.Config{
 		File: filepath.Join(p.Layout.NodeData(p.Name), "sightings.json"), Ledger: p.Ledger.Name, Key: p.PrivateKey,
-		Siblings: siblingsOf(p), Shelves: p.Ledger.Traits().Consensus,
-		Hear: func(untrusted [][]byte) {
-			p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted)
-		},
 		LedgersOf: func(key identity.PublicKey) []string { return listers()[key] },
+	}
+}
+
+// sightingsOf adds whom it tells and asks.
+func sightingsOf(p *process) sighting.Config {
+	config := bookOf(p)
+	config.Siblings, config.Shelves = siblingsOf(p), p.Ledger.Traits().Consensus
+	config.Hear = func(untrusted [][]byte) {
+		p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted)
 	}
 	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
 		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed

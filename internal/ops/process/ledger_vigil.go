@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
@@ -34,6 +35,11 @@ type vigil struct {
 	witnesses
 	// turns counts the nodes that have been asked, for each member that was named.
 	turns sync.Map
+	// silent has the nodes that have not answered since they were last waited for in vain.
+	silent sync.Map
+
+	judging   sync.Mutex
+	dismissal error
 }
 
 type memberNode struct {
@@ -58,29 +64,64 @@ func (v *vigil) next(member string) (due []memberNode) {
 	return due
 }
 
-func (v *vigil) ask(ctx context.Context, own *registry.Registry, member string, heard func()) (dismissed bool) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	due, tip := v.next(member), hindsight.Tip{Root: own.Root, Registry: own}
-	answers := make(chan error, len(due))
-	for _, node := range due {
-		asking.Go(func() {
-			untrusted, err := sighting.Dismissals(ctx, node.Node, v.PrivateKey, v.Ledger.Name)
-			if dismissal := v.checkNotDismissed(tip, node.member, untrusted); dismissal != nil {
-				err = fmt.Errorf("node %s: %w", node.Name, dismissal)
-			}
-			answers <- err
-		})
-	}
-	for range due {
-		if err := <-answers; errors.Is(err, hindsight.ErrDismissed) {
-			v.standDown(err)
-			return true
-		} else if err == nil {
-			heard()
+func (v *vigil) ask(ctx context.Context, own *registry.Registry, member string, heard func(dismissed bool)) {
+	tip := hindsight.Tip{Root: own.Root, Registry: own}
+	judge := func(dismissal func() error) {
+		v.judging.Lock()
+		defer v.judging.Unlock()
+		if v.dismissal == nil {
+			v.dismissal = dismissal()
+		}
+		if heard(v.dismissal != nil); v.dismissal != nil {
+			v.standDown(v.dismissal)
 		}
 	}
-	return false
+	judge(func() error { return v.heedNotes(tip, bookOf(v.process).OwnDismissals()) })
+	v.askEach(v.next(member), func(node memberNode) error {
+		shown, failure := sighting.Dismissals(ctx, node.Node, v.PrivateKey, v.Ledger.Name)
+		if v.heed(tip, node.member, shown) != nil {
+			judge(func() error {
+				heard(true) // It takes no work meanwhile.
+				return v.confer(ctx, tip, node, shown)
+			})
+		}
+		return failure
+	}, func() { judge(func() error { return nil }) })
+}
+
+// confer passes a dismissal on to the siblings and returns it, unless enough of them have been told to go on.
+func (v *vigil) confer(ctx context.Context, tip hindsight.Tip, from memberNode, shown [][]byte) error {
+	_ = v.heedNotes(tip, v.allNotes(ctx))
+	if err := v.heed(tip, from.member, shown); err != nil {
+		return errors.Join(fmt.Errorf("node %s: %w", from.Name, err), v.leave(ctx, v.noteOf(tip, from.member, shown)))
+	}
+	return nil
+}
+
+// askEach calls done once all have replied, since any one may alone have the dismissal. It leaves out those that have
+// been waited for in vain, and have not answered since.
+func (v *vigil) askEach(nodes []memberNode, ask func(memberNode) error, done func()) {
+	var awaited, others sync.WaitGroup
+	defer others.Wait()
+	began := time.Now().Round(0)
+	for _, node := range nodes {
+		group := &awaited
+		if _, silent := v.silent.Load(node); silent {
+			group = &others
+		}
+		group.Go(func() {
+			patience := time.AfterFunc(sighting.VigilPatience, func() {
+				// A timer that is very late shows that this node stood still, and not that the other did.
+				if time.Since(began) < 2*sighting.VigilPatience {
+					v.silent.Store(node, true)
+				}
+			})
+			err := ask(node)
+			if patience.Stop(); err == nil {
+				v.silent.Delete(node)
+			}
+		})
+	}
+	awaited.Wait()
+	done()
 }

@@ -47,7 +47,7 @@ func (p *process) proceed(without []string) error {
 			p.Latest.overruled.Store(name, true)
 		}
 	}
-	return nil
+	return p.overrule(without)
 }
 
 // isOverruled reports whether the operator would have the node run whatever a member shows. To have named it merely as

@@ -1,0 +1,143 @@
+package process
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/transport/ledger"
+)
+
+// A dismissalNote is what a node keeps on its disk, and leaves with its siblings, since a warm start asks no member.
+// It has either a dismissal, which each reader checks anew, or the operator's word against some.
+type dismissalNote struct {
+	Member string   `json:"member,omitempty"`
+	Shown  [][]byte `json:"shown,omitempty"`
+	// Overruled has the sentences of dismissals, each of which names its survivor or its generation.
+	Overruled []string `json:"overruled,omitempty"`
+	Node      string   `json:"node,omitempty"`
+	Signature []byte   `json:"signature,omitempty"`
+}
+
+func (p *process) overrulingOf(sentences []string) []byte {
+	return fmt.Appendf(nil, "ferry/overruled/v1 %q %q %d %q",
+		p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS, sentences)
+}
+
+// heed is checkNotDismissed, less the dismissals that have been overruled for good.
+func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) error {
+	err := w.checkNotDismissed(tip, member, untrusted)
+	if err == nil {
+		return nil
+	} else if _, void := w.Latest.void.Load(err.Error()); void {
+		return nil
+	}
+	w.Latest.shown.Store(member, err.Error())
+	return err
+}
+
+// heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
+func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
+	nodes, notes := w.place().Ledger.Nodes, make([]dismissalNote, len(untrusted))
+	told := map[string][]string{}
+	for i, encoded := range untrusted {
+		_ = json.Unmarshal(encoded, &notes[i]) // What is no note proves nothing below.
+		note := notes[i]
+		at := slices.IndexFunc(nodes, func(node netfile.Node) bool { return node.Name == note.Node })
+		if at < 0 || !ed25519.Verify(nodes[at].Key[:], w.overrulingOf(note.Overruled), note.Signature) {
+			continue
+		}
+		for _, sentence := range note.Overruled {
+			if !slices.Contains(told[sentence], note.Node) {
+				told[sentence] = append(told[sentence], note.Node)
+			}
+			if note.Node == w.Name || len(told[sentence]) >= directory.EnoughSeats(w.Ledger) {
+				w.Latest.void.Store(sentence, true)
+			}
+		}
+	}
+	for _, note := range notes {
+		if err := w.heed(tip, note.Member, note.Shown); err != nil {
+			dismissal = cmp.Or(dismissal, fmt.Errorf("%w, as a node of %.64q has shown", err, note.Member))
+		}
+	}
+	return dismissal
+}
+
+// noteOf has only as much of an answer as the dismissal takes.
+func (w witnesses) noteOf(tip hindsight.Tip, member string, shown [][]byte) dismissalNote {
+	for i := range slices.Backward(shown) {
+		if less := slices.Delete(slices.Clone(shown), i, i+1); w.heed(tip, member, less) != nil {
+			shown = less
+		}
+	}
+	return dismissalNote{Member: member, Shown: shown}
+}
+
+// overrule voids the dismissals that some members have shown. It returns once that is on the disk.
+func (p *process) overrule(members []string) error {
+	note := dismissalNote{}
+	for _, member := range members {
+		if sentence, shown := p.Latest.shown.Load(member); shown {
+			p.Latest.void.Store(sentence, true)
+			note.Node = p.Name
+		}
+	}
+	if note.Node == "" {
+		return nil
+	}
+	for sentence := range p.Latest.void.Range {
+		note.Overruled = append(note.Overruled, sentence.(string))
+	}
+	note.Signature = ed25519.Sign(p.PrivateKey, p.overrulingOf(note.Overruled))
+	return p.leave(context.Background(), note)
+}
+
+// leave needs no sibling to take the note. One that is away copies it when it starts.
+func (p *process) leave(ctx context.Context, note dismissalNote) error {
+	encoded, _ := json.Marshal(note) // Every field has a type that marshals.
+	err := bookOf(p).KeepOwnDismissal(encoded)
+	p.withSiblings(ctx, func(ctx context.Context, node ledger.Node) {
+		_ = sighting.Dismiss(ctx, node, p.PrivateKey, encoded)
+	})
+	return err
+}
+
+// allNotes returns this node's, and those of the siblings that answer.
+func (p *process) allNotes(ctx context.Context) [][]byte {
+	var mu sync.Mutex
+	untrusted := bookOf(p).OwnDismissals()
+	p.withSiblings(ctx, func(ctx context.Context, node ledger.Node) {
+		theirs, _ := sighting.Dismissals(ctx, node, p.PrivateKey, p.Ledger.Name)
+		mu.Lock()
+		defer mu.Unlock()
+		untrusted = append(untrusted, theirs...)
+	})
+	return untrusted
+}
+
+func (p *process) withSiblings(ctx context.Context, ask func(context.Context, ledger.Node)) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*sighting.VigilPatience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, node := range ledger.NodesOf(p.place().Ledger) {
+		if node.Name != p.Name {
+			asking.Go(func() { ask(ctx, node) })
+		}
+	}
+	asking.Wait()
+}
+
+const ownDisk = "its own disk"
+
+func (w witnesses) askOwnDisk(_ context.Context, tip hindsight.Tip) ([][]byte, error) {
+	return nil, w.heedNotes(tip, bookOf(w.process).OwnDismissals())
+}
