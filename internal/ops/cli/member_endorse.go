@@ -38,11 +38,7 @@ Withdrawing one does not remove the newcomer from a ledger that has admitted it.
 		}
 		isOf := func(e member.Endorsement) bool { return e.Record.Name == name }
 		if *withdraw {
-			return s.publish(ctx, own, "stop endorsing "+name, func(next *draftRecord) error {
-				next.Endorsements = slices.DeleteFunc(next.Endorsements, isOf)
-				_, err := findLedger(s.network, name)
-				return err
-			})
+			return s.stopEndorsing(ctx, own, name)
 		}
 		endorsement, err := s.endorsementOf(ctx, own, name)
 		if err != nil {
@@ -109,7 +105,11 @@ func (s *session) endorsementOf(ctx context.Context, own, name string) (e member
 		if why := r.Unheeded(name, func(string) bool { return false }); why != "" {
 			return fmt.Errorf("%s is %s", name, why)
 		}
-		return nil
+		gone, err := client.Gone(ctx)
+		if slices.Contains(gone, name) {
+			return fmt.Errorf("%s has settled with %s as gone for good", own, name)
+		}
+		return err
 	}); err != nil {
 		return e, err
 	}
