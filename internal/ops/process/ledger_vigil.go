@@ -76,7 +76,10 @@ func (v *vigil) ask(ctx context.Context, own *registry.Registry, member string, 
 			v.standDown(v.dismissal)
 		}
 	}
-	judge(func() error { return v.heedNotes(tip, bookOf(v.process).OwnDismissals()) })
+	if _, err := v.askOwnDisk(ctx, tip); err != nil {
+		judge(func() error { return fmt.Errorf("%s: %w", ownDisk, err) })
+		return
+	}
 	v.askEach(v.next(member), func(node memberNode) error {
 		shown, failure := sighting.Dismissals(ctx, node.Node, v.PrivateKey, v.Ledger.Name)
 		if v.heed(tip, node.member, shown) != nil {
