@@ -144,6 +144,10 @@ func TestARestoredLedgerStartsCold(t *testing.T) {
 		keepOnlyKeys(o, node)
 	}
 	reboot(o, "port")
+	// The gateway's machine is lost too, or its proof might come first.
+	o.Stop("port.gateway0")
+	o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+	o.Start("port.gateway0")
 	o.Expect("restore port "+backup, 0, "Restored port")
 	o.Start(port...)
 	o.Eventually("doctor", awaitsPeer, "no answer from customs (")
