@@ -9,7 +9,8 @@ import (
 
 // A Callback, Rollback, Commit, Abort or Abandon holds up other calls until it succeeds, so it must not wait for a peer
 // that is suspended, frozen or full (R6). It hears of the refusal, and may go another way. If it fails instead, it is
-// run again at once, and that run insists: its calls are saved, and they wait in its place. See journal/insisting.md.
+// run again at once, and that run insists: its calls are saved, and they wait in its place. It cannot insist on a
+// place in a long window. See journal/insisting.md.
 
 // insistence is a run's part in that.
 type insistence struct {

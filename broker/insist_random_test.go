@@ -3,17 +3,20 @@ package broker_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // a's handlers insist on calls to b, which is suspended and cut off at random.
 func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
+	var forLongPlace error
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -21,13 +24,21 @@ func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
 			for i := range requests {
 				requests[i] = []contract.Request{noticeToB, longToB, dealWithB}[random.IntN(3)]
 			}
-			f := insisting(t, smallWindows(), requests...)
+			failing := map[string]unsent{}
+			f := insistingWith(t, smallWindows(), failing, requests)
 			var made *broker.Block
 			f.a.Begun, f.a.PartOf = func(b *broker.Block) { made = b }, random.IntN(2)
 			round := func(among ...*brokertest.Ledger) {
 				f.rounds(1, among...)
 				f.equal(made.Audit(f.a.State), nil)
-				f.equal(f.a.Blocks[len(f.a.Blocks)-1].Stats.Held+f.a.View().Routes()[1].Overdue, uint64(0))
+				for call, u := range failing {
+					if !u.Long && u.Legs == nil || !strings.HasSuffix(u.err.Error(), "window_full") {
+						t.Fatalf("the handler of %s waits: %v", call, u.err)
+					}
+					forLongPlace = u.err
+				}
+				waiting := f.a.Blocks[len(f.a.Blocks)-1].Stats.Held + f.a.View().Routes()[1].Overdue
+				f.equal(waiting <= uint64(len(failing)), true)
 			}
 			among := f.all
 			for range 80 {
@@ -63,4 +74,5 @@ func TestR6HandlersThatInsistNeverWaitAndEveryCallEnds(t *testing.T) {
 			}
 		})
 	}
+	openbug.Shows(t, "A third ledger's full long window can hold up a pair's outcomes", forLongPlace)
 }

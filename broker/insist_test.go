@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,27 +39,42 @@ func TestL1TwoLedgersAbandonHandlersDoNotWaitForEachOther(t *testing.T) {
 	}
 	f.wait(time.Hour)
 	f.rounds(10, both...)
-	for _, l := range both {
-		r := l.View().Routes()[0]
-		f.equal([]uint64{r.Overdue, r.Unsealed, r.Deferred}, []uint64{0, 0, smallWindows().RouteCalls})
+	var wrong error
+	if overdue := both[0].View().Routes()[0].Overdue; overdue > 0 {
+		wrong = fmt.Errorf("%d calls are overdue", overdue)
 	}
+	openbug.Shows(t, "Two ledgers' handlers can wait for each other's long places", wrong)
 }
 
 // insisting has ledgers a, b and c. For each call between a and c that ends, a's handler makes some calls, and returns
 // their error unless the call's result is "lenient". Long calls are deferred.
 func insisting(t *testing.T, terms registry.Terms, requests ...contract.Request) *dealing {
-	tell := func(ctx contract.Context, p contract.Pair, lenient bool) error {
+	return insistingWith(t, terms, map[string]unsent{}, requests)
+}
+
+// unsent is the request on which a handler's latest run failed.
+type unsent struct {
+	contract.Request
+	err error
+}
+
+func insistingWith(
+	t *testing.T, terms registry.Terms, failing map[string]unsent, requests []contract.Request,
+) *dealing {
+	tell := func(ctx contract.Context, p contract.Pair, index uint64, lenient bool) error {
+		delete(failing, fmt.Sprint(p, index))
 		for i := 0; i < len(requests) && (p.From == appOf("c") || p.To == appOf("c")); i++ {
 			if _, err := ctx.Send(requests[i]); err != nil && !lenient {
+				failing[fmt.Sprint(p, index)] = unsent{requests[i], err}
 				return err
 			}
 		}
 		return nil
 	}
 	ended := func(ctx contract.Context, o contract.Outcome) error {
-		return tell(ctx, o.Pair, string(o.Result) == "lenient")
+		return tell(ctx, o.Pair, o.Index, string(o.Result) == "lenient")
 	}
-	finished := func(ctx contract.Context, call contract.Call) error { return tell(ctx, call.Pair, false) }
+	finished := func(ctx contract.Context, call contract.Call) error { return tell(ctx, call.Pair, call.Index, false) }
 	plain := contract.Contract{
 		Execute: func(ctx contract.Context, call contract.Call) ([]byte, error) {
 			if call.Long {
@@ -169,18 +185,68 @@ func TestR6ALegOrPendingCallEndsBesideAFullThirdLedgerAndItsPairKeepsNoMore(t *t
 	}
 }
 
-func TestL1AWithheldCallTakesALongPlaceOnceOneIsFree(t *testing.T) {
-	f := insisting(t, smallWindows(), longToB, dealWithB, longToB, noticeToB)
-	for i := range 5 {
-		f.equal(f.callC(0, ""), event.Saved)
-		f.rounds(12, f.all...)
-		f.equal(f.b.View().Routes()[0].Deferred, min(2*uint64(i+1), smallWindows().RouteCalls))
+func TestL6ALongCallThatFindsNoPlaceKeepsNoOtherCallOut(t *testing.T) {
+	f := insisting(t, smallWindows(), longToB)
+	for lane := range 2 * smallWindows().RouteCalls {
+		f.callC(uint8(lane), "")
+		f.rounds(4, f.all...)
 	}
-	f.equal(f.pair(f.a, 0).Withheld, uint64(8))
-	f.wait(time.Hour)
-	f.rounds(20, f.all...)
-	f.equal(len(f.a.Outcomes()), 25)
-	f.tidy(f.all...)
+	f.equal(f.b.View().Routes()[0].Deferred, smallWindows().RouteCalls)
+	f.codes(f.a.Do(f.calls(0, "")...), event.Saved)
+	f.codes(f.a.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "other", Peer: txn.AddressOf("b/echo"), Long: true}),
+		event.Saved)
+}
+
+// The deals' lanes would have b and c take their legs in different orders.
+func TestR8DealsThatHandlersInsistOnNeverWaitForEachOthersPlaces(t *testing.T) {
+	const deals = 24
+	services := map[string]contract.Contract{"app": {
+		Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil },
+		Prepare: func(contract.Context, contract.Call) error { return nil },
+		Callback: func(ctx contract.Context, o contract.Outcome) error {
+			for _, n := range o.Result {
+				legs := []contract.Leg{{To: appOf("b")}, {To: appOf("c")}}
+				legs[n%2].Lane = n
+				if _, err := ctx.Send(contract.Request{Legs: legs, Timeout: time.Hour}); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}}
+	var specs []brokertest.Spec
+	for _, name := range []string{"a", "b", "c", "d"} {
+		specs = append(specs, brokertest.Spec{Name: name, Services: services})
+	}
+	all := brokertest.New(t, smallWindows(), specs...)
+	f := &dealing{fixture: &fixture{T: t, a: all[0]}, all: all}
+	for _, peer := range []string{"b", "c"} {
+		f.a.Do(txn.Op{Kind: txn.Send, Service: "app", Key: "hello", Peer: appOf(peer), Long: true})
+	}
+	f.rounds(4, all...)
+	for n := uint8(0); n < deals; n += 2 {
+		op := txn.Op{Kind: txn.Send, Service: "app", Key: fmt.Sprint(n), Peer: appOf("d"), Body: []byte{n, n + 1}}
+		for tries := 0; f.a.Do(op)[0].Code != event.Saved && tries < 20; tries++ {
+			f.rounds(1, all...)
+		}
+		f.rounds(3, f.a, all[3])
+	}
+	f.rounds(100, all...)
+	f.equal(len(f.a.Outcomes()), deals/2+deals)
+	f.tidy(all...)
+}
+
+func TestR29AllWithheldCallsAreRolledBackThoughThatTakesManyBlocks(t *testing.T) {
+	terms := brokertest.Terms()
+	terms.IntakeMessages = 10
+	f := insisting(t, terms, slices.Repeat([]contract.Request{noticeToB}, 64)...)
+	f.setSuspended(f.a, "b", true)
+	f.callC(0, "")
+	f.admin(f.a, withB(f.a))
+	for blocks := 0; blocks < 100 && f.a.Step().Due; {
+		blocks++
+	}
+	f.equal([]any{len(f.a.Outcomes()), f.a.Step().Due}, []any{65, false})
 }
 
 func TestR29WithheldCallsAreRolledBackBehindThoseThatASettlementLists(t *testing.T) {
@@ -216,4 +282,18 @@ func TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome(t *testing.T) {
 		wrong = fmt.Errorf("%d of the two calls to c have their outcomes", applied)
 	}
 	openbug.Shows(t, "A third ledger that has left can hold up a pair's outcomes", wrong)
+}
+
+func TestR6AThirdLedgersFullLongWindowHoldsUpNoOutcome(t *testing.T) {
+	f := insisting(t, smallWindows(), longToB)
+	calls := int(smallWindows().RouteCalls) + 1
+	for range calls {
+		f.equal(f.callC(0, ""), event.Saved)
+		f.rounds(4, f.all...)
+	}
+	var wrong error
+	if applied := len(f.a.Outcomes()); applied < calls {
+		wrong = fmt.Errorf("%d of the %d calls to c have their outcomes", applied, calls)
+	}
+	openbug.Shows(t, "A third ledger's full long window can hold up a pair's outcomes", wrong)
 }

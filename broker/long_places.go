@@ -14,7 +14,7 @@ import (
 
 // longPlaces is the part of a route's or a callee's tally that counts them.
 type longPlaces struct {
-	// counted are the open calls that were given a place, or are withheld. The others were saved under rules 5.
+	// counted are the open calls that were given a place. The others were saved under rules 5.
 	counted uint64
 	// taken places may be those of legs whose deals have had their outcomes. Only legs have bytes.
 	taken, bytes uint64
@@ -30,37 +30,21 @@ func keptBytes(call *route.Message) uint64 {
 	return uint64(len(call.Body))
 }
 
-func (c *callRecord) keptBytes() uint64 {
-	if !c.leg {
-		return 0
+func (b *Block) openLong(p *pair, call *route.Message, record *callRecord) {
+	if record.placed = b.settings.mended(); record.placed {
+		b.set(b.keys.numbered(tagLongPlace, p.id, call.Index), codec.AppendUints(b.value[:0], keptBytes(call)))
 	}
-	return c.size
-}
-
-func (b *Block) openLong(p *pair, placed bool) {
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
-			if t.open++; placed {
-				t.places.counted++
+			if t.open++; record.placed {
+				t.places = longPlaces{t.places.counted + 1, t.places.taken + 1, t.places.bytes + keptBytes(call)}
 			}
-		})
-	}
-}
-
-func (b *Block) takeLongPlace(p *pair, index uint64, record *callRecord) {
-	b.set(b.keys.numbered(tagLongPlace, p.id, index), codec.AppendUints(b.value[:0], record.keptBytes()))
-	for _, owner := range p.longOwners() {
-		b.editLongTally(owner, func(t *longTally) {
-			t.places.taken, t.places.bytes = t.places.taken+1, t.places.bytes+record.keptBytes()
 		})
 	}
 }
 
 // closeLong follows a call's outcome.
 func (b *Block) closeLong(p *pair, placed bool) {
-	if !placed && b.settings.mended() {
-		p.routes.waitlist.unfinished = true // This block has tried the list already.
-	}
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
 			if t.open--; placed {
@@ -81,7 +65,6 @@ func (b *Block) freeLongPlace(p *pair, index uint64) {
 		return
 	}
 	b.store.Delete(key)
-	b.wakeWaitlist(p.routes)
 	size := stored.Uint()
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
@@ -110,19 +93,14 @@ func (h *handlerContext) outgrowsLong(p *pair, op *txn.Op) (whole, half bool) {
 
 // fullLongWindow is fullWindow for the two windows that only long calls use.
 func (h *handlerContext) fullLongWindow(p *pair, op *txn.Op) string {
-	limits := p.longLimits()
+	limits, who := p.longLimits(), h.claimant()
 	if _, half := h.outgrowsLong(p, op); half {
 		limits[1] = limits[0] // The half is only for fairness, and no wait would make this run fit it.
 	}
-	size := keptBytes(&route.Message{Leg: op.Deal, Body: op.Body})
-	return h.block.lacksLongPlace(p, size, h.reservedLong(p), limits, h.claimant())
-}
-
-// lacksLongPlace names a window with no room, beside what is reserved, for a call that keeps so many bytes.
-func (b *Block) lacksLongPlace(p *pair, size uint64, reserved, limits [2]usage, who claimant) string {
 	names := [2]string{"the route", "the callee's half of the route"}
+	size, reserved := keptBytes(&route.Message{Leg: op.Deal, Body: op.Body}), h.reservedLong(p)
 	for i, owner := range p.longOwners() {
-		t := b.longTally(owner)
+		t := h.block.longTally(owner)
 		taken := t.places.taken + t.open - t.places.counted
 		window := usage{
 			calls: taken + reserved[i].calls, bytes: t.places.bytes + reserved[i].bytes,
@@ -132,7 +110,7 @@ func (b *Block) lacksLongPlace(p *pair, size uint64, reserved, limits [2]usage, 
 		case use.calls > limits[i].calls:
 			return fmt.Sprintf("%s to %s is at its limit of %d open long calls", names[i], p.routes.peer.Name,
 				limits[i].calls)
-		case size > 0 && use.bytes > limits[i].bytes:
+		case op.Deal && use.bytes > limits[i].bytes:
 			return fmt.Sprintf("%s to %s is at its limit of %d bytes in open legs", names[i], p.routes.peer.Name,
 				limits[i].bytes)
 		}

@@ -18,7 +18,9 @@ type Sealed struct {
 // seal cuts the route's segments for this block.
 func (b *Block) seal(r *peerRoutes, out *Output) {
 	if r.gone() {
-		b.discard(r)
+		if b.discard(r); r.waitlistIsDue() {
+			b.agenda.sealing = append(b.agenda.sealing, r)
+		}
 		return
 	}
 	debt := b.debtOf(r)

@@ -34,7 +34,7 @@ type send struct {
 
 // berth is where a new call will wait, if it must.
 type berth struct {
-	// A waitlisted call has no slots, and one that is withheld too has no long place.
+	// A waitlisted call has no slots.
 	waitlisted, withheld bool
 	// overfills is the pair whose list is past its quota with this call, or may be with its outcome.
 	overfills *pair
@@ -206,14 +206,12 @@ func (h *handlerContext) reserve(op *txn.Op, t *target) (contract.Call, event.Re
 // findBerth refuses a call for which there is no room, unless the run may have it wait.
 func (h *handlerContext) findBerth(p *pair, op *txn.Op, t *target) (at berth, refusal event.Result) {
 	b, r, size := h.block, p.routes, uint64(len(op.Body))
-	at.withheld = p.withheld > 0 || r.peer.Suspended || r.frozen != ""
+	at.withheld = p.withheld > 0 || r.withholds()
 	if op.Long {
-		refusal := h.refuseLong(p, op)
-		if refusal.Code.Refusal() && (refusal.Code != event.Full || h.balks()) {
+		if refusal := h.refuseLong(p, op); refusal.Code.Refusal() {
 			t.refusedAsLong = true
 			return at, refusal
 		}
-		at.withheld = at.withheld || refusal.Code == event.Full
 	}
 	if at.overfills = b.listOverfilledBy(p); at.overfills != nil && h.balks() {
 		t.pair = at.overfills
@@ -281,16 +279,12 @@ func (b *Block) save(s *send) {
 		key: s.key, digest: s.digest, parent: s.parent, size: uint64(len(s.message.Body)),
 		savedHeight: b.env.Height, savedMs: b.nowMs, deadlineMs: b.inBlockTime(s.message.DeadlineMs),
 		ahead: index - 1 - p.received, long: s.message.Long, leg: s.message.Leg,
-		placed: s.message.Long && b.settings.mended(),
 	}
 	if record.ahead == 0 {
 		b.endOldHold(p)
 	}
-	if record.placed && !s.withheld {
-		b.takeLongPlace(p, index, &record)
-	}
 	if record.long {
-		b.openLong(p, record.placed)
+		b.openLong(p, &s.message, &record)
 	}
 	b.addCall(p, index, &record)
 	if record.leg {

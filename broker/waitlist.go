@@ -165,13 +165,11 @@ func (b *Block) placeNext(p *pair) bool {
 	}
 	w, index := &p.routes.waitlist, p.received+p.usage.calls+1
 	call, withheld := decodeCall(b.storedCall(p, index)), p.withheld == p.waitlisted()
-	if b.fullWindow(p, call.size, aHandler) != "" || withheld && !b.mayRelease(p, &call) {
+	if b.fullWindow(p, call.size, aHandler) != "" || withheld && p.routes.withholds() {
 		return false
 	}
 	if withheld {
-		if p.withheld--; call.long {
-			b.takeLongPlace(p, index, &call)
-		}
+		p.withheld--
 	}
 	key := b.keys.numbered(tagWaitlisted, p.id, index)
 	stored := codec.NewReader(b.store.Get(key))

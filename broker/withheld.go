@@ -5,17 +5,12 @@ import (
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// A call that a handler has insisted on is withheld if its peer is suspended or frozen, or if it finds no long place.
-// So is each later call of its pair, until those have left. A withheld call is on the waitlist, and holds no place of
-// any kind, so none waits for a place that a call behind it has.
+// A call that a handler has insisted on is withheld if its peer is suspended or frozen. So is each later call of its
+// pair, until those have left. It is on the waitlist, and has its long place already, like any call there. So once the
+// peer is back it waits for no pending call, and no leg of a deal waits for a place while another holds one (L1).
 
-// mayRelease reports whether the first of a pair's withheld calls may be sealed, if it fits the windows of all calls.
-func (b *Block) mayRelease(p *pair, call *callRecord) bool {
-	if p.routes.peer.Suspended || p.routes.frozen != "" {
-		return false
-	}
-	return !call.long || b.lacksLongPlace(p, call.keptBytes(), [2]usage{}, p.longLimits(), aHandler) == ""
-}
+// withholds reports whether the route's withheld calls must stay so.
+func (r *peerRoutes) withholds() bool { return r.peer.Suspended || r.frozen != "" }
 
 // recall rolls back the first of a pair's withheld calls to a peer that is gone, once the settlement has ended all
 // before it. It was never sent, and may have been saved after the settlement was signed (R29).

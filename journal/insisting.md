@@ -12,14 +12,23 @@ A `Callback`, `Rollback`, `Commit`, `Abort` or `Abandon` holds up other calls un
 A saved call must not defeat what refused it, and each of those needed its own answer.
 
 - **A suspension or a freeze.** The call is withheld on the waitlist, and nothing is sealed.
-- **A long window.** A withheld call takes its long place only as it leaves. All later calls of its pair are withheld too, or they could take the places that it waits for.
+- **A long window.** There is no answer: a long call takes its place as it is saved, even if it is withheld, and is refused if there is none. See below.
 - **The list's quota.** The pair whose handler passed it takes no new call until the list is within it again. So the list grows only by what open calls send, or by a contract's own endless chain.
 - **A settlement.** Calls are now saved after its draft. They were never sent, so the draft leaves them out and the ledger rolls them back, a block's worth at a time. Otherwise no draft would stay whole under load.
 
 ## What it costs
 
 The handler runs twice. The call's timeout runs while it waits, so it may expire, where the handler once waited and made it later. Ordinary calls on a withheld call's own pair wait behind it.
-A call that is withheld for a long place also waits out a suspension that begins later.
+
+## What failed: saving a long call without its place
+
+At first such a call was withheld, and took its place as it left. A tester, a model, broke that in [three ways](bugs/calls-without-long-places-block-others.md), and it was undone.
+
+- A call has its index once it is saved, so the pair's ordinary calls waited behind it for a pending call to end, which may take seven days. To let an expired call go without a place would only shorten that to its timeout.
+- Each route gave out places by itself, so deals held one place and waited for another. To release a deal's legs together makes each pair's list wait for other routes.
+- The calls that waited counted against apps' share of the route's long window.
+
+A fix needs a call that has no index until it has its place, but `ctx.Send` returns the index and a deal's manifest holds it.
 
 ## What is left
 

@@ -17,5 +17,5 @@ not counted, so the destination keeps its own bound, as it must for a liar.
 
 A settlement frees the places of the calls that it lists. A leg that has outlived its deal is not listed, and leaves its few bytes on a route that takes no more calls.
 
-A `Commit`, `Abort` or `Abandon` holds its caller's place until it succeeds, so two ledgers' handlers could wait for each other's places. A reserve for those handlers would only put that off for one that makes two calls.
-Such a call is [saved without a place](insisting.md) instead.
+One wait is left. A `Commit`, `Abort` or `Abandon` holds its caller's place until it succeeds. If it insists on a long call back while the windows are full both ways, the two ledgers wait for each other until one waives a handler.
+Rules 5 had that too, except for `Abort`. A reserve for those handlers would only put it off for one that makes two calls.
