@@ -49,6 +49,8 @@ type line struct {
 	doubted string
 	doubt   *connect.Setback
 	reviews *time.Ticker
+	// checked says that the pair had no suspect when its first drawn key was to make a new call.
+	checked atomic.Bool
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
@@ -76,6 +78,7 @@ type row struct {
 	LegDestinations []string
 	LegLanes        []int
 	LegBodies       [][]byte
+	Drawn           bool
 	// These are set only for a drawn key. InDoubt says that it may make no new call, and ByHand that no code drew it.
 	InDoubt, ByHand bool
 }

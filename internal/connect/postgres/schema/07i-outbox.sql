@@ -22,7 +22,8 @@ END $$;
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
 RETURNS TABLE (
   ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint,
-  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[], in_doubt boolean, by_hand boolean
+  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[],
+  drawn boolean, in_doubt boolean, by_hand boolean
 ) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   service_name text := split_part(line, ' ', 1);
@@ -35,7 +36,7 @@ BEGIN
     CASE WHEN o.verb <> 'call' THEN o.verb WHEN c.key IS NULL THEN 'missing' WHEN c.cancel THEN 'withdraw' ELSE 'call' END,
     coalesce(o.key, ''), coalesce(o.index, 0), coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
     coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
-    o.total, l.destinations, l.lanes, l.bodies,
+    o.total, l.destinations, l.lanes, l.bodies, ferry.is_drawn(c.key) IS TRUE,
     CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.doubt(copy) IS NOT NULL) ELSE false END,
     CASE WHEN ferry.is_drawn(c.key) THEN EXISTS (
       SELECT FROM ferry.doubts d WHERE d.source = service_name AND d.lost = c.key) ELSE false END
@@ -56,7 +57,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[]
+  results bytea[], line_checked boolean
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -88,8 +89,9 @@ BEGIN
   END LOOP;
   DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
   IF EXISTS (SELECT FROM ferry.copies WHERE id = copy AND surveying_since IS NULL) THEN
-    INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
-    ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
+    INSERT INTO ferry.explained AS x SELECT line, max(i), CASE WHEN line_checked THEN max(i) ELSE 0 END FROM unnest(indexes) i
+    ON CONFLICT (pair) DO UPDATE
+    SET surveyed = greatest(x.surveyed, excluded.surveyed), checked = greatest(x.checked, excluded.checked);
   END IF;
 END $$;
 

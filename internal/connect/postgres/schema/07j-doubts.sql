@@ -8,8 +8,10 @@ AS $$ SELECT octet_length(key) = 44 AND key ~ '^[0-9a-f]+$' $$;
 -- A copy's survey is over once no call that is open, or has its outcome in the inbox, is a suspect.
 ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text;
 
--- No call of the pair up to this index is a suspect.
-CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, index bigint NOT NULL) WITH (fillfactor = 20);
+-- These are the pair's last indexes that were answered after a survey, and after a check of the pair. The next of each
+-- kind begins there.
+CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, surveyed bigint NOT NULL, checked bigint NOT NULL)
+WITH (fillfactor = 20);
 
 CREATE INDEX strays_drawn ON ferry.strays (pair, index) WHERE ferry.is_drawn(key);
 
@@ -45,6 +47,11 @@ BEGIN
   RETURN suspects;
 END $$;
 
+CREATE FUNCTION ferry.blame(suspect text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT 'any of them may repeat call ' || suspect || ', whose row is lost: enter that row again, or wait for its '
+    || 'stray, which it has once it has ended'
+$$;
+
 -- This says why a copy may make no new call with a drawn key, or gives NULL. It is empty while a survey is only young.
 CREATE FUNCTION ferry.doubt(copy text) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -59,8 +66,7 @@ BEGIN
         SELECT FROM ferry.calls c WHERE c.source = d.source AND c.key = d.lost AND num_nonnulls(c.index, c.reason) = 0)
       ORDER BY d.source, d.lost LIMIT 1),
     (SELECT max(CASE
-        WHEN c.suspect IS NOT NULL THEN format('any of them may repeat call %s, whose row is lost: enter that row '
-          || 'again, or wait for its stray, which it has once it has ended', c.suspect)
+        WHEN c.suspect IS NOT NULL THEN ferry.blame(c.suspect)
         WHEN coalesce(c.surveying_since, pg_postmaster_start_time()) > now() - interval '15 seconds' THEN ''
         ELSE format('the connector of %s has not yet checked its open calls for lost rows: start it or read its log, '
           || 'or delete that service from ferry.services if it is no longer used', s.name) END)
@@ -69,3 +75,12 @@ BEGIN
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
       WHERE c.id IS NULL OR c.surveying_since IS NOT NULL));
 END $$;
+
+-- This is ferry.doubt for a pair's first new call with a drawn key. It needs of that pair what a survey needs of all.
+CREATE FUNCTION ferry.check_pair(copy text, line text, open text[]) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce(ferry.doubt(copy), ferry.blame(min(made.key)))
+  FROM (SELECT key FROM ferry.inbox WHERE pair = line AND NOT late UNION SELECT unnest(open)) made
+  WHERE ferry.is_drawn(made.key) AND NOT EXISTS (
+    SELECT FROM ferry.calls c WHERE c.source = split_part(line, ' ', 1) AND c.key = made.key AND (c.index > 0
+      OR c.reason IS NULL AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key)))
+$$;
