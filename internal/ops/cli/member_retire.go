@@ -57,6 +57,9 @@ Your name stays yours, with its counters.`,
 					"run this again; for a peer that is gone for good, keep the list from `ferry admin peer calls%s "+
 						"%s PEER` and give --without PEER", a.pathFlags(), name)
 			}
+			if err := s.checkUnendorsed(ctx, name, *gone); err != nil {
+				return err
+			}
 		}
 		s.result.Next = "stop your processes, and keep the ledger's data: it holds your outcomes and their proofs"
 		return s.publish(ctx, name, "close the routes", func(next *draftRecord) error {
@@ -81,8 +84,8 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 	askPeers := func() error {
 		if peers := slices.DeleteFunc(directory.Survey(ctx, network, name, key, request,
 			(*memberv1.ExchangeResponse).GetDrained), isGone); len(peers) > 0 {
-			return fmt.Errorf("these peers cannot be reached, have open calls to %s, or have not taken its record, "+
-				"as one that has suspended it may not: %s", name, hint.Some(peers))
+			return fmt.Errorf("these peers cannot be reached, have open calls or deals with %s, or have not taken its "+
+				"record, as one that has suspended it may not: %s", name, hint.Some(peers))
 		}
 		return nil
 	}
