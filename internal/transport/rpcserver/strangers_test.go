@@ -52,6 +52,11 @@ func TestAStrangerIsChargedUntilItHasReadItsRefusal(t *testing.T) {
 
 // withNoWindow returns a function that makes a request on one HTTP/2 connection, and takes only its status.
 func (f *fixture) withNoWindow(address string, server identity.PublicKey) (ask func() (status int)) {
+	send, status := f.connectWithNoWindow(address, server)
+	return func() int { send(); return status() }
+}
+
+func (f *fixture) connectWithNoWindow(address string, server identity.PublicKey) (send func(), status func() int) {
 	config, err := identity.ClientTLS(nil, server)
 	f.must(err)
 	config.NextProtos = []string{"h2"}
@@ -67,11 +72,13 @@ func (f *fixture) withNoWindow(address string, server identity.PublicKey) (ask f
 		f.must(hpack.NewEncoder(headers).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
 	stream := uint32(1)
-	return func() int {
+	send = func() {
 		stream += 2
 		f.must(framer.WriteHeaders(http2.HeadersFrameParam{
 			StreamID: stream, BlockFragment: headers.Bytes(), EndHeaders: true, EndStream: true,
 		}))
+	}
+	return send, func() int {
 		for {
 			frame, err := framer.ReadFrame()
 			f.must(err)
