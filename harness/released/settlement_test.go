@@ -28,4 +28,7 @@ func signWithIt(t *testing.T, released string) {
 	n.old.Expect(sign, 1, "route record", "nothing is signed")
 	n.Expect(sign, 0)
 	n.old.Expect("admin settlement apply bank "+file, 0, "final at height")
+
+	n.old.Expect("admin settlement sign port "+file+" --no-archive", 0)
+	n.Expect("admin settlement apply bank "+file, 0, "already so")
 }

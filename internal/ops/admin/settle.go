@@ -119,6 +119,9 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 			return 0, hint.Next(err, "have the admin of %s sign this file as it is", s.Gone)
 		}
 	}
+	if err := s.checkKeys(parts); err != nil {
+		return 0, hint.Next(err, "the file has been altered: draft another, and have that signed")
+	}
 	if err := s.checkCovers(now); err != nil {
 		return 0, err
 	}

@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -36,9 +34,11 @@ type Settlement struct {
 	Locked []registry.Key `json:"locked_deals,omitempty"`
 
 	// The gone member's admin adds the rest.
-	Committed  []registry.Key `json:"committed_deals,omitempty"`
-	Signer     registry.Key   `json:"signer,omitzero"`
-	Signatures [][]byte       `json:"signatures,omitempty"`
+	Committed []registry.Key `json:"committed_deals,omitempty"`
+	Signer    registry.Key   `json:"signer,omitzero"`
+	// Signatures has one for each part, and then one for the calls' keys. Release 3cac4e4d does not make that one. It
+	// passes over it here, and would refuse a field of its own.
+	Signatures [][]byte `json:"signatures,omitempty"`
 }
 
 // SettledCall is a call from a service of the survivor to one of the gone ledger's.
@@ -47,7 +47,7 @@ type SettledCall struct {
 	To    string `json:"to"`
 	Lane  uint8  `json:"lane"`
 	Index uint64 `json:"index"`
-	// Key is how the admins know the call. It is not signed, so the survivor compares it with its ledger's.
+	// Key is how the admins know the call. No part has it, so it is signed apart, and compared with the ledger's.
 	Key string `json:"key"`
 	// Outcome is "open", "executed", "rolled-back", or the reason for a rollback.
 	Outcome  string `json:"outcome"`
@@ -172,11 +172,15 @@ func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 	}
 	s.Signatures = nil
 	parts, err := s.Parts()
+	if err != nil {
+		return err
+	}
 	for _, part := range parts {
 		part.Sign(s.Network, s.Ledger, key)
 		s.Signer, s.Signatures = part.Signer, append(s.Signatures, part.Signature)
 	}
-	return err
+	s.Signatures = append(s.Signatures, ed25519.Sign(key, s.signedKeys(parts)))
+	return nil
 }
 
 // Parts returns the changes that carry the settlement out, in order, with any signatures that it has.
@@ -222,35 +226,6 @@ func (s *Settlement) Parts() ([]*registry.Settlement, error) {
 		parts[i].Signature = signature
 	}
 	return parts, nil
-}
-
-// Backs returns nil if the settlement is as its Signer signed it, and gives a call the outcome that the survivor shows.
-// A deal has no result, and may have another leg's reason, so its leg at the gone ledger need only end alike.
-func (s *Settlement) Backs(o *event.Outcome) error {
-	parts, err := s.Parts()
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(parts, func(part *registry.Settlement) bool { return !part.IsSigned(s.Network, s.Ledger) }) {
-		return errors.New("the settlement is not as it was signed")
-	}
-	place := o.Place
-	if o.Deal != nil && o.Deal.Find(s.Gone) >= 0 {
-		place = o.Deal.Place(o.Deal.Find(s.Gone))
-	}
-	at := slices.IndexFunc(s.Calls, func(c SettledCall) bool {
-		return place == event.Place{Peer: s.Gone, Pair: c.pair(), Index: c.Index}
-	})
-	if at < 0 {
-		return errors.New("the settlement does not list the call")
-	}
-	call := &s.Calls[at]
-	reason, _ := call.reason() // Parts has checked it.
-	alike := (reason == contract.Executed) == (o.Reason == contract.Executed)
-	if !alike || o.Deal == nil && (reason != o.Reason || !bytes.Equal(call.Result, o.Result)) {
-		return fmt.Errorf("the settlement has the call as %s, with the result %.80q", reason, call.Result)
-	}
-	return nil
 }
 
 func byPlace(a, b SettledCall) int {

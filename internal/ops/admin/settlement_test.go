@@ -155,15 +155,32 @@ func TestASettlementBacksOnlyTheOutcomesThatWereSigned(t *testing.T) {
 		}
 	}
 	for name, change := range map[string]func(*Settlement, *event.Outcome){
-		"true call":      func(*Settlement, *event.Outcome) {},
-		"true deal":      asDeal,
-		"deal's verdict": func(s *Settlement, o *event.Outcome) { asDeal(s, o); o.Reason = contract.Failed },
-		"verdict":        func(_ *Settlement, o *event.Outcome) { o.Reason = contract.Cancelled },
-		"result":         func(_ *Settlement, o *event.Outcome) { o.Result = nil },
-		"index":          func(_ *Settlement, o *event.Outcome) { o.Index++ },
-		"peer":           func(_ *Settlement, o *event.Outcome) { o.Peer = "mint" },
-		"edited to fit":  func(s *Settlement, o *event.Outcome) { s.Calls[0].Result, o.Result = nil, nil },
-		"unsigned":       func(s *Settlement, _ *event.Outcome) { s.Signatures = nil },
+		"true call":       func(*Settlement, *event.Outcome) {},
+		"true deal":       asDeal,
+		"deal's verdict":  func(s *Settlement, o *event.Outcome) { asDeal(s, o); o.Reason = contract.Failed },
+		"verdict":         func(_ *Settlement, o *event.Outcome) { o.Reason = contract.Cancelled },
+		"result":          func(_ *Settlement, o *event.Outcome) { o.Result = nil },
+		"index":           func(_ *Settlement, o *event.Outcome) { o.Index++ },
+		"peer":            func(_ *Settlement, o *event.Outcome) { o.Peer = "mint" },
+		"edited to fit":   func(s *Settlement, o *event.Outcome) { s.Calls[0].Result, o.Result = nil, nil },
+		"unsigned":        func(s *Settlement, _ *event.Outcome) { s.Signatures = nil },
+		"key":             func(_ *Settlement, o *event.Outcome) { o.Key = "big" },
+		"deal's key":      func(s *Settlement, o *event.Outcome) { asDeal(s, o); o.Key = "big" },
+		"key made to fit": func(s *Settlement, o *event.Outcome) { s.Calls[0].Key, o.Key = "big", "big" },
+		"keys unsigned":   func(s *Settlement, _ *event.Outcome) { s.Signatures = s.Signatures[:1] },
+		"key twice": func(s *Settlement, o *event.Outcome) {
+			s.Calls[0].Key, o.Key = "big", "big"
+			s.Calls = append(s.Calls, SettledCall{From: "pay", To: "gate", Index: 2, Key: "big", Outcome: outcomeOpen})
+			signedParts(t, s)
+		},
+		"another file's keys": func(s *Settlement, o *event.Outcome) {
+			key, other := identity.NewKey(), *s
+			other.Calls = []SettledCall{{From: "pay", To: "gate", Index: 1, Key: "big", Outcome: outcomeOpen}}
+			if err := errors.Join(s.Sign(key), other.Sign(key)); err != nil {
+				t.Fatal(err)
+			}
+			s.Calls[0].Key, o.Key, s.Signatures = "big", "big", append(s.Signatures[:1], other.Signatures[1:]...)
+		},
 	} {
 		call := SettledCall{From: "pay", To: "gate", Index: 1, Outcome: "executed", Result: []byte("permit")}
 		s := &Settlement{Network: "test", Ledger: "bank", Gone: "port", Calls: []SettledCall{call}}

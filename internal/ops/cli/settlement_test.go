@@ -1,9 +1,12 @@
 package cli_test
 
 import (
+	"encoding/json"
+	"os"
 	"path/filepath"
 	"testing"
 
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -35,4 +38,41 @@ func TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify(t *testing.T) {
 	bank.Expect("verify "+proof, 1, "NOT proven", "--settlement")
 	bank.Expect("verify "+proof+" --settlement "+file, 1, "NOT proven", "is not signed with the key")
 	bank.Expect("verify "+proof+" --trust-survivor", 0, "proves neither")
+}
+
+func editSettlement(o *testnet.Operator, file string, edit func(*admin.Settlement)) {
+	var s admin.Settlement
+	content, err := os.ReadFile(file)
+	o.Must(err)
+	o.Decode(string(content), &s)
+	edit(&s)
+	content, err = json.Marshal(s)
+	o.Must(err)
+	o.Must(os.WriteFile(file, content, 0o600))
+}
+
+func TestASettlementVouchesOnlyForTheKeysThatWereSigned(t *testing.T) {
+	port, bank, file := drafted(t)
+	amend(port, file, "payment", "trifle")
+	bank.Expect(signingOf(file), 0)
+	amend(port, file, "trifle", "payment")
+	apply := "admin settlement apply port " + file
+	port.Expect(apply, 1, "keys are not as they were signed")
+
+	// With its first signature alone, the file is as the last release signs it.
+	var signatures [][]byte
+	editSettlement(port, file, func(s *admin.Settlement) { signatures, s.Signatures = s.Signatures, s.Signatures[:1] })
+	port.Expect(apply, 0, "final at height")
+	proof := filepath.Join(t.TempDir(), "proof")
+	port.Succeeds("proof port/echo payment --out " + proof)
+	verify := "verify " + proof + " --settlement " + file
+	bank.Expect(verify, 1, "NOT proven", "must sign the settlement again")
+	editSettlement(port, file, func(s *admin.Settlement) { s.Signatures = signatures })
+	bank.Expect(verify, 1, "NOT proven", "keys are not as they were signed")
+	amend(port, file, "payment", "trifle")
+	bank.Expect(verify, 1, "NOT proven", `signed for as "trifle"`)
+
+	amend(bank, file, "trifle", "payment")
+	bank.Expect(signingOf(file), 0)
+	bank.Expect(verify, 0, "the admin of bank signed")
 }
