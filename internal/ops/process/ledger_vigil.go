@@ -35,7 +35,7 @@ type vigil struct {
 	witnesses
 	// turns counts the nodes that have been asked, for each member that was named.
 	turns sync.Map
-	// silent has the nodes that have not answered since they were last waited for in vain.
+	// silent has the nodes that have not answered in time since they were last waited for in vain.
 	silent sync.Map
 
 	judging   sync.Mutex
@@ -102,7 +102,7 @@ func (v *vigil) confer(ctx context.Context, tip hindsight.Tip, from memberNode, 
 }
 
 // askEach calls done once all have replied, since any one may alone have the dismissal. It leaves out those that have
-// been waited for in vain, and have not answered since.
+// been waited for in vain, and have not answered in time since.
 func (v *vigil) askEach(nodes []memberNode, ask func(memberNode) error, done func()) {
 	var awaited, others sync.WaitGroup
 	defer others.Wait()
@@ -120,7 +120,7 @@ func (v *vigil) askEach(nodes []memberNode, ask func(memberNode) error, done fun
 				}
 			})
 			err := ask(node)
-			if patience.Stop(); err == nil {
+			if patience.Stop() && err == nil {
 				v.silent.Delete(node)
 			}
 		})
