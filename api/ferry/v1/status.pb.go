@@ -870,7 +870,7 @@ type PairStatus struct {
 	Received uint64 `protobuf:"varint,7,opt,name=received,proto3" json:"received,omitempty"`
 	// Messages that wait to be sealed.
 	Unsealed uint64 `protobuf:"varint,8,opt,name=unsealed,proto3" json:"unsealed,omitempty"`
-	// Source: how many of its last calls are kept back, since the peer is suspended or frozen or a long window is full.
+	// Source: how many of its last calls are kept back, since the peer is suspended or frozen.
 	Withheld uint64  `protobuf:"varint,19,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	Window   *Window `protobuf:"bytes,9,opt,name=window,proto3" json:"window,omitempty"`
 	Hold     Hold    `protobuf:"varint,10,opt,name=hold,proto3,enum=ferry.v1.Hold" json:"hold,omitempty"`

@@ -252,6 +252,7 @@ func (v *visit) route(r *Route) {
 	if r.Source != nil && r.Source.Suspended {
 		v.add(suspended(r))
 	}
+	v.withheld(r)
 	if r.Destination != nil && r.Destination.Frozen != "" {
 		v.add(frozen(r))
 		return

@@ -22,6 +22,7 @@ const (
 	LedgerAhead       Kind = "ledger ahead"
 	FrozenRoute       Kind = "frozen route"
 	SuspendedRoute    Kind = "suspended route"
+	WithheldCalls     Kind = "withheld calls"
 	RetiringMember    Kind = "retiring member"
 	UnregisteredPeer  Kind = "unregistered peer"
 	NeglectedRoute    Kind = "neglected route"
@@ -62,8 +63,8 @@ const (
 // kindOrder has what has stopped calls, each cause before its effects, and then what soon may.
 var kindOrder = []Kind{
 	StuckHandler, BlockedAdapter, UnreachableLedger, HaltedLedger, ProcessDown, FullDisk, ExpiredRoot, FrozenRoute,
-	WrongRoot,
-	LedgerAhead, SuspendedRoute, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
+	WrongRoot, LedgerAhead,
+	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
 	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,

@@ -32,6 +32,8 @@ type PairEnd struct {
 	Unsealed uint64 `json:"unsealed"`
 	Round    uint64 `json:"round"`
 	Window   Window `json:"window"`
+	// Withheld counts the last of a source's calls that it keeps back from a suspended or frozen peer.
+	Withheld uint64 `json:"withheld,omitempty"`
 	// Hold is empty, or one of the Hold constants. HeldMS is in the ledger's own block time.
 	Hold       string `json:"hold,omitempty"`
 	HeldMS     int64  `json:"held_ms,omitempty"`
@@ -45,7 +47,7 @@ func pairEndOf(s *ferryv1.PairStatus, blockTime time.Time) *PairEnd {
 		Pair: pairOf(s.Pair), AtSource: s.Source, Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound,
 		Rollback: s.Rollback,
 		Received: s.Received, Unsealed: s.Unsealed, Round: s.Round, Window: windowOf(s.Window), Hold: words(s.Hold),
-		HoldDetail: s.HoldDetail, HeldIndex: s.HeldIndex,
+		HoldDetail: s.HoldDetail, HeldIndex: s.HeldIndex, Withheld: s.Withheld,
 	}
 	if end.Hold != "" && s.HeldSinceUnixMs != 0 {
 		end.HeldMS = max(0, blockTime.UnixMilli()-s.HeldSinceUnixMs)

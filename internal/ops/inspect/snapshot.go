@@ -323,7 +323,7 @@ func whyShut(status *ferryv1.RouteStatus) string {
 func (s *Snapshot) dropRetired() {
 	owed, closed := map[string]bool{}, map[string]bool{}
 	for _, r := range s.Routes {
-		owed[r.To] = owed[r.To] || r.Source != nil && r.Source.Open() > 0
+		owed[r.To] = owed[r.To] || r.Source != nil && r.Source.Open()+r.Source.Waitlisted() > 0
 		closed[r.From] = closed[r.From] || r.Destination != nil && r.Destination.Frozen == gone
 	}
 	s.Ledgers = slices.DeleteFunc(s.Ledgers, func(l Ledger) bool {

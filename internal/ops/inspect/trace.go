@@ -116,6 +116,7 @@ func (in *Inspector) lookup(ctx context.Context, ledger, service, key string) (t
 func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 	if t.Call.Deal != nil {
 		t.explainDeal(in.readLegs(ctx, &t.Call))
+		in.blameWithheldLeg(ctx, t)
 	}
 	if t.Call.Index == 0 || t.Call.Deal != nil {
 		return nil
@@ -201,6 +202,9 @@ func (t *Trace) explain(pair *PairStatus, s *Snapshot, far farStage) {
 		waitFrom("sealed")
 		t.WaitsFor = fmt.Sprintf("its turn to be sealed: the route keeps to the pace of %s", destination)
 		t.Next = fmt.Sprintf("watch the backlog with `ferry status %s %s`", source, destination)
+		if pair.Source.withholds(index) {
+			t.blameWithheld(s, t.Call.Pair)
+		}
 	case pair.Destination != nil:
 		waitFrom("delivered")
 		t.waitOnRoute(s, source, destination, "it")
