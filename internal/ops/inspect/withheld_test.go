@@ -11,7 +11,7 @@ import (
 
 func TestDoctorAndTraceNameWithheldCalls(t *testing.T) {
 	pair := Pair{From: "a/x", To: "b/y"}
-	network := &netfile.Network{Ledgers: []netfile.Ledger{{Name: "a", BlockMS: 1000}, {Name: "b", BlockMS: 1000}}}
+	network := &netfile.Network{Ledgers: []netfile.Ledger{{Name: "a", EmptyBlocks: new(false)}, {Name: "b"}}}
 	for name, c := range map[string]struct{ frozen, unreachable, next string }{
 		"suspended":             {"", "", "peer resume a b"},
 		"suspended and retired": {"", retired, "settle with it"},
@@ -25,7 +25,7 @@ func TestDoctorAndTraceNameWithheldCalls(t *testing.T) {
 			}
 			s := &Snapshot{
 				Taken:   time.Unix(second, 0),
-				Ledgers: []Ledger{{Name: "a", Own: true, Height: uint64(second)}, {Name: "b", Unreachable: c.unreachable}},
+				Ledgers: []Ledger{{Name: "a", Own: true}, {Name: "b", Unreachable: c.unreachable}},
 				Routes: []Route{
 					{From: "a", To: "b", Source: source},
 					{From: "b", To: "a", Destination: &RouteDestination{Frozen: c.frozen}},
