@@ -99,6 +99,14 @@ func (a *Admin) eachUnanswered(
 			statuses[pair.GetPair()] = pair
 		}
 	}
+	return a.lookUpEach(ctx, wanted, func(ref *ledgerv1.CallRef, call *ferryv1.CallStatus) {
+		use(ref, statuses[ref.Pair], call)
+	})
+}
+
+func (a *Admin) lookUpEach(
+	ctx context.Context, wanted []*ledgerv1.CallRef, use func(*ledgerv1.CallRef, *ferryv1.CallStatus),
+) error {
 	for atOnce := lookupsAtOnce; len(wanted) > 0; {
 		chunk := wanted[:min(atOnce, len(wanted))]
 		response, err := a.Lookup(ctx, &ledgerv1.LookupRequest{Calls: chunk})
@@ -110,7 +118,7 @@ func (a *Admin) eachUnanswered(
 		}
 		wanted = wanted[len(chunk):]
 		for i, call := range response.GetCalls()[:min(len(chunk), len(response.GetCalls()))] {
-			use(chunk[i], statuses[chunk[i].Pair], call)
+			use(chunk[i], call)
 		}
 	}
 	return nil

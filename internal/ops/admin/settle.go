@@ -146,10 +146,16 @@ func (s *Settlement) checkCovers(draft *Settlement) error {
 	for _, open := range draft.Calls {
 		if at, found := slices.BinarySearchFunc(listed, open, byPlace); !found {
 			return hint.Next(fmt.Errorf("the settlement lacks %v", &open), "draft another, and have that signed")
-		} else if listed[at].Key != open.Key {
-			return hint.Next(fmt.Errorf("%v has the key %.70q in the file, and %.70q on the ledger", &open,
-				listed[at].Key, open.Key), "the file has been altered: draft another, and have that signed")
+		} else if err := listed[at].checkKey(open.Key); err != nil {
+			return hint.Next(err, "the file has been altered: draft another, and have that signed")
 		}
+	}
+	return nil
+}
+
+func (c *SettledCall) checkKey(onLedger string) error {
+	if c.Key != onLedger {
+		return fmt.Errorf("%v has the key %.70q in the file, and %.70q on the ledger", c, c.Key, onLedger)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/wire/registry"
 )
@@ -24,7 +26,6 @@ func (a *Admin) Gone(ctx context.Context) (peers []string, _ error) {
 }
 
 // checkInTime refuses a settlement with any word that the ledger has not taken and would now pass over. draft is fresh.
-// It goes by the admins' log, which is kept for good, as outcomes are not.
 func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, closed bool) error {
 	if s.Heard != draft.Heard {
 		return hint.Next(fmt.Errorf("%s has been heard from since the settlement was drafted", s.Gone),
@@ -41,32 +42,91 @@ func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, closed bo
 			made.Calls, made.Committed = append(made.Calls, part.Calls...), append(made.Committed, part.Committed...)
 		}
 	}
-	return hint.Next(cmp.Or(s.checkCalls(made.Calls, draft), s.checkDeals(made.Committed, draft, closed)),
-		"nothing was changed, and a settlement cannot be undone: put the difference right in your own accounts, and "+
+	differs, ended := s.checkDeals(made.Committed, draft, closed), s.notOpen(made.Calls, draft)
+	refs, calls := make([]*ledgerv1.CallRef, len(ended)), map[*ledgerv1.CallRef]*endedCall{}
+	for i, call := range ended {
+		pair := &ferryv1.Pair{From: s.Ledger + "/" + call.From, To: s.Gone + "/" + call.To, Lane: uint32(call.Lane)}
+		refs[i] = &ledgerv1.CallRef{Pair: pair, Index: call.Index}
+		calls[refs[i]] = &ended[i]
+	}
+	if err := a.lookUpEach(ctx, refs, func(ref *ledgerv1.CallRef, status *ferryv1.CallStatus) {
+		differs = cmp.Or(differs, calls[ref].compare(status))
+	}); err != nil {
+		return hint.Next(fmt.Errorf("read how the file's calls have ended: %w", err),
+			"nothing was changed: try again, or draft another for whatever is still open")
+	}
+	return hint.Next(differs,
+		"nothing was changed, and an outcome cannot be undone: put the difference right in your own accounts, and "+
 			"draft another for whatever is still open")
 }
 
-// checkCalls compares each call that has ended with the first of the runs that names it.
-func (s *Settlement) checkCalls(made []registry.Agreed, draft *Settlement) error {
-	listed := slices.SortedFunc(slices.Values(s.Calls), byPlace)
-	compared := make([]bool, len(listed))
+// An endedCall is in a settlement, and not open. So the ledger would pass over it.
+type endedCall struct {
+	SettledCall
+	gone string
+	// earlier is the first run of an earlier settlement that names it. The ledger may have passed over that too.
+	earlier *registry.Agreed
+}
+
+// notOpen returns the calls that a fresh draft lacks.
+func (s *Settlement) notOpen(made []registry.Agreed, draft *Settlement) (ended []endedCall) {
+	for _, call := range slices.SortedFunc(slices.Values(s.Calls), byPlace) {
+		if _, open := slices.BinarySearchFunc(draft.Calls, call, byPlace); !open {
+			ended = append(ended, endedCall{SettledCall: call, gone: s.Gone})
+		}
+	}
+	order := func(call endedCall, place SettledCall) int { return byPlace(call.SettledCall, place) }
 	for _, run := range made {
 		for index := run.First; index < run.First+run.Count; index++ {
 			place := SettledCall{From: run.From, To: run.To, Lane: run.Lane, Index: index}
-			at, found := slices.BinarySearchFunc(listed, place, byPlace)
-			if _, open := slices.BinarySearchFunc(draft.Calls, place, byPlace); !found || open || compared[at] {
-				continue
-			}
-			compared[at] = true
-			call := &listed[at]
-			reason, _ := call.reason() // Parts has checked it.
-			if reason != run.Reason || !bytes.Equal(call.Result, run.Result) {
-				return fmt.Errorf("the file has %v as %s with the result %.40q, and it was settled as %s with %.40q",
-					call, reason, call.Result, run.Reason, run.Result)
+			if at, found := slices.BinarySearchFunc(ended, place, order); found {
+				ended[at].earlier = cmp.Or(ended[at].earlier, &run)
 			}
 		}
 	}
+	return ended
+}
+
+// compare fails unless the ledger's record of the call bears the file out.
+func (c *endedCall) compare(status *ferryv1.CallStatus) error {
+	deal, decided := status.GetDeal(), status.GetVerdict() != ferryv1.Verdict_VERDICT_UNSPECIFIED
+	if deal == nil && !decided {
+		return fmt.Errorf("the file has %v, which was never sent", c)
+	} else if err := c.checkKey(status.GetKey()); err != nil {
+		return err
+	}
+	reason, _ := c.reason() // Parts has checked it.
+	actual, result := contract.Reason(status.GetReason()), status.GetResult()
+	switch {
+	case c.earlier != nil && (status.GetAgreed() || deal != nil && status.GetStage() != ferryv1.Stage_STAGE_SETTLED):
+		// A deal's other legs may end it otherwise than a settlement has said.
+		actual, result = c.earlier.Reason, c.earlier.Result
+	case deal != nil:
+		if executed, known := c.legEnding(status); known && executed != (reason == contract.Executed) {
+			return fmt.Errorf("the file has %v as %s, and that leg of deal %s has ended otherwise", c, reason,
+				deal.GetId())
+		}
+		return nil
+	}
+	if reason != actual || !bytes.Equal(c.Result, result) {
+		return fmt.Errorf("the file has %v as %s with the result %.40q, and it has ended as %s with %.40q",
+			c, reason, c.Result, actual, result)
+	}
 	return nil
+}
+
+// legEnding goes by the deal's verdict, and until it has one by what the leg has said.
+func (c *endedCall) legEnding(status *ferryv1.CallStatus) (executed, known bool) {
+	if verdict := status.GetVerdict(); verdict != ferryv1.Verdict_VERDICT_UNSPECIFIED {
+		return verdict == ferryv1.Verdict_VERDICT_EXECUTED, true
+	}
+	for _, leg := range status.GetDeal().GetLegs() {
+		if leg.GetPair().GetTo() == c.gone+"/"+c.To {
+			executed = leg.GetState() == ferryv1.LegState_LEG_STATE_COMMITTED
+			return executed, executed || leg.GetState() == ferryv1.LegState_LEG_STATE_ROLLED_BACK
+		}
+	}
+	return false, false
 }
 
 func (s *Settlement) checkDeals(made []registry.Key, draft *Settlement, closed bool) error {

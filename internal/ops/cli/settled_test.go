@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -87,4 +88,29 @@ func TestNeitherANewcomerNorItsApprovalWaitsForASettledMember(t *testing.T) {
 	reboot(mint, "mint")
 	mint.Start("mint.node0")
 	mint.Eventually("call mint/echo port/echo", "executed")
+}
+
+func TestASettlementContradictsNoReceipt(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Succeeds("call port/echo bank/echo --key paid", "executed")
+	bank.Must(bank.Group.Stop())
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	port.OK("admin", "peer", "suspend", "port", "bank")
+	port.OK("admin", "settlement", "draft", "port", "bank", file)
+	applying := func(index uint64, key, outcome, result string) string {
+		editSettlement(bank, file, func(s *admin.Settlement) {
+			s.Calls = []admin.SettledCall{
+				{From: "echo", To: "echo", Index: index, Key: key, Outcome: outcome, Result: []byte(result)},
+			}
+		})
+		bank.Expect(signingOf(file), 0)
+		return "admin settlement apply port " + file
+	}
+	for _, done := range []string{"final at height", "already so"} {
+		port.Expect(applying(1, "paid", "rolled-back", ""), 1, "index 1 as cancelled", "ended as executed")
+		port.Expect(applying(1, "paid", "executed", "more"), 1, `"more"`, "ended as executed")
+		port.Expect(applying(1, "other", "executed", ""), 1, `"other" in the file`)
+		port.Expect(applying(2, "other", "executed", ""), 1, "index 2", "never sent")
+		port.Expect(applying(1, "paid", "executed", ""), 0, done)
+	}
 }
