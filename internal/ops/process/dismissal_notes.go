@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A dismissalNote is what a node keeps on its disk, and leaves with its siblings, since a warm start asks no member.
@@ -65,6 +66,9 @@ func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal e
 		}
 	}
 	for _, note := range notes {
+		if !route.ValidName(note.Member) {
+			continue // No operator could name it, to overrule it.
+		}
 		if err := w.heed(tip, note.Member, note.Shown); err != nil {
 			dismissal = cmp.Or(dismissal, fmt.Errorf("%w, as a node of %.64q has shown", err, note.Member))
 		}

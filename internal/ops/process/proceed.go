@@ -38,6 +38,9 @@ func (p *process) proceed(without []string) error {
 	for _, newcomer := range p.Latest.heard.Newcomers.List(func(string) bool { return false }) {
 		known[newcomer.Ledger.Name] = true
 	}
+	for member := range p.Latest.shown.Range {
+		known[member.(string)] = true // A sibling's note may name any.
+	}
 	if at := slices.IndexFunc(without, func(name string) bool { return !known[name] }); at >= 0 {
 		return fmt.Errorf("it knows no other member named %.64q, and no such node or archive", without[at])
 	}

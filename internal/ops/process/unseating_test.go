@@ -18,6 +18,11 @@ import (
 // isDismissedBy reports whether a ledger of four stands down for an order that seats so many of its validators, and
 // one new one, once these of the four have each left their word.
 func isDismissedBy(t *testing.T, kept int, signers ...int) bool {
+	w, tip, shown := shownAnOrder(t, kept, signers...)
+	return !w.unseatedIn(tip, shown).IsZero()
+}
+
+func shownAnOrder(t *testing.T, kept int, signers ...int) (witnesses, hindsight.Tip, [][]byte) {
 	w := witnesses{process: &process{Network: &netfile.Network{Name: "test"}}}
 	w.Ledger = new(netfile.Ledger)
 	w.Ledger.Name, w.Ledger.Engine = "port", comet.Name
@@ -48,7 +53,7 @@ func isDismissedBy(t *testing.T, kept int, signers ...int) bool {
 		shown = append(shown, encoded)
 	}
 	tip := hindsight.Tip{Root: root, Registry: &registry.Registry{Admin: registry.Key(identity.Public(admin))}}
-	return !w.unseatedIn(tip, shown).IsZero()
+	return w, tip, shown
 }
 
 func TestAnOrderDismissesOnlyOnTheWordOfMoreOfItsValidatorsThanMayLie(t *testing.T) {
