@@ -15,12 +15,8 @@ import (
 	"tidewater.example/ferry/internal/wire/limit"
 )
 
-const (
-	// maxWaitingRuns is over what a gateway sends ahead.
-	maxWaitingRuns = 2048
-	// usualRun is the most offers that Vote gets at a time if the worker has no MaxRun.
-	usualRun = 64
-)
+// usualRun is the most offers that Vote gets at a time if the worker has no MaxRun.
+const usualRun = 64
 
 // A job is a run, from its arrival until its votes are on their way. The gateway has put the runs in order.
 type job struct {
@@ -28,11 +24,10 @@ type job struct {
 	pair        pairName
 	first, last uint64
 	came        time.Time
-	// ctx ends when the run is void or has its votes, and voted says which. The pair's next run waits for that.
-	ctx    context.Context
-	end    context.CancelFunc
-	voted  bool
-	before context.Context
+	// ctx ends when the run is void or has its votes, and voted says which.
+	ctx   context.Context
+	end   context.CancelFunc
+	voted bool
 	// overtaken says that the first call was decided without this job's vote, and begun that Vote has had the run.
 	overtaken, begun bool
 	// inVain says that Vote answered the run once it was void.
@@ -52,28 +47,21 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	}
 	req := &ferryv1.OffersRequest{
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared,
-		Concurrency: uint32(cap(w.hands)), MaxRun: uint32(w.MaxRun), InParts: true, Replaces: w.round,
+		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
-	waiting, box, busy := make(chan *job, maxWaitingRuns), newBallotBox(a), wake.NewSignal()
+	box, busy := newBallotBox(a), wake.NewSignal()
 	group.Go(func() error {
 		return follow(ctx, a, req, service.Offers, func(res *ferryv1.OffersResponse) error {
-			jobs := w.accept(ctx, res)
-			if len(jobs) > 0 || res.Coming != nil {
+			if jobs := w.accept(ctx, res); len(jobs) > 0 || res.Coming != nil {
 				a.Busy()
 				wake.Raise(busy)
-			}
-			for _, j := range jobs {
-				select {
-				case waiting <- j:
-				case <-ctx.Done():
-				}
 			}
 			return nil
 		})
 	})
-	group.Go(func() error { w.begin(ctx, waiting, box); return nil })
+	group.Go(func() error { w.begin(ctx, box); return nil })
 	group.Go(func() error { return box.send(ctx) })
 	group.Go(func() error { w.giveSigns(ctx, a, busy); return nil })
 	err := group.Wait()
@@ -81,7 +69,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	defer w.mu.Unlock()
 	clear(w.jobs)
 	clear(w.over)
-	w.coming = nil
+	w.waiting, w.coming = nil, nil
 	return err
 }
 
@@ -114,9 +102,6 @@ func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []
 		}
 		if offers := run.Offers; len(offers) > 0 {
 			j := &job{Run: run, pair: pair, first: offers[0].Index, last: offers[len(offers)-1].Index, came: time.Now()}
-			if earlier := w.jobs[pair]; len(earlier) > 0 {
-				j.before = earlier[len(earlier)-1].ctx
-			}
 			j.ctx, j.end = context.WithCancel(ctx)
 			jobs, w.jobs[pair] = append(jobs, j), append(w.jobs[pair], j)
 		}
@@ -127,6 +112,8 @@ func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []
 			maps.DeleteFunc(w.decided, func(_ pairName, d decision) bool { return d.height <= run.Height })
 		}
 	}
+	w.waiting = append(w.waiting, jobs...)
+	wake.Raise(w.turn)
 	return jobs
 }
 
@@ -139,41 +126,28 @@ func (w *work) dropOvertaken(pair pairName) {
 		}
 		if round, over := w.over[pair]; over && j.Round == round {
 			j.end()
+			wake.Raise(w.turn)
 		}
 	}
 }
 
-// begin starts each job as soon as the worker has a hand free, until ctx ends.
-func (w *work) begin(ctx context.Context, waiting <-chan *job, box *ballotBox) {
-	for {
-		var j *job
-		select {
-		case j = <-waiting:
-		case <-ctx.Done():
-			return
-		}
-		select {
-		case w.hands <- struct{}{}:
-		case <-ctx.Done():
-			return
-		}
-		w.group.Go(func() error {
-			votes, err := w.vote(j)
-			for ; len(votes) > 0 && votes[len(votes)-1].Index < j.last; votes, err = w.vote(j) {
-				box.cast(ctx, j.Pair, j.Round, votes)
-			}
-			j.end()
-			if <-w.hands; len(votes) > 0 {
-				box.cast(ctx, j.Pair, j.Round, votes)
-			} else if err == nil {
-				for _, ballot := range w.dropped(j) {
-					box.put(ctx, ballot, callOverheadBytes)
-				}
-			}
-			w.forget(j)
-			return err
-		})
+// answer votes on a job whose turn has come, or drops it.
+func (w *work) answer(ctx context.Context, j *job, box *ballotBox) error {
+	defer w.forget(j)
+	votes, err := w.vote(j)
+	for ; len(votes) > 0 && votes[len(votes)-1].Index < j.last; votes, err = w.vote(j) {
+		box.cast(ctx, j.Pair, j.Round, votes)
 	}
+	j.end()
+	if len(votes) == 0 && err == nil {
+		// The gateway should learn which hand is free before it gets the next run's votes.
+		for _, ballot := range w.dropped(j) {
+			box.put(ctx, ballot, callOverheadBytes)
+		}
+	}
+	w.letGo(j)
+	box.cast(ctx, j.Pair, j.Round, votes)
+	return err
 }
 
 func (w *work) forget(j *job) {
@@ -203,21 +177,14 @@ func (w *work) dropped(j *job) []*ferryv1.Ballot {
 
 // vote runs the handler on the next part of a run. It returns no votes if the run is void.
 func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
-	if j.before != nil {
-		<-j.before.Done()
-	}
 	if j.Restart {
 		w.awaitApplied(j.ctx, j.Height-min(j.Height, j.SpareBlocks))
 	}
 	w.handling.Lock()
 	defer w.handling.Unlock()
-	if w.awaitVoidVote(j); w.failure != nil || j.ctx.Err() != nil {
+	if w.failure != nil || j.ctx.Err() != nil {
 		return nil, w.failure
 	}
-	returned := make(chan struct{})
-	w.voting[j.pair] = returned
-	defer close(returned)
-	defer delete(w.voting, j.pair)
 	if j.Restart {
 		w.reserved.release(j.pair)
 	}
@@ -248,23 +215,6 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 		}
 	}
 	return nil, w.failure
-}
-
-// awaitVoidVote returns once no Vote has the job's pair, or the job is void. What a void Vote has reserved can be given
-// back only when it returns, and the next would count on that (W3). The caller holds the lock on handling and a hand,
-// and other pairs have both meanwhile.
-func (w *work) awaitVoidVote(j *job) {
-	for w.voting[j.pair] != nil && j.ctx.Err() == nil {
-		returned := w.voting[j.pair]
-		w.handling.Unlock()
-		<-w.hands
-		select {
-		case <-returned:
-		case <-j.ctx.Done():
-		}
-		w.hands <- struct{}{}
-		w.handling.Lock()
-	}
 }
 
 // settle reports whether votes on so many of the job's offers may still count. If so, the job keeps only the rest.

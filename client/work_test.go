@@ -73,15 +73,14 @@ func TestAPairWaitsUntilItsVoidVoteIsReleasedW3(t *testing.T) {
 				},
 			})
 			w.applied = &ferryv1.Cursor{Height: 1}
-			waiting := make(chan *job)
-			go w.begin(ctx, waiting, newBallotBox(nil))
+			go w.begin(ctx, &ballotBox{ballots: make(chan sizedBallot, 10)})
 			for i, lane := range []uint32{0, 0, 1} {
 				stream, end := context.WithCancel(ctx)
 				defer end()
-				waiting <- w.accept(stream, &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{
+				w.accept(stream, &ferryv1.OffersResponse{Runs: []*ferryv1.Run{{
 					Pair: &ferryv1.Pair{Lane: lane}, Round: uint64(i + 1), Restart: true,
 					Offers: []*ferryv1.Offer{{Index: 1}},
-				}}})[0]
+				}}})
 				if synctest.Wait(); i == 0 && newStream {
 					end()
 					clear(w.jobs)

@@ -113,11 +113,11 @@ const maxWorkerSetting = 4096
 func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 	group, ctx := errgroup.WithContext(ctx)
 	return &work{
-		Worker: worker, client: c, ctx: ctx, group: group, hands: make(chan struct{}, max(worker.Concurrency, 1)),
+		Worker: worker, client: c, ctx: ctx, group: group, turn: wake.NewSignal(),
 		verdicts: make(chan *ferryv1.VerdictsResponse, maxUncommitted), unreported: wake.NewSignal(),
 		read: worker.Cursor, applied: worker.Cursor, moved: make(chan struct{}), reserved: reservations{},
 		jobs: map[pairName][]*job{}, decided: map[pairName]decision{}, over: map[pairName]uint64{},
-		voting: map[pairName]chan struct{}{},
+		inHand: map[pairName]*job{},
 	}
 }
 
@@ -128,16 +128,14 @@ type work struct {
 	// ctx outlives each stream.
 	ctx   context.Context
 	group *errgroup.Group
-	// hands has a value for each run in progress.
-	hands      chan struct{}
+	// turn has a value when a job's turn may have come.
+	turn       wake.Signal
 	verdicts   chan *ferryv1.VerdictsResponse
 	unreported wake.Signal
 
 	// handling is held while a Release runs, and with a Concurrency of 1 while Vote or Commit does.
 	handling sync.Mutex
 	reserved reservations
-	// voting has a channel for each pair that is in Vote. It is closed once those votes are kept or released.
-	voting map[pairName]chan struct{}
 	// failure is the first error of a handler, after which neither runs. The decisions of a failed Commit are
 	// neither reserved nor applied, so a later vote would promise their stock again.
 	failure error
@@ -149,6 +147,9 @@ type work struct {
 	moved chan struct{}
 	// jobs has each pair's runs that are not answered yet.
 	jobs map[pairName][]*job
+	// waiting has those that are not begun, in order. inHand has those in progress, of this stream or an earlier one.
+	waiting []*job
+	inHand  map[pairName]*job
 	// round is the last that a stream of offers sent.
 	round uint64
 	// coming is the sign to give while a large response is on its way.

@@ -3341,7 +3341,10 @@ type OffersRequest struct {
 	Replaces uint64 `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// With no `max_run`: the worker sends its votes after each 64 offers at most. A pair that answers more than that in
 	// 50 ms then gets longer runs, up to 512, and so waits for fewer round trips.
-	InParts       bool `protobuf:"varint,8,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	InParts bool `protobuf:"varint,8,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
+	// With `concurrency`: the worker answers or drops every run, even a void one, and until then begins no other of that
+	// pair. It passes over such a run, which keeps its place in the order and is not timed meanwhile.
+	AwaitsVoid    bool `protobuf:"varint,9,opt,name=awaits_void,json=awaitsVoid,proto3" json:"awaits_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3428,6 +3431,13 @@ func (x *OffersRequest) GetReplaces() uint64 {
 func (x *OffersRequest) GetInParts() bool {
 	if x != nil {
 		return x.InParts
+	}
+	return false
+}
+
+func (x *OffersRequest) GetAwaitsVoid() bool {
+	if x != nil {
+		return x.AwaitsVoid
 	}
 	return false
 }
@@ -4799,7 +4809,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
-	"\x06series\x18\x06 \x01(\bR\x06series\"\x82\x02\n" +
+	"\x06series\x18\x06 \x01(\bR\x06series\"\xa3\x02\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -4809,7 +4819,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\amax_run\x18\x05 \x01(\rR\x06maxRun\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x1a\n" +
 	"\breplaces\x18\a \x01(\x04R\breplaces\x12\x19\n" +
-	"\bin_parts\x18\b \x01(\bR\ainParts\"s\n" +
+	"\bin_parts\x18\b \x01(\bR\ainParts\x12\x1f\n" +
+	"\vawaits_void\x18\t \x01(\bR\n" +
+	"awaitsVoid\"s\n" +
 	"\x0eOffersResponse\x12!\n" +
 	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\x12(\n" +
 	"\x06coming\x18\x02 \x01(\v2\x10.ferry.v1.BallotR\x06coming\x12\x14\n" +

@@ -39,6 +39,7 @@ type desk struct {
 	concurrency int
 	maxRun      uint64
 	inParts     bool
+	awaitsVoid  bool
 
 	// runs are in the order of sending, and so are those of each caller.
 	runs         []*handed

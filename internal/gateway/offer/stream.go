@@ -96,7 +96,10 @@ func (srv *Server) newStream(
 	s.connection, _ = ctx.Value(connectionKey{}).(string)
 	_, s.notedMs = srv.feed.Tip()
 	if s.request, s.fail = context.WithCancelCause(ctx); req.Concurrency > 0 {
-		s.desk = &desk{concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun), inParts: req.InParts}
+		s.desk = &desk{
+			concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun),
+			inParts: req.InParts, awaitsVoid: req.AwaitsVoid,
+		}
 	}
 	return s
 }

@@ -6,14 +6,13 @@ import (
 )
 
 // A run is void once its first call has ended without a vote, or it has been recalled. Its pair goes on, but the worker
-// may still be at it. It then takes up a hand, and the pair's next run waits for it. No call is timed while it waits
-// so (W6). Only a worker that votes in parts is counted on to say when it has stopped.
+// may still be at it. If the worker awaits void runs, that takes up a hand until it says that it has stopped, and the
+// pair's next run waits. No call is timed while it waits so (W6).
 
 // void lets a run's pair go on.
 func (d *desk) void(h *handed, now time.Time) {
-	if h.pair.current, h.lingers = nil, d.inParts; h.lingers {
+	if h.pair.current, h.lingers, h.voided = nil, d.awaitsVoid, now; h.lingers {
 		d.ration.release(h, h.offers)
-		h.voided = now
 	}
 }
 
@@ -56,11 +55,12 @@ func (d *desk) setBehind(h *handed, behind bool) {
 }
 
 // noteBegun takes a vote on a run. If that seemed to wait for a void one, the worker has left that without a word.
+// But beside a live run, the vote may only have overtaken that one's.
 func (d *desk) noteBegun(h *handed, now time.Time) {
 	var before []*handed
 	if h.behind {
 		before = d.byCaller[h.pair.from]
-	} else if h.begun.IsZero() {
+	} else if h.begun.IsZero() && !slices.ContainsFunc(d.inHand(), func(run *handed) bool { return !run.lingers }) {
 		before = d.inHand()
 	}
 	for _, void := range before {

@@ -10,7 +10,7 @@ import (
 
 func TestAVoidRunKeepsItsHandUntilTheWorkerShowsThatItIsFreeW6(t *testing.T) {
 	r := besideTheDead(t, 0, true)
-	r.desk.inParts = true
+	r.desk.awaitsVoid = true
 	r.handOut(r.waiting, time.Now())
 	r.desk.decided(r.waiting, 1, contract.Stalled, time.Now())
 	if !r.look(time.Now().Add(time.Hour)) {
@@ -23,5 +23,21 @@ func TestAVoidRunKeepsItsHandUntilTheWorkerShowsThatItIsFreeW6(t *testing.T) {
 	})
 	if r.look(time.Now().Add(time.Hour)) {
 		t.Error("the void run still takes up the only hand")
+	}
+}
+
+func TestAVoteThatOvertakesAnotherFreesNoVoidRunsHandW6(t *testing.T) {
+	d, now := &desk{concurrency: 2, awaitsVoid: true}, time.Now()
+	hand := func(o *offered, index uint64) *handed {
+		h := &handed{pair: o, open: []uint64{index}}
+		d.hand(h, now)
+		return h
+	}
+	void := hand(&offered{}, 1)
+	d.decided(void.pair, 1, contract.Stalled, now)
+	next := hand(void.pair, 2)
+	hand(&offered{from: caller{lane: 1}}, 1)
+	if d.noteBegun(hand(&offered{from: caller{lane: 2}}, 1), now); !next.begun.IsZero() {
+		t.Error("the run behind the void one is timed")
 	}
 }
