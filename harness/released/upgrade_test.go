@@ -32,6 +32,7 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("leaves older rules", func(t *testing.T) { leaveOlderRules(t, released) })
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
+	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })
 }
 
 // The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.

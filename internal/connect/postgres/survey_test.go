@@ -2,11 +2,13 @@ package postgres_test
 
 import (
 	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -46,8 +48,9 @@ func (b *bank) saveLostCallAfterTheSurvey() {
 // leaves waits until the only drawn key for a service has made its call, or is in doubt.
 func (b *bank) leaves(to string) bool {
 	left := "SELECT count(index)" + drawn + " AND destination = '" + to + "'"
+	doubted := "SELECT count(*) FROM ferry.problems WHERE kind = 'doubt' AND pair ~ '" + to + "'"
 	b.Until("the row leaves, or is in doubt", func() bool {
-		return b.show(left) == "1" || b.show("SELECT count(*) > 0 FROM ferry.problems WHERE kind = 'doubt'") == "true"
+		return b.show(left) == "1" || b.show(doubted) == "1"
 	})
 	return b.show(left) == "1"
 }
@@ -87,4 +90,79 @@ func TestACallThatIsSavedAfterTheSurveyRaisesADoubtOnOtherPairs(t *testing.T) {
 		wrong = errors.New("a drawn key made a new call while a lost one was open")
 	}
 	openbug.Shows(t, "A trigger can pay twice if its first call is held up through a failover", wrong)
+}
+
+// strandAnotherService gives the database a second service, whose connector loses its session while its ledger halts.
+func (b *bank) strandAnotherService() {
+	b.connect()
+	_, err := b.Group.Start(launch.Spec{
+		Name: "north.copy", Log: filepath.Join(b.Layout.Dir, "north.copy.log"),
+		Args: []string{"connect", "postgres", "north/bank", "--dir", b.Layout.Dir, "--database", b.server.Database()},
+	})
+	b.Must(err)
+	const surveying = "SELECT surveying_since IS NOT NULL FROM ferry.copies ORDER BY service"
+	b.becomes(surveying, "false, false")
+	b.halt("north", true)
+	b.exec("SELECT pg_terminate_backend(pid) FROM ferry.copies WHERE service = 'north/bank'")
+	b.becomes(surveying, "true, false")
+	b.exec(ageSurveys)
+}
+
+// reconnect returns once a new copy has made the first pass of its survey.
+func (b *bank) reconnect() {
+	const own = " FROM ferry.copies WHERE service = 'south/bank'"
+	b.Process("south.copy0").Kill()
+	old := b.show("SELECT id" + own)
+	b.connect()
+	b.becomes("SELECT surveying_since IS NULL OR unanswered IS NOT NULL"+own+" AND id <> '"+old+"'", "true")
+	b.exec(ageSurveys)
+}
+
+func TestAnotherServiceThatReconnectsWithoutItsLedgerHoldsUpNoRow(t *testing.T) {
+	b := south(t)
+	b.strandAnotherService()
+	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+		t.Fatal(b.show("SELECT message FROM ferry.problems"))
+	}
+}
+
+func TestRowsLeaveAfterAllServicesReconnectWithoutOneLedger(t *testing.T) {
+	b := south(t)
+	b.strandAnotherService()
+	b.reconnect()
+	var wrong error
+	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+		b.keepsBack("", "the connector of north/bank waits for its ledger")
+		wrong = errors.New("south's row waits for north's ledger, though nothing was restored")
+	}
+	openbug.Shows(t, "Triggers' calls can wait for an unrelated ledger or row after their connector reconnects", wrong)
+}
+
+// sendALockedRow makes a call under a drawn key, whose row cannot get its index.
+func (b *bank) sendALockedRow() {
+	b.halt("south", true)
+	b.connect()
+	b.exec(draw("north/bank"))
+	b.begin("SELECT FROM ferry.calls FOR UPDATE")
+	b.halt("south", false)
+	b.Until("the call is saved", func() bool { return b.saved("north/bank") == 1 })
+}
+
+func TestALockedRowHoldsUpNoOtherPairAfterARestart(t *testing.T) {
+	b := south(t)
+	b.sendALockedRow()
+	b.reconnect()
+	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+		t.Fatal(b.show("SELECT message FROM ferry.problems"))
+	}
+}
+
+func TestARowThatMayHaveBeenMadeAgainExplainsNoCallUntilItIsAnswered(t *testing.T) {
+	b := south(t)
+	b.sendALockedRow()
+	b.Process("south.copy0").Kill()
+	b.exec("DELETE FROM ferry.copies; UPDATE ferry.cleared SET at = 'epoch'") // As in a backup from before the row.
+	b.reconnect()
+	b.exec(draw("north/echo"))
+	b.keepsBack("", "until that key's row has its index")
 }

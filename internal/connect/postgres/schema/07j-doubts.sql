@@ -6,7 +6,25 @@ CREATE FUNCTION ferry.is_drawn(key text) RETURNS boolean LANGUAGE sql IMMUTABLE
 AS $$ SELECT octet_length(key) = 44 AND key ~ '^[0-9a-f]+$' $$;
 
 -- A copy's survey is over once no call that is open, or has its outcome in the inbox, is a suspect.
-ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text;
+ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text,
+  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now();
+
+-- This is when a copy of the service was last at work with its survey over. Only a restore since then could give it a
+-- suspect, and that would have ended every copy that had begun.
+CREATE UNLOGGED TABLE ferry.cleared (service text COLLATE "C" PRIMARY KEY, server_start timestamptz, at timestamptz);
+
+CREATE FUNCTION ferry.note_clear() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO ferry.cleared VALUES (NEW.service, NEW.server_start, now())
+  ON CONFLICT (service) DO UPDATE SET server_start = excluded.server_start, at = excluded.at;
+  RETURN NULL;
+END $$;
+CREATE TRIGGER note_clear AFTER UPDATE ON ferry.copies FOR EACH ROW WHEN (NEW.surveying_since IS NULL)
+  EXECUTE FUNCTION ferry.note_clear();
+
+CREATE FUNCTION ferry.cleared_at(service text) RETURNS timestamptz LANGUAGE sql STABLE AS $$
+  SELECT coalesce(max(at), '-infinity') FROM ferry.cleared c WHERE c.service = $1 AND server_start = pg_postmaster_start_time()
+$$;
 
 -- These are the pair's last indexes that were answered after a survey, and after a check of the pair. The next of each
 -- kind begins there.
@@ -25,24 +43,29 @@ CREATE TABLE ferry.doubts (
   PRIMARY KEY (source, lost)
 );
 
--- This returns the keys of the suspects, which are the calls with drawn keys that no row is known to be. It needs the
--- keys of the open calls, and the outcomes of all others in the inbox. Later passes give the suspects of the last.
+-- A suspect is a call with a drawn key that no row is known to be. A row with no answer may differ from its key's call,
+-- so it counts only if code made it before a given time.
+CREATE FUNCTION ferry.suspects(service text, keys text[], trusted timestamptz) RETURNS text[] LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT DISTINCT made FROM unnest(keys) made WHERE ferry.is_drawn(made) AND NOT EXISTS (
+    SELECT FROM ferry.calls c WHERE c.source = service AND c.key = made AND (c.index > 0
+      OR c.reason IS NULL AND c.made_at < trusted
+        AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key))) ORDER BY 1)
+$$;
+
+-- This returns the keys of the suspects. It needs the keys of the open calls, and the outcomes of all others in the
+-- inbox. Later passes give the suspects of the last.
 CREATE FUNCTION ferry.survey(copy text, service text, open text[], earlier text[]) RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
   suspects text[];
 BEGIN
   PERFORM ferry.fence(copy);
-  suspects := ARRAY(
-    SELECT made.key FROM (
-      SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!' AND NOT late
-      UNION SELECT unnest(open)
-    ) made
-    WHERE ferry.is_drawn(made.key)
-      AND NOT EXISTS (SELECT FROM ferry.calls c WHERE c.source = service AND c.key = made.key AND c.index > 0));
+  suspects := ferry.suspects(service, open || ARRAY(
+    SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!' AND NOT late),
+    ferry.cleared_at(service));
   suspects := ARRAY(SELECT unnest(suspects) INTERSECT SELECT unnest(coalesce(earlier, suspects)));
-  UPDATE ferry.copies SET surveying_since = CASE WHEN suspects <> '{}' THEN surveying_since END, suspect = (
-    SELECT min(s) FROM unnest(suspects) s WHERE NOT EXISTS (
-      SELECT FROM ferry.calls c WHERE c.source = survey.service AND c.key = s AND c.reason IS NULL))
+  UPDATE ferry.copies SET surveying_since = CASE WHEN suspects <> '{}' THEN surveying_since END, (suspect, unanswered) = (
+    SELECT min(s) FILTER (WHERE c.key IS NULL), min(c.key)
+    FROM unnest(suspects) s LEFT JOIN ferry.calls c ON c.source = survey.service AND c.key = s AND c.reason IS NULL)
   WHERE id = copy;
   RETURN suspects;
 END $$;
@@ -68,19 +91,22 @@ BEGIN
     (SELECT max(CASE
         WHEN c.suspect IS NOT NULL THEN ferry.blame(c.suspect)
         WHEN coalesce(c.surveying_since, pg_postmaster_start_time()) > now() - interval '15 seconds' THEN ''
-        ELSE format('the connector of %s has not yet checked its open calls for lost rows: start it or read its log, '
-          || 'or delete that service from ferry.services if it is no longer used', s.name) END)
+        WHEN c.id IS NULL OR c.seen_at < now() - interval '15 seconds' THEN format('the connector of %s is not '
+          || 'connected, and has not checked its open calls for lost rows: start it or read its log, or delete that '
+          || 'service from ferry.services if it is no longer used', s.name)
+        WHEN c.unanswered IS NOT NULL THEN format('any of them may repeat call %s of %s, until that key''s row has its '
+          || 'index: end any transaction that locks it or a row before it, or mend its pair''s problem', c.unanswered, s.name)
+        ELSE format('the connector of %s waits for its ledger, to check its open calls for lost rows: that ledger '
+          || 'must be in reach and making blocks, with gateways and nodes as new as the connector', s.name) END)
       FROM ferry.services s LEFT JOIN LATERAL (
         SELECT * FROM ferry.copies k WHERE k.service = s.name AND k.server_start = pg_postmaster_start_time()
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
-      WHERE c.id IS NULL OR c.surveying_since IS NOT NULL));
+      WHERE (c.id IS NULL OR c.surveying_since IS NOT NULL)
+        AND (c.id = copy OR ferry.cleared_at(s.name) <= (SELECT began_at FROM ferry.copies WHERE id = copy))));
 END $$;
 
 -- This is ferry.doubt for a pair's first new call with a drawn key. It needs of that pair what a survey needs of all.
 CREATE FUNCTION ferry.check_pair(copy text, line text, open text[]) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(ferry.doubt(copy), ferry.blame(min(made.key)))
-  FROM (SELECT key FROM ferry.inbox WHERE pair = line AND NOT late UNION SELECT unnest(open)) made
-  WHERE ferry.is_drawn(made.key) AND NOT EXISTS (
-    SELECT FROM ferry.calls c WHERE c.source = split_part(line, ' ', 1) AND c.key = made.key AND (c.index > 0
-      OR c.reason IS NULL AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key)))
+  SELECT coalesce(ferry.doubt(copy), ferry.blame((ferry.suspects(split_part(line, ' ', 1),
+    open || ARRAY(SELECT key FROM ferry.inbox WHERE pair = line AND NOT late), 'infinity'))[1]))
 $$;
