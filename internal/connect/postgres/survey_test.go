@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
@@ -165,4 +167,21 @@ func TestARowThatMayHaveBeenMadeAgainExplainsNoCallUntilItIsAnswered(t *testing.
 	b.reconnect()
 	b.exec(draw("north/echo"))
 	b.keepsBack("", "until that key's row has its index")
+}
+
+func TestASurveyFromBeforeADatabaseWasClonedClearsNoService(t *testing.T) {
+	b := south(t)
+	b.exec(`INSERT INTO ferry.services VALUES ('south/other');
+		INSERT INTO ferry.copies (id, service, serves, surveying_since) VALUES ('stopped', 'south/other', '', NULL)`)
+	b.db.Reset() // A template may have no other session.
+	b.exec("CREATE DATABASE clone TEMPLATE postgres")
+	clone := b.server.Database() + " dbname=clone"
+	var err error
+	b.db, err = pgxpool.New(b.Ctx, clone)
+	b.Must(err)
+	b.Cleanup(b.db.Close)
+	b.start("copy0", "--database", clone)
+	b.becomes("SELECT surveying_since IS NULL FROM ferry.copies WHERE service = 'south/bank'", "true")
+	b.exec(draw("north/echo"))
+	b.keepsBack("", "the connector of south/other is not connected")
 }

@@ -5,9 +5,13 @@
 CREATE FUNCTION ferry.is_drawn(key text) RETURNS boolean LANGUAGE sql IMMUTABLE
 AS $$ SELECT octet_length(key) = 44 AND key ~ '^[0-9a-f]+$' $$;
 
+-- A database that is made from a template has that one's rows of ferry.copies, but another number.
+CREATE FUNCTION ferry.this_database() RETURNS oid LANGUAGE sql STABLE
+AS $$ SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database() $$;
+
 -- A copy's survey is over once no call that is open, or has its outcome in the inbox, is a suspect.
 ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text,
-  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now();
+  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now(), ADD database oid DEFAULT ferry.this_database();
 
 -- This is when a copy of the service was last at work with its survey over. Only a restore since then could give it a
 -- suspect, and that would have ended every copy that had begun.
@@ -100,6 +104,7 @@ BEGIN
           || 'must be in reach and making blocks, with gateways and nodes as new as the connector', s.name) END)
       FROM ferry.services s LEFT JOIN LATERAL (
         SELECT * FROM ferry.copies k WHERE k.service = s.name AND k.server_start = pg_postmaster_start_time()
+          AND k.database = ferry.this_database()
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
       WHERE (c.id IS NULL OR c.surveying_since IS NOT NULL)
         AND (c.id = copy OR ferry.cleared_at(s.name) <= (SELECT began_at FROM ferry.copies WHERE id = copy))));
