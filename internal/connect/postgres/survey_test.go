@@ -47,10 +47,10 @@ func (b *bank) saveLostCallAfterTheSurvey() {
 	b.Must(err)
 }
 
-// leaves waits until the only drawn key for a service has made its call, or is in doubt.
-func (b *bank) leaves(to string) bool {
-	left := "SELECT count(index)" + drawn + " AND destination = '" + to + "'"
-	doubted := "SELECT count(*) FROM ferry.problems WHERE kind = 'doubt' AND pair ~ '" + to + "'"
+// leaves waits until the only drawn key for north/echo has made its call, or is in doubt.
+func (b *bank) leaves() bool {
+	left := "SELECT count(index)" + drawn + " AND destination = 'north/echo'"
+	doubted := "SELECT count(*) FROM ferry.problems WHERE kind = 'doubt' AND pair ~ 'north/echo'"
 	b.Until("the row leaves, or is in doubt", func() bool {
 		return b.show(left) == "1" || b.show(doubted) == "1"
 	})
@@ -88,7 +88,7 @@ func TestACallThatIsSavedAfterTheSurveyRaisesADoubtOnOtherPairs(t *testing.T) {
 	b.saveLostCallAfterTheSurvey()
 	b.exec(draw("north/echo"))
 	var wrong error
-	if b.leaves("north/echo") {
+	if b.leaves() {
 		wrong = errors.New("a drawn key made a new call while a lost one was open")
 	}
 	openbug.Shows(t, "A trigger can pay twice if its first call is held up through a failover", wrong)
@@ -123,7 +123,7 @@ func (b *bank) reconnect() {
 func TestAnotherServiceThatReconnectsWithoutItsLedgerHoldsUpNoRow(t *testing.T) {
 	b := south(t)
 	b.strandAnotherService()
-	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+	if b.exec(draw("north/echo")); !b.leaves() {
 		t.Fatal(b.show("SELECT message FROM ferry.problems"))
 	}
 }
@@ -133,7 +133,7 @@ func TestRowsLeaveAfterAllServicesReconnectWithoutOneLedger(t *testing.T) {
 	b.strandAnotherService()
 	b.reconnect()
 	var wrong error
-	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+	if b.exec(draw("north/echo")); !b.leaves() {
 		b.keepsBack("", "the connector of north/bank waits for its ledger")
 		wrong = errors.New("south's row waits for north's ledger, though nothing was restored")
 	}
@@ -154,7 +154,7 @@ func TestALockedRowHoldsUpNoOtherPairAfterARestart(t *testing.T) {
 	b := south(t)
 	b.sendALockedRow()
 	b.reconnect()
-	if b.exec(draw("north/echo")); !b.leaves("north/echo") {
+	if b.exec(draw("north/echo")); !b.leaves() {
 		t.Fatal(b.show("SELECT message FROM ferry.problems"))
 	}
 }
