@@ -113,39 +113,38 @@ func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
 	e.expectDismissal()
 }
 
-// reseatFromSeatless seats only the second machine, and restores only the first. It returns the other two.
-func (e *estate) reseatFromSeatless() (dark []*machine, restoreSecond func()) {
+// reseatFromSeatless restores only the first machine, and seats some after it. It returns the rest.
+func (e *estate) reseatFromSeatless(seats int) (dark []*machine) {
 	e.killPort()
 	all := e.machines
-	e.machines = all[1:2]
+	e.machines = all[1 : 1+seats]
 	order := e.order()
-	e.machines = all[:2]
+	e.machines = all[:1+seats]
 	e.handOutFile()
-	var done struct{ Generation string }
-	all[0].Decode(all[0].OK("restore", "port", "--order", order, "--json"), &done)
+	all[0].OK("restore", "port", "--order", order)
 	e.startAll()
-	return all[2:], func() { all[1].OK("restore", "port", "--order", order, "--generation", done.Generation) }
+	return all[1+seats:]
 }
 
 func TestAReseatFromAMachineThatGetsNoSeatStarts(t *testing.T) {
-	e := newEstate(t)
-	_, restoreSecond := e.reseatFromSeatless()
-	var wrong error
-	if _, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--key", "k", "--wait", "15s"); code != 0 {
-		wrong = errors.New("the ledger saves no call until its validator is restored too")
-		e.killPort()
-		restoreSecond()
-		e.startAll()
-		e.Eventually("call port/echo bank/echo --detach --key k", "index 2")
+	t.Parallel()
+	for _, seats := range []int{1, 2} {
+		t.Run(fmt.Sprint(seats), func(t *testing.T) {
+			e := newEstate(t)
+			e.reseatFromSeatless(seats)
+			e.Eventually("call port/echo bank/echo --detach --key k", "index 2")
+			e.machines = e.machines[1:]
+			e.reconnect()
+			e.Eventually("call port/echo bank/echo --key k", "executed")
+		})
 	}
-	openbug.Shows(t, "A reseat does not start if it is carried out only on a machine that gets no seat", wrong)
 }
 
 func TestAValidatorThatOnlyFollowedIntoAReseatVouchesForIt(t *testing.T) {
 	e := newEstate(t)
 	formerFile, err := os.ReadFile(e.Layout.File)
 	e.Must(err)
-	dark, _ := e.reseatFromSeatless()
+	dark := e.reseatFromSeatless(1)
 	e.until("the member has both machines' word", func() bool {
 		return len(objects(e.Layout.NodeData("bank.node0"), "handovers/port/*.dismissal")) == 2
 	})

@@ -37,7 +37,7 @@ func (n *Node) LatestSet(ctx context.Context) light.Set {
 	return n.config.Trust.Explore(ctx, s.sources())
 }
 
-// sources has this node too. Its own key shows, like any other, that the validators have not handed over.
+// sources has this node first. Its own key shows, like any other, that the validators have not handed over.
 func (s *session) sources() []light.Source {
 	own := light.Node{Name: light.Self, Key: identity.Public(s.config.Key)}
 	sources := []light.Source{{Node: own, Ask: office{s.Node}.Office}}
@@ -56,13 +56,29 @@ func askOffice(peer *link) light.Ask {
 	}
 }
 
+// beforeBase is what a node that lacks its generation's base tells itself. An order may have replaced the validators
+// of its data by then, so it knows no more than its anchor. Hashes prove the blocks up to the base, whoever gives them.
+func (o office) beforeBase(ctx context.Context, request *lightv1.OfficeRequest) (*lightv1.OfficeResponse, error) {
+	answer, err := o.Office(ctx, request)
+	if err == nil {
+		answer.Root = request.GetRoot()
+	}
+	return answer, err
+}
+
 // seat finds the witnesses of an attempt.
 func (s *session) seat(ctx context.Context) (err error) {
 	var names []string
 	for _, peer := range s.all {
 		names = append(names, peer.name)
 	}
-	if s.set, err = s.config.Trust.Confirm(ctx, s.sources(), names...); err != nil {
+	sources := s.sources()
+	s.set, err = s.config.Trust.Confirm(ctx, sources, names...)
+	if err != nil && s.store.Height() < s.config.Generation.Height {
+		sources[0].Ask = office{s.Node}.beforeBase
+		s.set, err = s.config.Trust.Confirm(ctx, sources, names...)
+	}
+	if err != nil {
 		return err
 	}
 	seated := s.set.Distinct(names...)

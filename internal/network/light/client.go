@@ -211,10 +211,15 @@ func (c *Client) Judge(asked time.Time, words []*Word) (Set, error) {
 	}
 	var err error
 	v := c.update(func(v view) view {
-		var upheld int
+		before, upheld := v, 0
 		if v, upheld, err = c.weigh(v, words); err == nil && upheld < v.set.Quorum() {
 			err = fmt.Errorf("%d of its %d validators must show that they are in office, and %d do", v.set.Quorum(),
 				v.set.size, upheld)
+			// Validators that an order has seated name the former set until they have its block. That set may never
+			// have a quorum again, so nothing would lead on from it.
+			if c.config.Origin.leadsBack(before.anchor, v.anchor) {
+				v = before.seat(words...)
+			}
 		}
 		if errors.Is(err, ErrForked) {
 			v.unusable, v.leased = err, time.Time{}

@@ -277,3 +277,14 @@ func TestARotationBetweenHearingAndJudgingIsNoFork(t *testing.T) {
 	}
 	_ = expect(t, c, s[1], s.nodes(0, 1, 2))
 }
+
+// An order seats one of four validators, which names the four until it has the order's block.
+func TestAReaderGoesBackOnlyToASetThatIsInOffice(t *testing.T) {
+	former := successionOf(4)
+	seated, origin := succession{former[0][:1]}, former.origin(t)
+	origin.Roots = append(origin.Roots, seated[0].root())
+	c, other := readerOf(origin), readerOf(origin)
+	_ = expect(t, c, nil, former.nodes(0))
+	_ = expect(t, c, seated[0], seated.nodes(0))
+	_ = expect(t, other, former[0], former.nodes(0, 1, 2))
+}

@@ -127,6 +127,12 @@ func (c *Client) successor(set Set, words []*Word) (_ route.TrustRoot, named boo
 	return route.TrustRoot{}, false
 }
 
+// leadsBack reports whether a step with no attested rotation goes to a set that the network file lists earlier.
+func (o Origin) leadsBack(from, to Anchor) bool {
+	earlier := o.Roots[:max(slices.IndexFunc(o.Roots, from.Root.Equal), 0)]
+	return to.Since == 0 && slices.ContainsFunc(earlier, to.Root.Equal)
+}
+
 // weigh returns the view to which some words lead, and how many of its seats uphold it.
 func (c *Client) weigh(v view, words []*Word) (_ view, upheld int, err error) {
 	// A path from an earlier anchor would pass for a second succession.
