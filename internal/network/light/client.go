@@ -211,7 +211,8 @@ func (c *Client) Judge(asked time.Time, words []*Word) (Set, error) {
 	}
 	var err error
 	v := c.update(func(v view) view {
-		before, upheld := v, 0
+		var upheld int
+		before := v
 		if v, upheld, err = c.weigh(v, words); err == nil && upheld < v.set.Quorum() {
 			err = fmt.Errorf("%d of its %d validators must show that they are in office, and %d do", v.set.Quorum(),
 				v.set.size, upheld)
