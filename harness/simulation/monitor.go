@@ -36,6 +36,9 @@ type watched struct {
 	// stalled is the index that was last seen not ready, and stalledMs since when.
 	stalled   uint64
 	stalledMs int64
+	// renewals is that call's count then. mayRestart says that it has since used one to wait for an ack.
+	renewals   uint32
+	mayRestart bool
 	// expiredMs is when a call last expired.
 	expiredMs int64
 }
@@ -326,14 +329,18 @@ func (m *monitor) stalls(l *ledger, b *block) {
 	for _, status := range held {
 		movable -= int(status.GetReceived() - status.GetInbound() - status.GetCallback())
 		m.seen[status.GetHold().String()]++
+		p, index, renewals := m.pair(parsePair(status.GetPair())), status.GetInbound()+1, status.GetRenewals()
+		if status.GetHold() == ferryv1.Hold_HOLD_UNACKED && renewals > p.renewals && renewals <= 3 {
+			p.mayRestart = true
+		}
 		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
 			continue
 		}
-		p, index := m.pair(parsePair(status.GetPair())), status.GetInbound()+1
-		if p.stalled == index && p.stalledMs != status.GetHeldSinceUnixMs() {
+		restarted := p.stalledMs != status.GetHeldSinceUnixMs()
+		if p.stalled == index && (restarted && !p.mayRestart || renewals < p.renewals) {
 			m.fail("R5: %s started the stall limit of %v index %d again", l, status.GetPair(), index)
 		}
-		p.stalled, p.stalledMs = index, status.GetHeldSinceUnixMs()
+		p.stalled, p.stalledMs, p.renewals, p.mayRestart = index, status.GetHeldSinceUnixMs(), renewals, false
 	}
 	before, _ := l.chain[b.env.Height-1].view.Held("", 1000)
 	if uncounted || slices.ContainsFunc(slices.Concat(before, held), func(s *ferryv1.PairStatus) bool {

@@ -101,6 +101,8 @@ func TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt(t *testing.T) 
 	o := testnet.New(t)
 	o.OK("init", "--ledgers", "port,customs", "--engine", "comet", "--validators", "1", "--block-ms", "100")
 	o.Start("port.node0", "customs.node0")
+	o.Succeeds("admin show port")
+	o.Succeeds("admin show customs")
 	var result struct {
 		Details struct {
 			NotYetAt []string `json:"not_yet_at"`

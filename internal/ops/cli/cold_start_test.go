@@ -254,6 +254,7 @@ func TestAPeerThatKnowsItsOwnDataToBeOldEndsNoWait(t *testing.T) {
 	for _, node := range customs {
 		o.Must(os.Rename(o.Layout.Watermark(node), filepath.Join(kept, node)))
 	}
+	silenceGateway(o)
 	putBack()
 	for _, node := range customs {
 		o.Must(os.Rename(filepath.Join(kept, node), o.Layout.Watermark(node)))

@@ -48,6 +48,9 @@ func nodesOf(o *testnet.Operator, ledger string) (names []string) {
 
 const awaitsPeer = "its start is cold, so it waits for every member to say that it has seen no later block"
 
+// silenceGateway is for a test of another witness. After some seconds with no ledger, a gateway shows its own proof.
+func silenceGateway(o *testnet.Operator) { o.Stop("port.gateway0") }
+
 // Promises 1 and 6: the only witness is away when the ledger starts.
 func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {
@@ -63,6 +66,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 			o.Stop(append(port, customs...)...)
 			latest := snapshot(o, port...)
 
+			silenceGateway(o)
 			putBack()
 			reboot(o, "port")
 			o.Start(port...)
@@ -71,6 +75,7 @@ func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 
 			// The operator's word ends the wait. The machine's memory does not, since it may be old too.
 			latest()
+			o.Start("port.gateway0")
 			for index, reason := range []string{awaitsPeer, "waits for one member"} {
 				o.Start(port...)
 				o.Eventually("doctor", reason)
@@ -144,6 +149,7 @@ func TestALedgerThatWasPutBackHeedsWhatItsMachinesRemember(t *testing.T) {
 			latest := snapshot(o, port...)
 			o.Start(nodesOf(o, "customs")...)
 
+			silenceGateway(o)
 			putBack()
 			if engine == "sim" {
 				o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
@@ -171,6 +177,7 @@ func TestABackupMadeAfterAnOperatorsWordWaitsInANewContainer(t *testing.T) {
 	o.Expect("call port/echo customs/echo pay", 0, "executed", "index 2")
 	o.Stop("port.node0", "customs.node0")
 
+	silenceGateway(o)
 	putBack()
 	reboot(o, "port")
 	o.Start("port.node0")
@@ -223,6 +230,7 @@ func TestABackupFromBeforeAnOperatorsWordHeedsWhatItsMachineRemembers(t *testing
 	o.Succeeds("call port/echo customs/echo --detach --key pay", "saved")
 	o.Stop("port.node0")
 
+	silenceGateway(o)
 	putBack()
 	o.Expect("ledger port", 1, "is old", "this machine remembers signing block")
 }
@@ -270,6 +278,7 @@ func TestALedgerThatWasPutBackAsksAPeerThatHasRetired(t *testing.T) {
 	port.Stop("port.node0")
 	latest := snapshot(port, "port.node0")
 
+	silenceGateway(port)
 	putBack()
 	reboot(port, "port")
 	port.Expect("ledger port", 1, "is old", "node bank.node0 holds an attestation")

@@ -102,6 +102,7 @@ func TestASimulatedLedgerDoesNotStartFromDataThatAPeerHasSeenPast(t *testing.T) 
 	o.Start()
 	o.Expect("call port/echo customs/echo hello", 0, "executed")
 	o.Stop("port.node0", "customs.node0")
+	silenceGateway(o)
 	for _, dir := range dirs {
 		copyDir(o, dir+".backup", dir)
 	}
