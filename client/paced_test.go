@@ -203,6 +203,16 @@ func TestACallThatExpiresInABacklogIsNotOfferedW4(t *testing.T) {
 	}
 }
 
+// Here a block often comes between the vote and the pass. The number of rounds is then chance, but no round may offer
+// the late call.
+func TestACallThatExpiresInABacklogIsNotOfferedBetweenFastBlocksW4(t *testing.T) {
+	t.Parallel()
+	n, port := start(t)
+	for lane := range uint8(8) {
+		roundsPastALateCall(t, n, port, lane)
+	}
+}
+
 // roundsPastALateCall has a new worker serve three calls, of which the second has expired and must not be offered.
 func roundsPastALateCall(t *testing.T, n *testnet.Net, port *client.Client, lane uint8) int {
 	order(n, port, lane, 1)

@@ -87,11 +87,21 @@ func (e *estate) leaveThreeBehind() (dark []*machine) {
 	return dark
 }
 
+// reseatedFolders matches the archive's folders of the generation that a first reseat begins.
+const reseatedFolders = "port.recovery/g1-*"
+
+func (e *estate) expectReseatInArchive() {
+	e.Helper()
+	if folders := objects(e.archive, reseatedFolders); len(folders) != 1 {
+		e.Fatalf("the reseated ledger has saved a call, and its folders in the archive are %q", folders)
+	}
+}
+
 func (e *estate) returnToFormer(formerFile []byte) {
 	// Their site has its own gateway, and no archive tells them of the new generation.
 	e.Must(errors.Join(os.WriteFile(e.Layout.File, formerFile, 0o600), os.RemoveAll(e.Layout.AnchorFile("port")),
 		os.RemoveAll(e.Layout.NodeData("port.gateway0"))))
-	for _, folder := range objects(e.archive, "port.recovery/g1-*") {
+	for _, folder := range objects(e.archive, reseatedFolders) {
 		e.Must(os.RemoveAll(folder))
 	}
 }
@@ -102,6 +112,7 @@ func (e *estate) wakeTheUnseated() {
 	dark := e.leaveThreeBehind()
 	e.killPort()
 	e.Must(err)
+	e.expectReseatInArchive()
 	e.returnToFormer(formerFile)
 	e.machines = dark
 	e.startAll()
@@ -178,10 +189,7 @@ func TestTwoMachinesWordDismissesForASetOfFour(t *testing.T) {
 func (e *estate) expectDismissal() {
 	e.Helper()
 	for _, m := range e.machines {
-		e.until(m.node+" stands down", func() bool {
-			log, _ := os.ReadFile(m.Layout.Log(m.node))
-			return bytes.Contains(log, []byte("their admins' order has replaced them"))
-		})
+		e.until(m.node+" stands down", func() bool { return m.dismissalsLogged() > 0 })
 	}
 	e.Expect("call port/echo bank/echo --detach --wait 2s", 1)
 }
@@ -202,6 +210,7 @@ func (e *estate) pauseThreeBehind() (dark []*machine, resume func()) {
 	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
 	e.killPort()
 	e.Must(err)
+	e.expectReseatInArchive()
 	e.returnToFormer(formerFile)
 	return dark, func() {
 		for _, m := range dark {
@@ -215,16 +224,38 @@ func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
 	dark, resume := e.pauseThreeBehind()
 	resume()
 	e.Start()
-	// The other two are then no quorum.
-	e.until("one of them stands down", func() bool {
+	confirmsNothing := func() {
 		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "10s"); code == 0 {
 			t.Fatalf("they have confirmed a call: %s", said)
 		}
-		return slices.ContainsFunc(dark, func(m *machine) bool {
-			log, _ := os.ReadFile(m.Layout.Log(m.node))
-			return bytes.Contains(log, []byte("their admins' order has replaced them"))
-		})
+	}
+	// The other two are then no quorum.
+	var at int
+	e.until("one of them stands down", func() bool {
+		confirmsNothing()
+		at = slices.IndexFunc(dark, func(m *machine) bool { return m.dismissalsLogged() > 0 })
+		return at >= 0
 	})
+	m := dark[at]
+	node := m.Group.Process(m.node)
+	e.until(m.node+" ends", func() bool { return node.State() != nil })
+	if node.State().ExitCode() != 1 {
+		t.Fatal(node.Failure())
+	}
+
+	// No member is left to tell them again.
+	e.Stop("bank.node0")
+	before := m.dismissalsLogged()
+	for _, m := range dark {
+		m.Start()
+	}
+	e.until(m.node+" stands down again", func() bool { return m.dismissalsLogged() > before })
+	confirmsNothing()
+}
+
+func (m *machine) dismissalsLogged() int {
+	log, _ := os.ReadFile(m.Layout.Log(m.node))
+	return bytes.Count(log, []byte("their admins' order has replaced them"))
 }
 
 func TestUnseatedValidatorsThatReachNobodyConfirmNothing(t *testing.T) {

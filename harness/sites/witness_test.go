@@ -200,6 +200,22 @@ func TestAGatewayDoesNotUndoALossThatWasAccepted(t *testing.T) {
 
 // Promise 1: the operator was wrong to name the archive, which has the only trace of the call.
 func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
+	goOnWithoutTheArchive(t, func(*world) {})
+}
+
+// A read of the archive has failed by then, which must not count as a look at it.
+func TestABlockThatWaitedForTheArchiveWritesOverNoCopy(t *testing.T) {
+	goOnWithoutTheArchive(t, func(w *world) {
+		w.Until("a block waits for the archive", func() bool {
+			w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")
+			said, _, _ := w.Try("doctor")
+			return strings.Contains(said, "to copy block")
+		})
+	})
+}
+
+// goOnWithoutTheArchive starts port from old data. The archive then returns, and a restore must find its later call.
+func goOnWithoutTheArchive(t *testing.T, whileAway func(*world)) {
 	t.Parallel()
 	w, archive := inDirectory(t, true)
 	snapshot, nodes := t.TempDir(), []string{"port.node0", "port.node1", "port.node2", "port.node3"}
@@ -221,6 +237,7 @@ func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
 	}
 	w.Start(nodes...)
 	w.OK("proceed", "port", "--without", "bank,port.archive")
+	whileAway(w)
 	w.Must(os.Rename(archive+".away", archive))
 	w.Until("a node ends", func() bool {
 		w.Try("admin", "service", "add", "port/desk", "echo", "--wait", "1s")

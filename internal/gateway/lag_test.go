@@ -119,11 +119,18 @@ func TestAGatewayThatCannotKeepUpEndsItsStreamsUntilItCan(t *testing.T) {
 	link.slow.Store(true)
 	sending, stop := context.WithCancel(n.Ctx)
 	var sender sync.WaitGroup
-	// Where blocks are slow, one sender cannot fill the link.
+	// Where blocks are slow, one sender cannot fill the link. Where they are fast, four would cause only gross lag.
+	turns := time.NewTicker(2 * n.Network.Ledger("bank").Interval())
+	defer turns.Stop()
 	for range 4 {
 		sender.Go(func() {
 			// The verdicts on a worker's calls have their payloads.
 			for payload := make([]byte, 40_000); sending.Err() == nil; {
+				select {
+				case <-turns.C:
+				case <-sending.Done():
+					return
+				}
 				_, _ = bank.Send(sending,
 					client.Call{From: "echo", To: "port/clerk", Payload: payload, Timeout: time.Millisecond})
 			}

@@ -204,6 +204,7 @@ func TestANodeThatProvesNothingHasNoSeat(t *testing.T) {
 			}})
 	}
 	_ = expect(t, readerOf(s.origin(t)), nil, posing)
+	_ = expect(t, readerOf(s.origin(t)), nil, s.nodes(0), posing[1:])
 }
 
 func TestADateFromAClockThatWasAheadIsPutRightAtTheNextContact(t *testing.T) {

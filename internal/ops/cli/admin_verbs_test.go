@@ -60,8 +60,11 @@ func approval(colleague *testnet.Operator, number string) string {
 
 var (
 	awaited = regexp.MustCompile(`^Waiting for .ferry admin approve \S+ (\d+)`)
-	// granted matches a change that needs no further approval.
-	granted = regexp.MustCompile(`\smade\s|is approved, and takes effect`)
+	// An approval makes its change, unless that is the draft of a record, which its proposer has yet to sign.
+	changeMade    = regexp.MustCompile(`\smade\s`)
+	draftApproved = regexp.MustCompile(`is approved, and takes effect`)
+	// recordVerb matches the verbs whose last change is to port's own record.
+	recordVerb = regexp.MustCompile(`^(admin (node|gateway|relay \w+ port\.)|member (endorse|publish))`)
 )
 
 // propose kills a command once it waits for an approval, and returns the change's number. That is "" if the command
@@ -89,12 +92,19 @@ func propose(o *testnet.Operator, line string) (number string) {
 // seeThrough runs a command until it succeeds, and counts its approvals. Each run that waits is killed, and repeated.
 func seeThrough(o, approver *testnet.Operator, line string) (approvals int) {
 	o.Helper()
+	return seeThroughSaying(o, approver, line, func(int) *regexp.Regexp { return changeMade })
+}
+
+// seeThroughSaying is told what each approval must say. They count from zero.
+func seeThroughSaying(o, approver *testnet.Operator, line string, want func(int) *regexp.Regexp) (approvals int) {
+	o.Helper()
 	for number := propose(o, line); number != ""; number = propose(o, line) {
 		if again := propose(o, line); again != number || approvals == 3 {
 			o.Fatalf("ferry %s: after %d approvals it proposes %s, and then %q", line, approvals, number, again)
 		}
-		if said := approver.OK(strings.Fields(approval(approver, number))...); !granted.MatchString(said) {
-			o.Fatalf("ferry %s: its approval says:\n%s", line, said)
+		said := approver.OK(strings.Fields(approval(approver, number))...)
+		if !want(approvals).MatchString(said) {
+			o.Fatalf("ferry %s: its approval does not match %s:\n%s", line, want(approvals), said)
 		}
 		approvals++
 	}
@@ -176,6 +186,15 @@ func (s *stage) open(first *testnet.Operator, ledger string) {
 	}
 }
 
+// approvalOf returns what the approval of one of a verb's changes says. Only rules 6 have drafts.
+func (s *stage) approvalOf(v verb, change int) *regexp.Regexp {
+	setsRecord := strings.HasPrefix(v.line, "member retire") || change == v.changes-1 && recordVerb.MatchString(v.line)
+	if s.rules >= 6 && setsRecord {
+		return draftApproved
+	}
+	return changeMade
+}
+
 // play runs each verb to its end, and again.
 func (s *stage) play(verbs ...verb) {
 	s.Helper()
@@ -192,7 +211,8 @@ func (s *stage) play(verbs ...verb) {
 		if propose(s.Operator, v.line); readFile(s.Operator, s.Layout.File) != file {
 			s.Errorf("ferry %s changed the network file before any approval", v.line)
 		}
-		if got := seeThrough(s.Operator, s.approver, v.line); got != v.changes {
+		want := func(change int) *regexp.Regexp { return s.approvalOf(v, change) }
+		if got := seeThroughSaying(s.Operator, s.approver, v.line, want); got != v.changes {
 			s.Errorf("ferry %s took %d approvals, want %d", v.line, got, v.changes)
 		}
 		if v.rival != "" {
