@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -13,10 +14,19 @@ import (
 
 func (w *work) hands() int { return max(w.Concurrency, 1) }
 
-// begin starts each job in its turn, until ctx ends.
-func (w *work) begin(ctx context.Context, box *ballotBox) {
+// begin starts each job in its turn, until ctx ends. It drops each unfinished run of earlier streams as that returns.
+func (w *work) begin(ctx context.Context, box *ballotBox, unfinished ...*ferryv1.UnfinishedRun) {
 	for ctx.Err() == nil {
-		if j := w.nextJob(); j != nil {
+		j := w.nextJob()
+		unfinished = slices.DeleteFunc(unfinished, func(run *ferryv1.UnfinishedRun) bool {
+			holder := w.holder(nameOf(run.Pair))
+			if holder != nil && holder != j {
+				return false
+			}
+			box.put(ctx, &ferryv1.Ballot{Pair: run.Pair, Round: run.Round, Dropped: true}, callOverheadBytes)
+			return true
+		})
+		if j != nil {
 			w.group.Go(func() error { return w.answer(ctx, j, box) })
 			continue
 		}
@@ -28,10 +38,12 @@ func (w *work) begin(ctx context.Context, box *ballotBox) {
 }
 
 // nextJob returns the job whose turn it is, or nil. One that is void is only dropped, so it need not wait for its pair.
+// If all are void it needs no hand either: the worker could give no sign of life until the pair's next run came.
 func (w *work) nextJob() *job {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.inHand) == w.hands() {
+	free := len(w.inHand) < w.hands()
+	if !free && w.hasLiveJob() {
 		return nil
 	}
 	at := slices.IndexFunc(w.waiting, func(j *job) bool { return w.inHand[j.pair] == nil || j.ctx.Err() != nil })
@@ -39,10 +51,19 @@ func (w *work) nextJob() *job {
 		return nil
 	}
 	j := w.waiting[at]
-	if w.waiting = slices.Delete(w.waiting, at, at+1); w.inHand[j.pair] == nil {
+	if w.waiting = slices.Delete(w.waiting, at, at+1); free && w.inHand[j.pair] == nil {
 		w.inHand[j.pair] = j
 	}
 	return j
+}
+
+func (w *work) hasLiveJob() bool {
+	for _, j := range w.inHand {
+		if j.ctx.Err() == nil {
+			return true
+		}
+	}
+	return slices.ContainsFunc(w.waiting, func(j *job) bool { return j.ctx.Err() == nil })
 }
 
 // letGo frees the job's hand, if it has one.
@@ -53,4 +74,24 @@ func (w *work) letGo(j *job) {
 		delete(w.inHand, j.pair)
 		wake.Raise(w.turn)
 	}
+}
+
+func (w *work) holder(pair pairName) *job {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.inHand[pair]
+}
+
+// unfinished returns the runs that still have a hand, once their streams have ended.
+func (w *work) unfinished() (runs []*ferryv1.UnfinishedRun) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, j := range w.inHand {
+		run := &ferryv1.UnfinishedRun{Pair: j.Pair, Round: j.Round}
+		if j.first == j.last || w.MaxRun > 0 {
+			run.Index = j.first
+		}
+		runs = append(runs, run)
+	}
+	return runs
 }

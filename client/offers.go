@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,22 +47,26 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 		a.silence.Reset(a.patience)
 	}
 	req := &ferryv1.OffersRequest{
-		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared,
+		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: w.unfinished(),
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
 	box, busy := newBallotBox(a), wake.NewSignal()
+	// Only a run shows that the gateway is ready for this stream's ballots.
+	begin := sync.OnceFunc(func() {
+		group.Go(func() error { w.begin(ctx, box, slices.Clone(req.Unfinished)...); return nil })
+	})
 	group.Go(func() error {
 		return follow(ctx, a, req, service.Offers, func(res *ferryv1.OffersResponse) error {
 			if jobs := w.accept(ctx, res); len(jobs) > 0 || res.Coming != nil {
+				begin()
 				a.Busy()
 				wake.Raise(busy)
 			}
 			return nil
 		})
 	})
-	group.Go(func() error { w.begin(ctx, box); return nil })
 	group.Go(func() error { return box.send(ctx) })
 	group.Go(func() error { w.giveSigns(ctx, a, busy); return nil })
 	err := group.Wait()
@@ -179,6 +184,9 @@ func (w *work) dropped(j *job) []*ferryv1.Ballot {
 func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	if j.Restart {
 		w.awaitApplied(j.ctx, j.Height-min(j.Height, j.SpareBlocks))
+	}
+	if j.ctx.Err() != nil {
+		return nil, nil // A void Vote may hold the lock.
 	}
 	w.handling.Lock()
 	defer w.handling.Unlock()

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,11 +9,19 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestACallThatWaitsForAVoidVoteDoesNotStallW6(t *testing.T) {
+	waitBehindAHungVote(t, func(*testnet.Net) {})
+}
+
+func TestACallThatWaitsForAnEarlierStreamsVoteDoesNotStallW6(t *testing.T) {
+	t.Parallel()
+	waitBehindAHungVote(t, func(n *testnet.Net) { n.Process("bank.gateway0").Kill() })
+}
+
+func waitBehindAHungVote(t *testing.T, meanwhile func(*testnet.Net)) {
 	const limit = 5 * time.Second
 	for name, concurrency := range map[string]int{"one hand": 0, "several": 8} {
 		t.Run(name, func(t *testing.T) {
@@ -33,6 +40,7 @@ func TestACallThatWaitsForAVoidVoteDoesNotStallW6(t *testing.T) {
 			})
 			hung, next := order(n, port, slowLane, 1), order(n, port, slowLane, 1)
 			n.Until("the first call is begun", begun.Load)
+			meanwhile(n)
 			setStallLimit(n, limit)
 			reason := reasonOf(n, port, hung)
 			time.Sleep(3 * limit)
@@ -41,28 +49,6 @@ func TestACallThatWaitsForAVoidVoteDoesNotStallW6(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestACallThatWaitsForAnEarlierStreamsVoteDoesNotStallW6(t *testing.T) {
-	t.Parallel()
-	n, port := start(t)
-	hanging, finish := context.WithCancel(n.Ctx)
-	defer finish()
-	var begun atomic.Bool
-	serve(t, n, client.Worker{Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-		begun.Store(true)
-		<-hanging.Done()
-		return accept(run)
-	}, Concurrency: 8})
-	next := order(n, port, slowLane, 2)
-	n.Until("the first call is begun", begun.Load)
-	n.Process("bank.gateway0").Kill()
-	setStallLimit(n, 5*time.Second)
-	var wrong error
-	if reasonOf(n, port, next) == ferryv1.Reason_REASON_STALLED {
-		wrong = errors.New("a call that Vote never got has stalled")
-	}
-	openbug.Shows(t, "A call can stall behind a void `Vote` after a Go worker reconnects", wrong)
 }
 
 // crewOf starts shared copies, each of which gives its number as its result, and returns once all have a lane.

@@ -8,6 +8,6 @@ A void run now keeps its hand until the worker answers or drops it, and its pair
 A worker that leaves a void run without a word shows that by answering one that seemed to wait.
 
 **Cost:** behind a `Vote` that never returns, calls wait until their deadlines, where one stalled in each limit. They cannot run: what that `Vote` has reserved is not given back (W3).
-A new stream does not know of the last one's runs, so it still times a call that waits for one of those. `TestACallThatWaitsForAnEarlierStreamsVoteDoesNotStallW6` shows that. No fix has been tried.
+A new stream [is told of the last one's runs](call-stalls-behind-an-earlier-streams-vote.md).
 
 `TestACallThatWaitsForAVoidVoteDoesNotStallW6` fails without the fix.

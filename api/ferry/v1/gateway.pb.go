@@ -3344,7 +3344,10 @@ type OffersRequest struct {
 	InParts bool `protobuf:"varint,8,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	// With `concurrency`: the worker answers or drops every run, even a void one, and until then begins no other of that
 	// pair. It passes over such a run, which keeps its place in the order and is not timed meanwhile.
-	AwaitsVoid    bool `protobuf:"varint,9,opt,name=awaits_void,json=awaitsVoid,proto3" json:"awaits_void,omitempty"`
+	AwaitsVoid bool `protobuf:"varint,9,opt,name=awaits_void,json=awaitsVoid,proto3" json:"awaits_void,omitempty"`
+	// With `awaits_void`: the runs of earlier streams that the worker is still at. Each counts as in progress until its
+	// ballot is sent with `dropped`, which must wait for this stream's first run.
+	Unfinished    []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3442,6 +3445,75 @@ func (x *OffersRequest) GetAwaitsVoid() bool {
 	return false
 }
 
+func (x *OffersRequest) GetUnfinished() []*UnfinishedRun {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+// UnfinishedRun is a run that has outlived its stream.
+type UnfinishedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The call that the worker is at, or zero if it cannot tell. That call stalls if the work lasts another stall limit.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfinishedRun) Reset() {
+	*x = UnfinishedRun{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedRun) ProtoMessage() {}
+
+func (x *UnfinishedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedRun.ProtoReflect.Descriptor instead.
+func (*UnfinishedRun) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *UnfinishedRun) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *UnfinishedRun) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *UnfinishedRun) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // OffersResponse holds undecided calls. The first response comes at once, and may be empty.
 type OffersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3456,7 +3528,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3540,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3553,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -3525,7 +3597,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3609,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3622,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -3613,7 +3685,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3697,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3710,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -3712,7 +3784,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3796,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3809,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -3803,7 +3875,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3887,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3900,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -3868,7 +3940,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3952,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3965,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -3918,7 +3990,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4002,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4015,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -3977,7 +4049,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4061,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4074,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -4059,7 +4131,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4143,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4156,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -4114,7 +4186,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4198,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4211,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -4171,7 +4243,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4255,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4268,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 type ReportRequest struct {
@@ -4210,7 +4282,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4294,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4307,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4260,7 +4332,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4344,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4357,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 type VerdictsRequest struct {
@@ -4300,7 +4372,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4384,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4397,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4362,7 +4434,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4446,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4459,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4449,7 +4521,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4533,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4546,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4809,7 +4881,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
-	"\x06series\x18\x06 \x01(\bR\x06series\"\xa3\x02\n" +
+	"\x06series\x18\x06 \x01(\bR\x06series\"\xdc\x02\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -4821,7 +4893,15 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\breplaces\x18\a \x01(\x04R\breplaces\x12\x19\n" +
 	"\bin_parts\x18\b \x01(\bR\ainParts\x12\x1f\n" +
 	"\vawaits_void\x18\t \x01(\bR\n" +
-	"awaitsVoid\"s\n" +
+	"awaitsVoid\x127\n" +
+	"\n" +
+	"unfinished\x18\n" +
+	" \x03(\v2\x17.ferry.v1.UnfinishedRunR\n" +
+	"unfinished\"_\n" +
+	"\rUnfinishedRun\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"s\n" +
 	"\x0eOffersResponse\x12!\n" +
 	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\x12(\n" +
 	"\x06coming\x18\x02 \x01(\v2\x10.ferry.v1.BallotR\x06coming\x12\x14\n" +
@@ -4982,7 +5062,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: ferry.v1.Encoding
 	(Cause)(0),                    // 1: ferry.v1.Cause
@@ -5032,48 +5112,49 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*InfoRequest)(nil),           // 45: ferry.v1.InfoRequest
 	(*InfoResponse)(nil),          // 46: ferry.v1.InfoResponse
 	(*OffersRequest)(nil),         // 47: ferry.v1.OffersRequest
-	(*OffersResponse)(nil),        // 48: ferry.v1.OffersResponse
-	(*Run)(nil),                   // 49: ferry.v1.Run
-	(*Offer)(nil),                 // 50: ferry.v1.Offer
-	(*Vote)(nil),                  // 51: ferry.v1.Vote
-	(*Ballot)(nil),                // 52: ferry.v1.Ballot
-	(*VoteRequest)(nil),           // 53: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),          // 54: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),       // 55: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),      // 56: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),        // 57: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),       // 58: ferry.v1.AppliedResponse
-	(*ReportRequest)(nil),         // 59: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),        // 60: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),       // 61: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 62: ferry.v1.VerdictsResponse
-	(*Decision)(nil),              // 63: ferry.v1.Decision
-	(*structpb.Value)(nil),        // 64: google.protobuf.Value
-	(*Pair)(nil),                  // 65: ferry.v1.Pair
-	(Verdict)(0),                  // 66: ferry.v1.Verdict
-	(Reason)(0),                   // 67: ferry.v1.Reason
-	(*Parent)(nil),                // 68: ferry.v1.Parent
-	(*Deal)(nil),                  // 69: ferry.v1.Deal
-	(*CallStatus)(nil),            // 70: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 71: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 72: ferry.v1.PendingCall
+	(*UnfinishedRun)(nil),         // 48: ferry.v1.UnfinishedRun
+	(*OffersResponse)(nil),        // 49: ferry.v1.OffersResponse
+	(*Run)(nil),                   // 50: ferry.v1.Run
+	(*Offer)(nil),                 // 51: ferry.v1.Offer
+	(*Vote)(nil),                  // 52: ferry.v1.Vote
+	(*Ballot)(nil),                // 53: ferry.v1.Ballot
+	(*VoteRequest)(nil),           // 54: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),          // 55: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),       // 56: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),      // 57: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),        // 58: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),       // 59: ferry.v1.AppliedResponse
+	(*ReportRequest)(nil),         // 60: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),        // 61: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),       // 62: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 63: ferry.v1.VerdictsResponse
+	(*Decision)(nil),              // 64: ferry.v1.Decision
+	(*structpb.Value)(nil),        // 65: google.protobuf.Value
+	(*Pair)(nil),                  // 66: ferry.v1.Pair
+	(Verdict)(0),                  // 67: ferry.v1.Verdict
+	(Reason)(0),                   // 68: ferry.v1.Reason
+	(*Parent)(nil),                // 69: ferry.v1.Parent
+	(*Deal)(nil),                  // 70: ferry.v1.Deal
+	(*CallStatus)(nil),            // 71: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 72: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 73: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	64,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	65,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	64,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	65,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
 	1,   // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,   // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,   // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,   // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	65,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	66,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	67,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	64,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	68,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	69,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	66,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	67,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	68,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	65,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	69,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	70,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
 	4,   // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	65,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	66,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	8,   // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,   // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	7,   // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -5082,111 +5163,113 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	7,   // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	13,  // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	17,  // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	70,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	65,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	71,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	66,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,   // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	70,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	64,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	70,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	70,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	71,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	65,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	71,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	71,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	24,  // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	8,   // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	24,  // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	66,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	67,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	24,  // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	29,  // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	24,  // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	65,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	66,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	67,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	68,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	69,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	71,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	72,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	65,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	64,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	64,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	64,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	66,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	67,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	68,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	69,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	70,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	72,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	73,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	66,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	65,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	65,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	65,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
 	24,  // 49: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 50: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
 	42,  // 51: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
 	24,  // 52: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	64,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	65,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	71,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	65,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	66,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	72,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,   // 56: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	49,  // 57: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	52,  // 58: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	65,  // 59: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	50,  // 60: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	64,  // 61: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	69,  // 62: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	64,  // 63: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	65,  // 64: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	51,  // 65: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	52,  // 66: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	65,  // 67: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	64,  // 68: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	24,  // 69: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	24,  // 70: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 71: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	63,  // 72: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	24,  // 73: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	65,  // 74: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	66,  // 75: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	67,  // 76: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	64,  // 77: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	64,  // 78: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	9,   // 79: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	11,  // 80: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	15,  // 81: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	18,  // 82: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	20,  // 83: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	22,  // 84: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	25,  // 85: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	27,  // 86: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	32,  // 87: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	30,  // 88: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	34,  // 89: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	36,  // 90: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	38,  // 91: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	40,  // 92: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	43,  // 93: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	45,  // 94: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	47,  // 95: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	53,  // 96: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	55,  // 97: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	61,  // 98: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	57,  // 99: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	59,  // 100: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10,  // 101: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12,  // 102: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16,  // 103: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19,  // 104: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21,  // 105: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23,  // 106: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26,  // 107: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28,  // 108: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	33,  // 109: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	31,  // 110: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	35,  // 111: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	37,  // 112: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	39,  // 113: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	41,  // 114: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	44,  // 115: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	46,  // 116: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	48,  // 117: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	54,  // 118: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	56,  // 119: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	62,  // 120: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	58,  // 121: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	60,  // 122: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	101, // [101:123] is the sub-list for method output_type
-	79,  // [79:101] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	48,  // 57: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
+	66,  // 58: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	50,  // 59: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	53,  // 60: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	66,  // 61: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	51,  // 62: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	65,  // 63: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	70,  // 64: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	65,  // 65: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	66,  // 66: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	52,  // 67: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	53,  // 68: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	66,  // 69: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	65,  // 70: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	24,  // 71: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	24,  // 72: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 73: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	64,  // 74: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	24,  // 75: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	66,  // 76: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	67,  // 77: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	68,  // 78: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	65,  // 79: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	65,  // 80: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	9,   // 81: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	11,  // 82: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	15,  // 83: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	18,  // 84: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	20,  // 85: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	22,  // 86: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	25,  // 87: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	27,  // 88: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	32,  // 89: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	30,  // 90: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	34,  // 91: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	36,  // 92: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	38,  // 93: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	40,  // 94: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	43,  // 95: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	45,  // 96: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	47,  // 97: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	54,  // 98: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	56,  // 99: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	62,  // 100: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	58,  // 101: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	60,  // 102: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10,  // 103: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12,  // 104: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16,  // 105: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19,  // 106: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21,  // 107: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23,  // 108: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26,  // 109: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28,  // 110: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	33,  // 111: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	31,  // 112: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	35,  // 113: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	37,  // 114: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	39,  // 115: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	41,  // 116: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	44,  // 117: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	46,  // 118: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	49,  // 119: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	55,  // 120: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	57,  // 121: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	63,  // 122: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	59,  // 123: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	61,  // 124: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	103, // [103:125] is the sub-list for method output_type
+	81,  // [81:103] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -5195,14 +5278,14 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
-	file_ferry_v1_gateway_proto_msgTypes[59].OneofWrappers = []any{}
+	file_ferry_v1_gateway_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

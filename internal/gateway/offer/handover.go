@@ -65,6 +65,7 @@ func (s *stream) look(now time.Time) (busy bool) {
 	signs := append(s.recalls(now), s.handOvers(now, func(h *handed, held time.Duration) bool {
 		return h.timed || held >= s.stallLimit/2 && s.speaks() && !s.mayRecall(h)
 	})...)
+	signs = append(signs, s.overstays(now)...)
 	owed, gap := now.Sub(d.owedSince), s.stallLimit/signsPerLimit
 	// Calls that were waiting when the stream began may be about to stall.
 	due := s.signedAt.IsZero() && s.speaks() || owed >= gap && now.Sub(s.signedAt) >= gap
@@ -102,12 +103,17 @@ func (s *stream) news(h *handed) [2]uint64 { return [2]uint64{s.roundOf(h.pair),
 func (s *stream) handOvers(now time.Time, due func(h *handed, held time.Duration) bool) (signs []txn.Op) {
 	for _, h := range s.desk.inHand() {
 		if held := s.desk.held(h, now); h.told != s.news(h) && s.counts(h) && due(h, held) {
-			sign := s.sign(h.pair)
-			sign.Index, sign.Timeout = h.open[0], min(held, limit.Timeout)
-			signs, h.told, h.timed = append(signs, sign), s.news(h), false
+			signs = append(signs, s.handOver(h, held))
 		}
 	}
 	return signs
+}
+
+func (s *stream) handOver(h *handed, held time.Duration) txn.Op {
+	sign := s.sign(h.pair)
+	sign.Index, sign.Timeout = h.open[0], min(held, limit.Timeout)
+	h.told, h.timed = s.news(h), false
+	return sign
 }
 
 // inherit takes the first run of a round, whose first call may have used up some of its limit without this copy.

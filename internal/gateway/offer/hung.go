@@ -102,22 +102,23 @@ func (b *bench) decided(o *offered, index uint64, voted bool) {
 }
 
 // benchIfHung leaves the stream open, since its worker would at once open another. A call that has already held up
-// another copy says nothing of this one, and nor do the runs that wait for a hand. Any other run in hand does.
+// another copy says nothing of this one, and nor do the runs that wait for a hand. Any other run that it owes does.
 func (s *stream) benchIfHung(now time.Time) {
 	allowed := min(max(gapFactor*s.offering.longestGap(s.service, 0, now), leastHang), s.stallLimit)
-	at := slices.IndexFunc(s.desk.inHand(), func(h *handed) bool {
-		return h.open[0] != h.pair.inherited || h.open[0] <= h.pair.decided
+	owed := s.desk.owed()
+	at := slices.IndexFunc(owed, func(h *handed) bool {
+		return h.open[0] != h.pair.inherited || h.open[0] <= h.pair.decided || h.begun.IsZero()
 	})
 	if at < 0 {
 		return
 	}
-	oldest := s.desk.inHand()[at]
+	oldest := owed[at]
 	overdue := now.Sub(s.desk.owedSince) > allowed && min(now.Sub(oldest.sent), now.Sub(oldest.voided)) > allowed
 	if !s.crew.bench.since.IsZero() || !overdue || !s.canTellTheDead(now) {
 		return
 	}
 	s.crew.bench = bench{since: now, held: map[*offered]uint64{}}
-	for _, h := range s.desk.inHand() {
+	for _, h := range owed {
 		if h.open[0] > h.pair.decided {
 			s.crew.bench.held[h.pair] = h.open[0]
 		}

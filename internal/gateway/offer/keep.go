@@ -20,7 +20,7 @@ type keeping struct {
 // slowLots has a bit for the lot of each run in hand, or none if the copy can soon begin another.
 func (s *stream) slowLots(now time.Time) (lots uint64) {
 	d := s.desk
-	if len(d.runs) < d.concurrency || !s.crew.bench.since.IsZero() {
+	if len(d.runs) < d.hands() || !s.crew.bench.since.IsZero() {
 		return 0
 	}
 	for _, h := range d.inHand() {

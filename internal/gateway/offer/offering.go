@@ -65,6 +65,9 @@ func (s *stream) receive(ballot *ferryv1.Ballot) (own, void bool) {
 	}
 	var h *handed
 	if s.desk != nil {
+		if s.desk.finishes(ballot) {
+			return true, true
+		}
 		h, _ = s.desk.find(ballot)
 	}
 	if name != s.shift.Name() || !s.shift.begun {
@@ -85,7 +88,9 @@ func (s *stream) answered(ballot *ferryv1.Ballot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from, last, now := callerOf(ballot.Pair), lastIndex(ballot), time.Now()
-	if s.desk != nil {
+	if s.desk != nil && s.desk.finishes(ballot) {
+		s.desk.finish(from, now)
+	} else if s.desk != nil {
 		h, index := s.desk.find(ballot)
 		if s.crew != nil && last > 0 && !ballot.Dropped {
 			s.noteVote(h, now)

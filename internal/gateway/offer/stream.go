@@ -98,7 +98,7 @@ func (srv *Server) newStream(
 	if s.request, s.fail = context.WithCancelCause(ctx); req.Concurrency > 0 {
 		s.desk = &desk{
 			concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun),
-			inParts: req.InParts, awaitsVoid: req.AwaitsVoid,
+			inParts: req.InParts, awaitsVoid: req.AwaitsVoid, unfinished: unfinishedOf(req),
 		}
 	}
 	return s
@@ -116,6 +116,8 @@ func (srv *Server) Offers(
 		return cause.InvalidError("concurrency is at most %d, and max_run at most %d", maxConcurrency, maxRunOffers)
 	case req.Concurrency == 0 && (req.MaxRun > 0 || req.Shared):
 		return cause.InvalidError("max_run and shared need concurrency")
+	case len(req.Unfinished) > int(req.Concurrency) || len(req.Unfinished) > 0 && !req.AwaitsVoid:
+		return cause.InvalidError("unfinished needs awaits_void, and has at most as many runs as concurrency")
 	}
 	if err := wire.Send(&ferryv1.OffersResponse{}); err != nil {
 		return err

@@ -20,15 +20,15 @@ func (d *desk) void(h *handed, now time.Time) {
 func (d *desk) inHand() []*handed {
 	runs := d.runs
 	if d.behind > 0 {
-		runs = slices.Clone(runs[:min(len(runs), d.concurrency+d.behind)])
+		runs = slices.Clone(runs[:min(len(runs), d.hands()+d.behind)])
 		runs = slices.DeleteFunc(runs, func(h *handed) bool { return h.behind })
 	}
-	return runs[:min(len(runs), d.concurrency)]
+	return runs[:min(len(runs), d.hands())]
 }
 
 // line notes which of a pair's runs wait for a void one, and begins the runs that have come into the worker's hands.
 func (d *desk) line(from caller, now time.Time) {
-	behind, changed := false, false
+	behind, changed := d.unfinished[from] != nil, false
 	for _, h := range d.byCaller[from] {
 		if h.behind != behind {
 			d.setBehind(h, behind)
@@ -60,6 +60,7 @@ func (d *desk) noteBegun(h *handed, now time.Time) {
 	var before []*handed
 	if h.behind {
 		before = d.byCaller[h.pair.from]
+		d.finish(h.pair.from, now)
 	} else if h.begun.IsZero() && !slices.ContainsFunc(d.inHand(), func(run *handed) bool { return !run.lingers }) {
 		before = d.inHand()
 	}
@@ -74,5 +75,5 @@ func (d *desk) noteBegun(h *handed, now time.Time) {
 // isFinishing reports whether the worker is alive, and still at a void run.
 func (s *stream) isFinishing(now time.Time) bool {
 	return now.Sub(s.desk.heardAt) < s.stallLimit &&
-		slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool { return h.lingers })
+		(len(s.desk.unfinished) > 0 || slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool { return h.lingers }))
 }

@@ -1,0 +1,63 @@
+package offer
+
+import (
+	"slices"
+	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/txn"
+)
+
+// A worker may open a stream while it is still at runs of an earlier one. Like a void run, each takes up a hand and
+// holds up its pair until it is dropped (W6). They are not among the desk's runs, since no vote is owed for them.
+
+func unfinishedOf(req *ferryv1.OffersRequest) map[caller]*ferryv1.UnfinishedRun {
+	unfinished := map[caller]*ferryv1.UnfinishedRun{}
+	for _, run := range req.Unfinished {
+		unfinished[callerOf(run.Pair)] = run
+	}
+	return unfinished
+}
+
+// hands is how many of the desk's runs the worker can have in progress.
+func (d *desk) hands() int { return d.concurrency - len(d.unfinished) }
+
+// finishes reports whether a ballot ends an unfinished run.
+func (d *desk) finishes(ballot *ferryv1.Ballot) bool {
+	run := d.unfinished[callerOf(ballot.Pair)]
+	return ballot.Dropped && run != nil && run.Round == ballot.Round
+}
+
+// finish frees the hand of a pair's unfinished run, if it has one.
+func (d *desk) finish(from caller, now time.Time) {
+	if d.unfinished[from] != nil {
+		delete(d.unfinished, from)
+		d.owedSince, d.heardAt = now, now
+		d.line(from, now)
+	}
+}
+
+// owed returns the runs in hand, and then those that only unfinished ones keep from being so.
+func (d *desk) owed() []*handed {
+	if d.hands() == 0 {
+		return d.runs[:min(len(d.runs), d.concurrency)]
+	}
+	runs := slices.Clip(d.inHand())
+	for from := range d.unfinished {
+		runs = append(runs, d.byCaller[from]...)
+	}
+	return runs
+}
+
+// overstays returns a sign for each call that an unfinished run has had for a whole limit since it was offered again.
+func (s *stream) overstays(now time.Time) (signs []txn.Op) {
+	for from, run := range s.desk.unfinished {
+		for _, h := range s.desk.byCaller[from] {
+			due := h.open[0] == run.Index && now.Sub(h.sent) >= s.stallLimit
+			if due && h.told != s.news(h) && s.counts(h) && s.speaks() {
+				signs = append(signs, s.handOver(h, now.Sub(h.sent)))
+			}
+		}
+	}
+	return signs
+}
