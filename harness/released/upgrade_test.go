@@ -234,14 +234,11 @@ func isReady(ctx context.Context, p *launch.Process) bool {
 func (n *upgrading) raiseRules(member string) {
 	n.Helper()
 	n.Expect("admin show "+member, 0, fmt.Sprint("in force rules ", broker.OldestRules))
-	// A node that has just started may still be catching up, and the command then rightly sends nothing.
-	n.until("every node answers", func() bool {
-		_, said, code := n.Try("admin", "upgrade", member)
-		if code != 0 && !strings.Contains(said, "does not answer") {
-			n.Fatal(said)
-		}
-		return code == 0
-	})
+	// A node that has just started may still be catching up, and the command would then rightly send nothing.
+	for _, node := range n.Network().Ledger(member).Nodes {
+		n.readEveryBlock(node.Name)
+	}
+	n.Expect("admin upgrade "+member, 0)
 	n.Eventually("admin show "+member, fmt.Sprint("in force rules ", broker.NewestRules))
 }
 

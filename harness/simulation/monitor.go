@@ -331,7 +331,7 @@ func (m *monitor) stalls(l *ledger, b *block) {
 		m.seen[status.GetHold().String()]++
 		p, index, renewals := m.pair(parsePair(status.GetPair())), status.GetInbound()+1, status.GetRenewals()
 		if status.GetHold() == ferryv1.Hold_HOLD_UNACKED && renewals > p.renewals && renewals <= 3 {
-			p.mayRestart = true
+			p.mayRestart = b.view.Registry().InForce().Rules >= registry.MendedRules
 		}
 		if status.GetHold() != ferryv1.Hold_HOLD_NOT_READY && status.GetHold() != ferryv1.Hold_HOLD_WORKER {
 			continue
