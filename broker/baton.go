@@ -49,9 +49,6 @@ func (w *workerRecord) read(r *codec.Reader) {
 		}
 		w.roll = readRoll(r, w.Baton)
 	}
-	if r.Len() > 0 {
-		w.Kept = r.Uint()
-	}
 }
 
 func (b *Block) saveWorker(w *workerRecord) {
@@ -61,9 +58,7 @@ func (b *Block) saveWorker(w *workerRecord) {
 	for _, shift := range w.Crew {
 		out = codec.AppendUints(out, uint64(shift))
 	}
-	if out = w.roll.append(out, w.Baton); w.Kept != 0 {
-		out = codec.AppendUints(out, w.Kept)
-	}
+	out = w.roll.append(out, w.Baton)
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
 }
 
@@ -104,14 +99,6 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 		w.roll.note(name, b.env.Height+settlingBlocks)
 	}
 	b.saveWorker(w)
-	return event.Result{Code: event.Done}
-}
-
-func (b *Block) takeKeep(w *workerRecord, op *txn.Op) event.Result {
-	if name := txn.NameOf(op.Round); w.InCrew(name) {
-		w.Baton = w.Keeping(name, op.Index)
-		b.saveWorker(w)
-	}
 	return event.Result{Code: event.Done}
 }
 

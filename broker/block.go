@@ -255,7 +255,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 			result = b.withdraw(op, &targets[i].key)
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
-		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew, txn.Keep:
+		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew:
 			result = b.work(op)
 		case txn.Report:
 			result = b.takeReport(op)

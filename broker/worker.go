@@ -71,9 +71,6 @@ func (b *Block) work(op *txn.Op) event.Result {
 	if op.Kind == txn.Join || op.Kind == txn.Leave {
 		return b.changeCrew(b.worker(op.Service), op)
 	}
-	if op.Kind == txn.Keep {
-		return b.takeKeep(b.worker(op.Service), op)
-	}
 	r := b.routesWith(op.Peer.Ledger)
 	if r == nil {
 		return refuse(event.UnknownPeer, "%s is not a peer of %s", op.Peer.Ledger, b.broker.config.Ledger)
@@ -117,7 +114,7 @@ func (b *Block) vote(w *workerRecord, p *pair, round uint64, cast txn.Cast) even
 	case cast.Index <= p.done:
 		return event.Result{Code: event.TooLate, Detail: "the call is decided"}
 	case !holds:
-		w.Baton = txn.Baton{Holder: shift, Version: w.Version}
+		w.Holder, w.Crew = shift, nil
 		w.outdate()
 		b.touch(p)
 	}

@@ -143,27 +143,3 @@ func TestASlowCallMovesToAnotherCopyOnlyOnceW5(t *testing.T) {
 		t.Errorf("the call was rolled back, or begun %d times", begun.Load())
 	}
 }
-
-// The slow call takes up the one hand of its first copy, and then that of its heir.
-func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	const copies = 3
-	t.Parallel()
-	n, port := start(t)
-	setStallLimit(n, time.Hour)
-	var begun atomic.Int64
-	slowly, finish := context.WithCancel(n.Ctx)
-	defer finish()
-	crewOf(t, n, port, copies, func(run *ferryv1.Run) {
-		if run.Pair.Lane == crewLanes {
-			begun.Add(1)
-			<-slowly.Done()
-		}
-	})
-	slow := order(n, port, crewLanes, 1)
-	n.Until("the slow call has moved", func() bool { return begun.Load() > 1 })
-	copiesServing(n, port)
-	if finish(); !executed(n, port, slow) {
-		t.Errorf("the slow call ends as %v", reasonOf(n, port, slow))
-	}
-	n.Until("each copy has a lane again", func() bool { return copiesServing(n, port) == copies })
-}

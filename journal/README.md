@@ -183,6 +183,6 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [owed-handlers](owed-handlers.md): what happens to a timer, call or leg whose handler is missing or fails.
 - [long-places](long-places.md): how a source counts what its destination holds of long calls.
 - [stall-clock](stall-clock.md): stall limits that pass over a ledger's outage.
-- [renewals](renewals.md): a whole stall limit for each copy of a worker, and lots that a slow call keeps.
+- [renewals](renewals.md): a whole stall limit for each copy of a worker, and why kept lots were undone.
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.

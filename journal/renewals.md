@@ -33,8 +33,18 @@ The recalled run's work is done again, and a call that hangs at the head of such
 
 ## Kept lots
 
-`Join` and `Leave` cannot name a lot, so a copy with a slow call kept all its pairs or none. `Keep` names the lots that stay. The baton records them, so that no other copy's `Join` takes one, and no busy copy is given more.
-Sending each waiting lot to the copy with the fewest fell to argument: that copy is the one that is busy.
+This was built and undone before its release. [The patch](../experiments/kept-lots/README.md) has the code.
 
-When the copy takes its part again, other copies lose the work in hand on those lots, as at any `Join`. A crew of two gains little, since the slow call takes up its first copy too.
-A pair that shares the slow call's lot still waits, since a shift is kept for each lot and not for each pair. `TestASlowCallHoldsUpNoOtherPairOfItsLotW5` shows that.
+`Join` and `Leave` cannot name a lot, so a copy with a slow call keeps all its pairs or none. A new operation, `Keep`, named the lots that stayed while slow calls took up all of a copy's hands, and its other lots went to free copies.
+The baton recorded the kept ones, so that no `Join` took them. Once a hand was free, the copy took an equal part again, as at a `Join`.
+
+| What went wrong | Why |
+|---|---|
+| [A vote halted the ledger](bugs/lone-copy-after-a-keep-halts-the-ledger.md) | Kept lots outlived their crew in the worker's record. |
+| [A slow call moved until it stalled](bugs/keeps-move-a-slow-call-until-it-stalls.md) | Each `Keep` ended by taking lots from other copies, whatever those had in hand. |
+| Its test of a whole crew timed out once in CI | Not traced. |
+
+It also did little for a crew of two, and nothing for a pair in the slow call's own lot. The bug that it fixed makes calls wait, while it had sound calls rolled back in plain use.
+So "A slow call holds up the other pairs of one shared copy" is open again, and `TestASlowCallHoldsUpNoOtherPairOfACrewW5` shows it.
+
+Another attempt should take back only the lots that were lent, and none with a slow call in hand. It should first add the operation to the simulation.

@@ -4,8 +4,8 @@
 
 **Options.** Keeping rules 4 as well would mean testing every fix under three versions, and bringing back an archive writer that the fifth release had deleted. Lifting
 rules 4 instead can be refused, if a ledger stopped in the middle of a block, but that loses nothing and the fifth release gets past it. We lift. Rules 6 have one name in the code, and no new
-kind of event, operation or message but [one notice that older programs ignore](bugs/replay-forgets-that-a-call-was-long.md), so a gateway of the fifth release that is overlooked still reads everything. `admin upgrade` therefore no longer asks the gateways.
-They have one new feature, for [full legs](bugs/leg-of-nearly-256-kib-is-refused.md), which only peers' brokers read.
+kind of event or message but [one notice that older programs ignore](bugs/replay-forgets-that-a-call-was-long.md), so a gateway of the fifth release that is overlooked still reads everything. `admin upgrade` therefore no longer asks the gateways.
+They have one new feature, for [full legs](bugs/leg-of-nearly-256-kib-is-refused.md), which only peers' brokers read. Their one new operation is [`Renew`](renewals.md). A second, `Keep`, was [undone](renewals.md#kept-lots).
 
 **What went wrong on the way.**
 

@@ -88,7 +88,7 @@ func signForADecidedCall(w *world) {
 	s.mends(len(last(s.b).Events.Offers) > 0, true, false)
 }
 
-// A call is given back by a lone copy, and then recalled from one of a crew that has kept its lot.
+// A call is given back by a lone copy, and then recalled from one of a crew.
 func renewals(w *world) {
 	s, lot := w.stage("ab", clerk()), txn.LotOf("a", "app", 0)
 	s.do(s.a, s.call("b/worker", ""))
@@ -103,7 +103,6 @@ func renewals(w *world) {
 		s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: (name + 1) << 32})
 	}
 	renew.Round, renew.Accept = uint64(s.b.View().Baton("worker").Crew[lot]), true
-	s.do(s.b, txn.Op{Kind: txn.Keep, Service: "worker", Round: renew.Round, Index: 1 << lot}, renew)
-	s.is(s.b.View().Baton("worker").Kept, uint64(1)<<lot)
+	s.do(s.b, renew)
 	s.is(s.waitsBeforeStalling(), 30)
 }

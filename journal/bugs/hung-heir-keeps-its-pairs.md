@@ -6,4 +6,4 @@ The first call of every pair that moved counted as inherited, and such a call ex
 
 A call is now inherited only if the ledger says that another copy has had it. And the stalled run [stays in hand](call-stalls-behind-a-void-vote.md), so the heir is taken out. In the tester's case no other call was rolled back.
 
-`TestOnlyACallThatAnotherCopyHasHadIsInheritedW5` fails without the fix. `TestACallThatHangsItsHeirStallsNoOtherW5` runs the whole case, and passes with [kept lots](../renewals.md#kept-lots) alone.
+`TestOnlyACallThatAnotherCopyHasHadIsInheritedW5` fails without the fix. `TestACallThatHangsItsHeirStallsNoOtherW5` runs the whole case.

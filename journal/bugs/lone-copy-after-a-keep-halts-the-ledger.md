@@ -4,4 +4,4 @@ An independent tester, a model, tried [kept lots](../renewals.md) before their r
 
 A lone shift that took the baton cleared the crew, but not its kept lots. The record then had that number where a crew's first shift is read. The simulation sends no `Keep`, so it had not met this.
 
-The lone shift now gets a whole new baton. `TestOnlyACrewKeepsLotsWhateverItsCopiesDoW5` mixes those operations at random, and panics without the fix.
+Giving the lone shift a whole new baton fixed it. Kept lots were then [undone](../renewals.md#kept-lots), so the record no longer has that number. The fix and its test are in the design's patch.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -62,8 +63,6 @@ func (r *roster) runBlock(ops []txn.Op) {
 	for _, op := range ops {
 		if left := r.baton.Left(txn.NameOf(op.Round)); op.Kind == txn.Leave && (len(left.Crew) > 0 || op.Index == 0) {
 			r.baton = left
-		} else if op.Kind == txn.Keep {
-			r.baton = r.baton.Keeping(txn.NameOf(op.Round), op.Index)
 		}
 	}
 	r.block++
@@ -188,19 +187,13 @@ func TestAnInheritedCallExcusesNoOtherRunInHandW5(t *testing.T) {
 }
 
 func TestASlowCallHoldsUpNoOtherPairOfACrewW5(t *testing.T) {
-	r, now := busyHeir(t)
-	slow, other := r.desk.runs[0], r.desk.runs[1].pair
-	r.keepSlowLots(now)
-	r.runBlock(<-r.submitted)
-	if r.serves(other) || r.roundOf(slow.pair) != slow.round {
-		t.Error("another pair's run still waits behind the slow call, or that call is void")
+	r, _ := busyHeir(t)
+	var wrong error
+	last := r.desk.runs[len(r.desk.runs)-1]
+	if last.begun.IsZero() && r.serves(last.pair) && r.crew.bench.since.IsZero() {
+		wrong = errors.New("another pair's run still waits behind the slow call")
 	}
-	<-r.handing
-	r.desk.answer(slow, 1, now)
-	r.keepSlowLots(now)
-	if r.runBlock(<-r.submitted); !r.serves(other) {
-		t.Error("the copy does not get its part again")
-	}
+	openbug.Shows(t, "A slow call holds up the other pairs of one shared copy", wrong)
 }
 
 func TestASignCountsOnlyWhileItsPairHasACallOnOfferW2(t *testing.T) {
@@ -235,16 +228,20 @@ func TestOnlyACallThatAnotherCopyHasHadIsInheritedW5(t *testing.T) {
 	}
 }
 
-func TestASlowCallHoldsUpNoOtherPairOfItsLotW5(t *testing.T) {
+// A copy that gave lots away would have to take some back, and void whatever their copies had in hand.
+func TestABusySpellOfOneCopyMovesNoLotW5(t *testing.T) {
 	r, now := busyHeir(t)
-	other := r.desk.runs[1].pair
-	other.lot = r.waiting.lot
-	if r.keepSlowLots(now); r.crew.keeping.lots != 0 {
-		r.runBlock(<-r.submitted)
-	}
-	var wrong error
-	if r.serves(other) {
-		wrong = errors.New("another pair's run still waits behind the slow call")
-	}
-	openbug.Shows(t, "A slow call holds up the pairs in its lot", wrong)
+	synctest.Test(t, func(t *testing.T) {
+		r.look(now)
+		if synctest.Wait(); len(r.submitted) == 0 {
+			t.Error("the stream gives no sign")
+		}
+		for range len(r.submitted) {
+			for _, op := range <-r.submitted {
+				if op.Kind != txn.Sign {
+					t.Errorf("the stream submits %+v", op)
+				}
+			}
+		}
+	})
 }

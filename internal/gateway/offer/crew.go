@@ -25,7 +25,6 @@ type crew struct {
 	// awaited has the copies that blocks must soon show at work.
 	awaited map[uint32]awaited
 	bench   bench
-	keeping keeping
 	absences
 }
 

@@ -26,8 +26,6 @@ const (
 	// A run that stalled comes again in at least leastProbes parts, and in as many as take about probingTime.
 	leastProbes = 16
 	probingTime = 5 * time.Second
-	// usualWeight is about how many runs make up a desk's usual time.
-	usualWeight = 8
 	// A message of so many bytes that takes so long was held up by its link.
 	largeMessage = 32 << 10
 	slowMessage  = 100 * time.Millisecond
@@ -54,8 +52,6 @@ type desk struct {
 	// owedSince is when the worker last voted, or was given a run while it had none. heardAt is the same with its signs
 	// of life counted.
 	owedSince, heardAt time.Time
-	// usual is a moving mean of the time for which a run is in hand.
-	usual time.Duration
 }
 
 // handed is a run that has been sent.
@@ -178,9 +174,6 @@ func (d *desk) answer(h *handed, index uint64, now time.Time) {
 	if h.open = h.open[answered:]; len(h.open) > 0 {
 		h.begun, h.carrying = now, d.carrying
 		return
-	}
-	if !h.begun.IsZero() {
-		d.usual += (d.held(h, now) - d.usual) / usualWeight
 	}
 	took := max(now.Sub(h.sent), 1)
 	if took > promptAnswer {

@@ -55,7 +55,6 @@ func (s *stream) look(now time.Time) (busy bool) {
 		s.benchIfHung(now)
 	}
 	if s.crew != nil {
-		s.keepSlowLots(now)
 		s.vouch(now)
 	}
 	if len(d.runs) == 0 {

@@ -56,7 +56,7 @@ func New(gateway Gateway, ledger string, limits submit.Limits, blocks *feed.Feed
 	return &Server{gateway: gateway, name: ledger, limits: limits, feed: blocks, log: log}
 }
 
-// mended reports whether the ledger takes a Renew and a Keep.
+// mended reports whether the ledger takes a Renew.
 func (srv *Server) mended() bool { return srv.gateway.Rules() >= registry.MendedRules }
 
 func (srv *Server) await(ctx context.Context, entries ...submit.Entry) []submit.Reply {

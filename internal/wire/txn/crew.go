@@ -40,90 +40,35 @@ func (f Baton) Copies() (names []uint32) {
 // is full stays as it is.
 func (f Baton) Joined(name uint32) Baton {
 	if len(f.Crew) == 0 {
-		return Baton{Holder: f.next(0), Version: f.Version + 1, Crew: slices.Repeat([]Shift{f.next(name)}, Lots)}
+		return Baton{f.next(0), f.Version + 1, slices.Repeat([]Shift{f.next(name)}, Lots)}
 	}
-	f.Crew, f.Kept = slices.Clone(f.Crew), f.Kept&^f.lotsOf(name)
-	f.give(f.spare(), []uint32{name})
-	for lots := f.lots(); ; lots[name]++ {
-		from, most := -1, lots[name]+1
-		for lot, s := range f.Crew {
-			if lots[s.Name()] > most && f.Kept>>lot&1 == 0 {
-				from, most = lot, lots[s.Name()]
-			}
+	crew, lots := slices.Clone(f.Crew), f.lots()
+	for {
+		richest := slices.MaxFunc(crew, func(a, b Shift) int { return lots[a.Name()] - lots[b.Name()] })
+		if lots[richest.Name()] <= lots[name]+1 {
+			return Baton{f.Holder, f.Version + 1, crew}
 		}
-		if from < 0 {
-			f.Version++
-			return f
-		}
-		lots[f.Crew[from].Name()]--
-		f.Crew[from] = f.next(name)
+		crew[slices.Index(crew, richest)] = f.next(name)
+		lots[richest.Name()]--
+		lots[name]++
 	}
 }
 
 // Left returns the baton with a copy's lots given to those that have the fewest.
 func (f Baton) Left(name uint32) Baton {
-	heirs := f.freeBeside(name)
-	if len(heirs) == 0 {
-		heirs = slices.DeleteFunc(f.Copies(), func(other uint32) bool { return other == name })
-	}
-	if len(heirs) == 0 {
+	others := slices.DeleteFunc(slices.Clone(f.Crew), func(s Shift) bool { return s.Name() == name })
+	if len(others) == 0 {
 		return Baton{Holder: f.Holder, Version: f.Version + 1}
 	}
-	f.Crew, f.Kept = slices.Clone(f.Crew), f.Kept&^f.lotsOf(name)
-	f.give(f.lotsOf(name), heirs)
-	f.Version++
-	return f
-}
-
-// Keeping returns the baton after a Keep by one of the crew.
-func (f Baton) Keeping(name uint32, lots uint64) Baton {
-	own := f.lotsOf(name)
-	if lots&own == 0 {
-		return f.Joined(name)
-	}
-	f.Crew, f.Kept = slices.Clone(f.Crew), f.Kept&^own|lots&own
-	f.give(f.spare(), f.freeBeside(name))
-	f.Version++
-	return f
-}
-
-// give changes the crew in place. Each of the lots goes to the heir that has the fewest, if there is one.
-func (f Baton) give(given uint64, heirs []uint32) {
-	lots := f.lots()
-	for lot := range f.Crew {
-		if given>>lot&1 == 1 && len(heirs) > 0 {
-			poorest := slices.MinFunc(heirs, func(a, b uint32) int { return lots[a] - lots[b] })
-			f.Crew[lot] = f.next(poorest)
-			lots[poorest]++
+	crew, lots := slices.Clone(f.Crew), f.lots()
+	for lot := range crew {
+		if crew[lot].Name() == name {
+			poorest := slices.MinFunc(others, func(a, b Shift) int { return lots[a.Name()] - lots[b.Name()] })
+			crew[lot] = f.next(poorest.Name())
+			lots[poorest.Name()]++
 		}
 	}
-}
-
-// lotsOf has a bit for each of a copy's lots.
-func (f Baton) lotsOf(name uint32) (lots uint64) {
-	for lot, s := range f.Crew {
-		if s.Name() == name {
-			lots |= 1 << lot
-		}
-	}
-	return lots
-}
-
-// freeBeside names the other copies that keep no lot.
-func (f Baton) freeBeside(name uint32) []uint32 {
-	return slices.DeleteFunc(f.Copies(), func(other uint32) bool {
-		return other == name || f.lotsOf(other)&f.Kept != 0
-	})
-}
-
-// spare has a bit for each lot whose copy keeps only others.
-func (f Baton) spare() (lots uint64) {
-	for _, name := range f.Copies() {
-		if own := f.lotsOf(name); own&f.Kept != 0 {
-			lots |= own &^ f.Kept
-		}
-	}
-	return lots
+	return Baton{f.Holder, f.Version + 1, crew}
 }
 
 // next is the shift for a lot that changes hands now. The version then rises, so a lot that comes back to a copy has

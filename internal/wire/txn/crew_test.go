@@ -51,34 +51,3 @@ func TestTwoCopiesShareTwoLanes(t *testing.T) {
 		t.Error("one copy has both")
 	}
 }
-
-func TestAKeptLotStaysAndNoOtherWaitsForItWhileACopyIsFreeW5(t *testing.T) {
-	var baton Baton
-	random, had := rand.New(rand.NewPCG(3, 4)), map[[2]uint64]bool{}
-	for range 5000 {
-		name, before := 1+random.Uint32N(5), baton
-		switch {
-		case !before.InCrew(name):
-			baton = before.Joined(name)
-		case random.IntN(3) == 0:
-			baton = before.Left(name)
-		default:
-			if baton = before.Keeping(name, random.Uint64()&random.Uint64()&random.Uint64()); !baton.InCrew(name) {
-				t.Fatalf("copy %d has kept no lot", name)
-			}
-		}
-		if baton.spare() != 0 && len(baton.freeBeside(0)) > 0 {
-			t.Fatalf("the lots %x wait, though the copies %v are free", baton.spare(), baton.freeBeside(0))
-		}
-		for lot, shift := range baton.Crew {
-			if len(before.Crew) == 0 || before.Crew[lot] == shift {
-				continue
-			}
-			given := [2]uint64{uint64(lot), uint64(shift)}
-			if had[given] || baton.Admits(shift) || before.Kept>>lot&1 == 1 && before.Crew[lot].Name() != name {
-				t.Fatalf("lot %d was kept, or its shift %x is not new or could take the baton", lot, shift)
-			}
-			had[given] = true
-		}
-	}
-}

@@ -58,9 +58,6 @@ const (
 	// Renew begins the stall limit again for a call from Peer that a shift gets or gives back: Service, Peer, Lane,
 	// Round, Index. With Accept it also ends the pair's round, so that the call can be offered to that shift again.
 	Renew
-	// Keep has a copy of a crew keep only the lots whose bits are set in Index: Service, and a Round that has the
-	// copy's name. With none of its own set, it gets its equal part again.
-	Keep
 )
 
 // sendInSeries is the first byte of a Send that has a series, which comes next.
@@ -117,7 +114,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, Keep:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -191,7 +188,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, Keep:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -233,7 +230,7 @@ func (op *Op) read(r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, Keep:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

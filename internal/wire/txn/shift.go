@@ -32,9 +32,6 @@ type Baton struct {
 	Version uint32
 	// Crew, if not empty, holds the baton in Holder's place. It has the shift that serves each lot of pairs (W5).
 	Crew []Shift
-	// Kept has a bit for each lot whose copy is taken up by slow calls of such lots. It has no others while any copy is
-	// free to serve them.
-	Kept uint64
 }
 
 // Begin returns a shift that may take the baton as it is now. The name must be random. Its top bit is

@@ -118,9 +118,6 @@ func (op *Op) appendWork(out []byte) []byte {
 		return codec.AppendBool(codec.AppendUints(out, op.Index), op.Accept)
 	}
 	out = codec.AppendUints(out, op.Round)
-	if op.Kind == Keep {
-		return codec.AppendUints(out, op.Index)
-	}
 	if op.Kind == Leave {
 		return codec.AppendUints(codec.AppendBool(out, op.Accept), op.Index)
 	}
@@ -150,11 +147,7 @@ func (op *Op) readWork(r *codec.Reader) {
 		op.Index, op.Accept = r.Uint(), r.Bool()
 		return
 	}
-	if op.Round = r.Uint(); op.Kind == Keep {
-		op.Index = r.Uint()
-		return
-	}
-	if op.Kind == Join || op.Kind == Leave {
+	if op.Round = r.Uint(); op.Kind == Join || op.Kind == Leave {
 		if op.Kind == Leave {
 			op.Accept, op.Index = r.Bool(), r.Uint()
 		}
