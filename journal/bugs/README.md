@@ -25,12 +25,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [answer-of-200-is-repeated-for-ever](answer-of-200-is-repeated-for-ever.md): A verdict that was answered with 200 was repeated for ever.
 - [answered-calls-count-as-unanswered](answered-calls-count-as-unanswered.md): Calls whose callback failed counted as unanswered.
 - [answers-over-4-mib](answers-over-4-mib.md): Answers over 4 MiB.
+- [any-invalid-completion-refuses-its-call](any-invalid-completion-refuses-its-call.md): Any invalid completion refused its call.
 - [any-warning-stops-the-postgres-connector](any-warning-stops-the-postgres-connector.md): Any warning from PostgreSQL stopped the connector.
 - [app-can-leave-out-its-mempool](app-can-leave-out-its-mempool.md): A Cosmos app could leave out its mempool.
 - [app-can-rewrite-an-outcome](app-can-rewrite-an-outcome.md): An app could rewrite an outcome.
 - [app-mempool-and-full-block-halt-the-chain](app-mempool-and-full-block-halt-the-chain.md): With the SDK's app-side mempool, a proposer rejected its own blocks for ever.
 - [app-mempool-fills-full-nodes](app-mempool-fills-full-nodes.md): With the SDK's app-side mempool, full nodes filled up.
 - [app-mempool-strands-calls-of-several-adapters](app-mempool-strands-calls-of-several-adapters.md): With the SDK's app-side mempool and three adapters, calls stalled for minutes.
+- [app-that-reads-nothing-fills-its-gateway](app-that-reads-nothing-fills-its-gateway.md): An app that read no answers could fill its gateway's memory.
 - [app-user-gets-the-connectors-rights](app-user-gets-the-connectors-rights.md): An app's user could borrow the connector's rights.
 - [app-without-the-vote-can-be-stopped](app-without-the-vote-can-be-stopped.md): A Cosmos app that left out the module's vote could be stopped by one proposer.
 - [approve-revives-a-relay-that-was-shut-out](approve-revives-a-relay-that-was-shut-out.md): Approving a dropped record gave a removed relay its access back.
@@ -63,17 +65,23 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
 - [brief-survey-lags-its-block](brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
+- [burst-passes-the-bound-on-unread-answers](burst-passes-the-bound-on-unread-answers.md): A burst of reads passes a gateway's bound on unread answers.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
 - [busy-queries-are-all-answered-too-late](busy-queries-are-all-answered-too-late.md): Busy queries were all answered too late for a distant gateway.
 - [busy-worker-hides-a-stalled-pair](busy-worker-hides-a-stalled-pair.md): A busy worker's pairs hid a stalled one from `doctor`.
 - [call-backs-deadlock-while-terms-are-raised](call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
+- [call-stalls-behind-a-void-vote](call-stalls-behind-a-void-vote.md): A call stalled while it waited for a void `Vote`.
+- [call-stalls-behind-an-earlier-streams-vote](call-stalls-behind-an-earlier-streams-vote.md): A call stalled while it waited for an earlier stream's `Vote`.
+- [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
 - [calls-are-abandoned-before-their-timers](calls-are-abandoned-before-their-timers.md): Calls were abandoned before the timers that were to complete them.
+- [calls-near-their-deadline-stall-unoffered](calls-near-their-deadline-stall-unoffered.md): Calls that are about to expire end as stalled, without being offered.
 - [calls-that-call-back-deadlock-after-outage](calls-that-call-back-deadlock-after-outage.md): Two services that call each other back deadlocked after an outage.
 - [calls-that-turn-slow-stall-a-worker](calls-that-turn-slow-stall-a-worker.md): Calls that turned slow made a Go worker stall quick ones.
 - [calls-to-two-ledgers-deadlock](calls-to-two-ledgers-deadlock.md): Handlers that called two ledgers deadlocked after an outage.
 - [calls-until-omits-end-of-day](calls-until-omits-end-of-day.md): `ferry calls --until` passed an unfinished day off as whole.
+- [calls-without-long-places-block-others](calls-without-long-places-block-others.md): Calls that were saved without long places blocked others.
 - [cancel-ends-an-overdue-call](cancel-ends-an-overdue-call.md): A cancel ran Abandon again for an overdue call.
 - [cancel-of-an-upgrade-in-force-is-already-so](cancel-of-an-upgrade-in-force-is-already-so.md): A late `upgrade --cancel` said "already so".
 - [cancel-waits-behind-the-calls-it-would-free](cancel-waits-behind-the-calls-it-would-free.md): A cancel waited behind the calls that it would have freed.
@@ -87,9 +95,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [clock-excursion-expires-calls-for-hours](clock-excursion-expires-calls-for-hours.md): A clock that was wrong for six seconds expired calls for eight hours.
 - [clock-jump-before-a-thaw-freezes-again](clock-jump-before-a-thaw-freezes-again.md): A false history whose clock jumped ahead can freeze a mended peer again.
 - [clock-put-right-in-steps-leaves-its-ledger-ahead](clock-put-right-in-steps-leaves-its-ledger-ahead.md): A clock that is put right in steps leaves its ledger ahead.
+- [cloned-database-keeps-a-survey](cloned-database-keeps-a-survey.md): A cloned database kept another service's survey.
 - [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
+- [complete-prepares-a-leg-and-says-it-failed](complete-prepares-a-leg-and-says-it-failed.md): A completion prepared a leg, and was reported as void.
 - [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
 - [connector-joins-a-half-restored-database](connector-joins-a-half-restored-database.md): The connector worked in a database that was half restored.
@@ -101,6 +111,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [corrected-clock-puts-ledger-ahead](corrected-clock-puts-ledger-ahead.md): A clock that was put right left its ledger 43 s ahead.
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
 - [corrected-reseat-order-is-refused](corrected-reseat-order-is-refused.md): An order that was never carried out spoilt the next one.
+- [corrected-settlement-is-already-so](corrected-settlement-is-already-so.md): A corrected settlement was said to be applied.
 - [cosmos-burst-shuts-out-a-worker](cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
@@ -137,10 +148,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [diverged-validators-all-say-delete](diverged-validators-all-say-delete.md): Every validator advised deleting its data.
 - [doctor-blames-a-worker-after-a-large-call](doctor-blames-a-worker-after-a-large-call.md): `doctor` blamed a sound worker after a large call.
 - [doctor-forgets-a-dead-worker](doctor-forgets-a-dead-worker.md): `doctor` forgot a dead worker between its calls.
+- [doctor-hides-legs-of-a-gone-source](doctor-hides-legs-of-a-gone-source.md): `doctor` hid the legs of a source that was gone.
 - [doctor-misses-a-dead-worker](doctor-misses-a-dead-worker.md): `doctor` missed a dead worker whose calls all expired.
 - [doctor-misses-a-new-chain-id](doctor-misses-a-new-chain-id.md): After a new chain ID, each member's doctor pointed at the other.
 - [doctor-misses-a-stuck-long-call-on-a-busy-pair](doctor-misses-a-stuck-long-call-on-a-busy-pair.md): `doctor` missed a stuck long call on a busy pair.
 - [doctor-misses-a-stuck-long-call](doctor-misses-a-stuck-long-call.md): `doctor` missed a stuck long call.
+- [doctor-misses-withheld-calls](doctor-misses-withheld-calls.md): `doctor` and `trace` did not name withheld calls.
 - [doctor-takes-cancels-for-a-stall](doctor-takes-cancels-for-a-stall.md): `doctor` took a few cancels for a stall.
 - [doubt-names-only-one-row](doubt-names-only-one-row.md): An operator who followed each doubt still paid twice.
 - [drill-hides-the-real-history](drill-hides-the-real-history.md): Readers of the archive followed the wrong generation.
@@ -154,6 +167,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [empty-validator-waits-for-its-archive](empty-validator-waits-for-its-archive.md): An empty validator and its siblings waited for each other.
 - [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
 - [ended-streams-swamp-their-gateway](ended-streams-swamp-their-gateway.md): Streams that came back together swamped their gateway.
+- [endorsement-outlives-its-subject](endorsement-outlives-its-subject.md): An endorsement admitted a retired member, or a replaced record key.
 - [ever-slower-node-keeps-its-gateway](ever-slower-node-keeps-its-gateway.md): A node that answered ever later kept its gateway.
 - [example-full-node-stays-behind](example-full-node-stays-behind.md): A full node of the example chain stayed behind on a busy machine.
 - [exception-with-a-code-stalls-its-pair](exception-with-a-code-stalls-its-pair.md): An exception with a code of its own stalled its pair.
@@ -163,6 +177,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [failed-commit-oversells-stock](failed-commit-oversells-stock.md): A worker voted on after its Commit had failed, and sold one item twice.
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
+- [failover-with-a-call-in-flight-pays-twice](failover-with-a-call-in-flight-pays-twice.md): A failover with a call in flight paid twice.
 - [false-blocks-outlive-a-copy-of-the-state](false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
 - [false-decision-passes-for-a-parent](false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
@@ -178,6 +193,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
+- [first-answer-outruns-the-dismissal](first-answer-outruns-the-dismissal.md): A near member's answer outran a far one's dismissal.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
@@ -188,6 +204,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
+- [full-node-fills-its-adapters-memory](full-node-fills-its-adapters-memory.md): A full node filled its adapter's memory.
 - [full-node-forges-state-after-an-export](full-node-forges-state-after-an-export.md): A full node could forge a Cosmos ledger's state after an export.
 - [full-node-spends-its-adapters-coins](full-node-spends-its-adapters-coins.md): An adapter took the price of a byte on its full node's word, and only once.
 - [full-node-with-two-names-counts-twice](full-node-with-two-names-counts-twice.md): A full node with two names counted twice for a trust root.
@@ -196,6 +213,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [gateway-does-not-learn-that-the-set-shrank](gateway-does-not-learn-that-the-set-shrank.md): A gateway does not learn that its ledger has fewer validators.
 - [gateway-refuses-calls-after-one-slow-check](gateway-refuses-calls-after-one-slow-check.md): A gateway refused calls after a moment's trouble.
 - [gateway-restart-stalls-completions](gateway-restart-stalls-completions.md): A gateway's restart stalled a batch of completions.
+- [gateway-with-a-hung-disk-keeps-its-workers](gateway-with-a-hung-disk-keeps-its-workers.md): A gateway with a hung disk kept its workers.
 - [gone-leg-keeps-a-deal-open](gone-leg-keeps-a-deal-open.md): A leg that was gone kept its deal open for good.
 - [grown-set-supplies-false-state](grown-set-supplies-false-state.md): Three nodes could supply a false state if the set grew unknown to the network file.
 - [handlers-and-queries-that-never-return](handlers-and-queries-that-never-return.md): Contract code that hangs or overflows its stack could not be stopped.
@@ -203,6 +221,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-deals-never-fit-an-empty-route](handlers-deals-never-fit-an-empty-route.md): A handler's deals never fitted an empty route.
 - [handlers-overfill-a-block](handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [handlers-that-send-one-call-deadlock](handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
+- [handlers-wait-for-each-others-long-places](handlers-wait-for-each-others-long-places.md): Two ledgers' handlers waited for each other's long places.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
@@ -214,6 +233,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
 - [hung-copy-shuts-out-its-standby](hung-copy-shuts-out-its-standby.md): A hung copy's heartbeats kept its standby from every call.
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
+- [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
@@ -224,6 +244,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [idle-ledger-believes-a-brief-clock-jump](idle-ledger-believes-a-brief-clock-jump.md): An idle simulated ledger believed a brief jump of its clock.
 - [idle-ledger-never-takes-its-upgrade](idle-ledger-never-takes-its-upgrade.md): An idle simulated ledger never took its upgrade.
 - [idle-ledger-raises-no-alert](idle-ledger-raises-no-alert.md): An idle ledger raised no alert for a dead route or a hung timer.
+- [idle-worker-is-refused-for-backpressure](idle-worker-is-refused-for-backpressure.md): An idle worker's calls were refused for backpressure.
 - [info-time-falls-back-after-outage](info-time-falls-back-after-outage.md): After a pause, Info gave an old time, and a new dated key was forgotten.
 - [inspection-reminds-too-early](inspection-reminds-too-early.md): The inspection example reminded too early.
 - [interrupted-gateway-add-cannot-be-repeated](interrupted-gateway-add-cannot-be-repeated.md): An interrupted `gateway add` could not be repeated.
@@ -232,6 +253,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [invocations-make-a-block-that-cannot-be-read-back](invocations-make-a-block-that-cannot-be-read-back.md): A block's copy could be written and never read.
 - [invocations-overfill-a-block](invocations-overfill-a-block.md): Small invocations, or the end of an outage, made a block of any size.
 - [json-offers-outgrow-grpc-limit](json-offers-outgrow-grpc-limit.md): Offers in JSON outgrew what a stock gRPC client accepts.
+- [junk-proposals-slow-the-ledger](junk-proposals-slow-the-ledger.md): A proposer's junk slowed its ledger for good.
+- [keeps-move-a-slow-call-until-it-stalls](keeps-move-a-slow-call-until-it-stalls.md): Kept lots passed a slow call from copy to copy until it stalled.
 - [kept-pins-leave-a-gap](kept-pins-leave-a-gap.md): A node that kept only its pins did not take its blocks back.
 - [keyless-client-holds-node-memory](keyless-client-holds-node-memory.md): A refused client held 32 MiB of a node on each connection.
 - [keyless-client-locks-out-relays](keyless-client-locks-out-relays.md): A client with no key could take all of a node's connections.
@@ -256,6 +279,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [late-archive-stops-nothing](late-archive-stops-nothing.md): A ledger wrote over the off-site copies of its lost blocks.
 - [late-block-puts-the-gateways-clock-back](late-block-puts-the-gateways-clock-back.md): A block that was decided late put a gateway's clock back.
 - [later-call-is-reserved-first](later-call-is-reserved-first.md): A later call was reserved before earlier ones.
+- [leg-of-nearly-256-kib-is-refused](leg-of-nearly-256-kib-is-refused.md): A leg of nearly 256 KiB was refused.
 - [legs-count-twice-as-unsettled](legs-count-twice-as-unsettled.md): `status` counted a leg twice until its receipt came.
 - [liar-hides-last-block](liar-hides-last-block.md): A lying validator could hide the last block from a gateway that starts.
 - [liar-keeps-a-skip-order](liar-keeps-a-skip-order.md): A faulty validator could use an order after the command said no.
@@ -268,6 +292,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
+- [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
 - [lone-node-deletes-the-second-copy](lone-node-deletes-the-second-copy.md): A lone node deleted the second copy of its history.
 - [lone-node-serves-false-history](lone-node-serves-false-history.md): A lone node with damaged pins served a false history.
 - [long-blocks-make-the-client-resend](long-blocks-make-the-client-resend.md): Long blocks made the Go client resend.
@@ -293,10 +318,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [many-slow-sends-begin-together](many-slow-sends-begin-together.md): Many slow Send handlers that began together held up their ledger.
 - [many-slow-services-hold-up-ledger](many-slow-services-hold-up-ledger.md): Sixty slow services each had a run in every block.
 - [map-order-passes-tests](map-order-passes-tests.md): A contract that ranged over a map passed its tests.
+- [mass-expiry-looks-like-an-unanswered-pair](mass-expiry-looks-like-an-unanswered-pair.md): A mass expiry looked like an unanswered pair.
 - [member-added-by-file-is-no-witness](member-added-by-file-is-no-witness.md): `member add` made a newcomer the only witness.
 - [member-publishes-in-every-block](member-publishes-in-every-block.md): A member could rewrite every peer's registry in every block.
 - [members-answers-exhaust-admins-memory](members-answers-exhaust-admins-memory.md): Another member's nodes took an admin's command to gigabytes.
 - [members-handovers-exhaust-node-memory](members-handovers-exhaust-node-memory.md): Another member's lists of handovers took a node to gigabytes.
+- [members-lists-swell-the-shelf](members-lists-swell-the-shelf.md): One member's lists swelled an object of the archive.
+- [misdated-copy-ends-restarted-validators](misdated-copy-ends-restarted-validators.md): One validator's misdated copies ended a restarted node.
+- [missed-key-spreads-slowly](missed-key-spreads-slowly.md): A relay that missed a change of key spread it slowly.
 - [mistakes-break-json-and-exit-codes](mistakes-break-json-and-exit-codes.md): Some mistakes on the command line broke the rules for scripts.
 - [mistyped-from-block-is-kept-for-good](mistyped-from-block-is-kept-for-good.md): A mistyped first block was kept for good.
 - [mistyped-key-locks-the-only-admin-out](mistyped-key-locks-the-only-admin-out.md): A mistyped key locked the only admin out.
@@ -305,14 +334,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [move-ends-off-site-blocks](move-ends-off-site-blocks.md): A move of the archive ended off-site blocks.
 - [move-from-an-archive-that-is-gone](move-from-an-archive-that-is-gone.md): A move from an archive that was gone never ended.
 - [move-passes-over-bad-objects](move-passes-over-bad-objects.md): A move took a truncated object for a copy.
-- [moved-call-has-part-of-its-stall-limit](moved-call-has-part-of-its-stall-limit.md): A slow call that moves to another copy has only the rest of its stall limit.
-- [moved-call-keeps-only-the-rest-of-its-stall-limit](moved-call-keeps-only-the-rest-of-its-stall-limit.md): A call that moves to another copy has only the rest of its stall limit.
+- [moved-call-keeps-only-the-rest-of-its-stall-limit](moved-call-keeps-only-the-rest-of-its-stall-limit.md): A slow call that moved to another copy had only the rest of its stall limit.
 - [moved-data-is-not-durable](moved-data-is-not-durable.md): A node built on files that had not reached its disk.
 - [moved-node-strands-its-gateway](moved-node-strands-its-gateway.md): Moving a ledger's only node stranded its gateways.
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
+- [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
 - [new-network-repeats-webhook-ids](new-network-repeats-webhook-ids.md): A new network repeated a pilot's webhook IDs.
 - [new-node-key-and-no-index-lose-history](new-node-key-and-no-index-lose-history.md): Deleting the index lost the keys of archived blocks.
@@ -321,23 +350,28 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
+- [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
+- [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
+- [older-workers-were-taken-to-await-void-runs](older-workers-were-taken-to-await-void-runs.md): Workers of the last release were taken to wait for void runs.
 - [one-admin-spreads-an-unapproved-record](one-admin-spreads-an-unapproved-record.md): One admin could give peers a record that was never approved.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.
 - [one-call-halts-every-pair-of-its-destination](one-call-halts-every-pair-of-its-destination.md): One call whose handler hung stopped every pair of its ledger.
 - [one-call-strands-receipts-on-a-nearly-full-disk](one-call-strands-receipts-on-a-nearly-full-disk.md): One call held up the receipts behind it on a nearly full disk.
+- [one-copy-holds-up-every-cold-start](one-copy-holds-up-every-cold-start.md): One false copy in the archive held up every cold start.
 - [one-dead-connection-stops-a-copys-pairs](one-dead-connection-stops-a-copys-pairs.md): One dead connection stopped a copy's pairs.
 - [one-endorsers-new-key-holds-up-the-others](one-endorsers-new-key-holds-up-the-others.md): One endorser's new key held up the others' endorsements.
 - [one-false-claim-halts-a-restored-ledger](one-false-claim-halts-a-restored-ledger.md): One false claim halted a restored ledger.
@@ -359,12 +393,14 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-services-legs-fail-the-whole-route](one-services-legs-fail-the-whole-route.md): One service's open legs failed every deal on the route.
 - [one-sites-clock-halts-the-ledger](one-sites-clock-halts-the-ledger.md): Two wrong clocks of four halted a ledger, and nothing said so.
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
+- [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
+- [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
@@ -417,10 +453,12 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reads-of-a-millisecond-blame-the-contract](reads-of-a-millisecond-blame-the-contract.md): Reads of a millisecond were blamed on the Query handler.
 - [record-hides-later-blocks-of-another-ledger](record-hides-later-blocks-of-another-ledger.md): One member's record hid a ledger's later blocks from it.
 - [record-inflates-relay-memory](record-inflates-relay-memory.md): A member's nodes took other members' relays to gigabytes.
+- [record-key-needs-no-approvals](record-key-needs-no-approvals.md): Approvals do not cover whoever has a member's record key.
 - [record-renames-anothers-relay](record-renames-anothers-relay.md): A record could rename another member's relay, and so slow it.
 - [record-takes-anothers-key-onto-its-account](record-takes-anothers-key-onto-its-account.md): A member's record took another's key onto its account.
 - [reentered-key-jams-its-pair](reentered-key-jams-its-pair.md): A row that was entered again jammed its pair, or lost its follow-up payment.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
+- [refused-announcement-keeps-out-the-sound-one](refused-announcement-keeps-out-the-sound-one.md): An announcement that blocks refuse kept out the sound one.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
@@ -434,6 +472,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [renewed-root-voids-a-fingerprint](renewed-root-voids-a-fingerprint.md): A Cosmos chain's renewal voided the fingerprint that a newcomer was sent.
 - [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
 - [repeated-member-add-revives-a-replaced-relay-key](repeated-member-add-revives-a-replaced-relay-key.md): Repeating `member add` registered a key that had been replaced.
@@ -452,6 +491,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replayed-reserve-gives-another-result](replayed-reserve-gives-another-result.md): A replayed reservation booked another result than its caller was told.
 - [reseat-after-a-power-cut-spoils-a-block](reseat-after-a-power-cut-spoils-a-block.md): A reseat after a power cut left a block that nothing would verify.
 - [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
+- [reseat-from-a-seatless-machine-never-starts](reseat-from-a-seatless-machine-never-starts.md): A reseat from a machine that gets no seat never started.
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
 - [reseat-overlooks-a-restarted-nodes-block](reseat-overlooks-a-restarted-nodes-block.md): `restore` overlooked a running node's last block.
@@ -470,6 +510,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-is-swamped-by-its-streams](restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
 - [restarted-python-worker-is-called-stuck](restarted-python-worker-is-called-stuck.md): The Python example's worker was called stuck after a restart.
 - [restarted-relay-loses-a-ledger-with-new-nodes](restarted-relay-loses-a-ledger-with-new-nodes.md): A restarted relay lost a ledger whose nodes had been replaced.
+- [restarted-relay-reaches-nothing](restarted-relay-reaches-nothing.md): A restarted relay reached nothing once every node had moved.
 - [restarts-keep-checkpoints-from-ever-running](restarts-keep-checkpoints-from-ever-running.md): A node that was often restarted never made a checkpoint.
 - [restore-as-root-closes-the-data-directory](restore-as-root-closes-the-data-directory.md): A restore as root on a new machine locked the node out.
 - [restore-believes-a-kept-off-site-setting](restore-believes-a-kept-off-site-setting.md): A restore believed a kept `off_site` setting.
@@ -503,11 +544,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
 - [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
+- [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
+- [rotate-returns-while-retired-keys-count](rotate-returns-while-retired-keys-count.md): `rotate` returned while the retired keys still counted.
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
@@ -533,19 +576,26 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [sender-reorders-a-deals-later-legs](sender-reorders-a-deals-later-legs.md): A Sender let calls overtake a deal's later legs.
 - [sender-resend-reorders-calls](sender-resend-reorders-calls.md): A key sent twice let a Sender's later calls overtake earlier ones.
 - [settled-deal-never-gets-its-outcome](settled-deal-never-gets-its-outcome.md): A settlement with no copy aborted a deal that the gone ledger had committed.
+- [settled-ledger-runs-its-mempool](settled-ledger-runs-its-mempool.md): A ledger that had been settled with ran what waited in its mempools.
+- [settled-member-passes-for-active](settled-member-passes-for-active.md): A member that had been settled with still passed for active.
 - [settled-member-returns-and-executes-refunded-calls](settled-member-returns-and-executes-refunded-calls.md): A ledger that had been settled with ran again.
 - [settlement-cannot-read-an-older-archive](settlement-cannot-read-an-older-archive.md): An archive from before rules 5 passed for an empty one.
+- [settlement-contradicts-a-receipt](settlement-contradicts-a-receipt.md): A settlement that contradicted a receipt was said to be applied.
 - [settlement-heeds-an-abandoned-backup](settlement-heeds-an-abandoned-backup.md): A settlement took verdicts from an abandoned history.
 - [settlement-is-read-otherwise-than-applied](settlement-is-read-otherwise-than-applied.md): A settlement's file could read otherwise than it acted.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
+- [settlement-leaves-withheld-calls-open](settlement-leaves-withheld-calls-open.md): A settlement left withheld calls without an outcome.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
 - [seven-of-ten-validators-stay-halted](seven-of-ten-validators-stay-halted.md): Seven of ten validators ran, and the ledger stayed halted.
 - [shared-full-node-supplies-a-root](shared-full-node-supplies-a-root.md): One full node counted as two for a trust root.
+- [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
+- [signing-again-drops-committed-deals](signing-again-drops-committed-deals.md): Signing a settlement again dropped its committed deals.
+- [silent-copy-keeps-pairs-beside-a-benched-one](silent-copy-keeps-pairs-beside-a-benched-one.md): A silent copy kept its pairs beside one that sat out.
 - [silent-keepers-leave-blocks-unwitnessed](silent-keepers-leave-blocks-unwitnessed.md): Silent keepers left blocks unwitnessed.
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
@@ -566,6 +616,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [slow-finality-stalls-every-workers-call](slow-finality-stalls-every-workers-call.md): A finality over the stall limit stalled every worker's call.
 - [slow-full-node-makes-query-blame-the-contract](slow-full-node-makes-query-blame-the-contract.md): A slow full node made Query blame the contract.
 - [slow-link-makes-a-relay-hop-between-nodes](slow-link-makes-a-relay-hop-between-nodes.md): A slow link made a relay abandon a moving transfer again and again.
+- [slow-member-delays-sound-pairs](slow-member-delays-sound-pairs.md): A slow member delayed every sparse call between two others.
 - [slow-node-gives-a-worker-no-offers](slow-node-gives-a-worker-no-offers.md): A worker on a Cosmos chain got no offers after a burst or a restart.
 - [slow-owner-keeps-a-backlog](slow-owner-keeps-a-backlog.md): A relay with a slow link kept a route that fell ever further behind.
 - [slow-proxy-breaks-a-moving-link](slow-proxy-breaks-a-moving-link.md): A slow TCP proxy broke links that were moving.
@@ -606,7 +657,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
 - [thaw-needs-the-archive](thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
 - [thawed-peer-holds-the-mempools-lock](thawed-peer-holds-the-mempools-lock.md): A thawed peer's refused deliveries held the mempool's lock, and stayed in memory.
-- [third-ledger-holds-up-outcomes](third-ledger-holds-up-outcomes.md): A third ledger can hold up a pair's outcomes.
+- [third-ledger-holds-up-outcomes](third-ledger-holds-up-outcomes.md): A third ledger could hold up a pair's outcomes.
+- [three-lost-disks-halt-beside-a-whole-copy](three-lost-disks-halt-beside-a-whole-copy.md): Three lost disks halt a ledger beside a whole copy.
+- [three-lying-spares-halt-the-ledger](three-lying-spares-halt-the-ledger.md): Three lying spares halted four sound validators.
 - [three-of-ten-vouch-for-a-false-span](three-of-ten-vouch-for-a-false-span.md): Three nodes of ten could vouch for a false span, and two of five for a false state.
 - [timer-is-dropped-without-a-trace](timer-is-dropped-without-a-trace.md): A timer whose handler failed was dropped without a trace.
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
@@ -631,6 +684,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
+- [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
@@ -643,10 +697,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [verify-prints-another-ledgers-name](verify-prints-another-ledgers-name.md): One ledger's proof could be made to read as another's.
 - [verify-trusts-retired-after-rotating-back](verify-trusts-retired-after-rotating-back.md): After a ledger rotated back to its first validators, `verify` believed the retired ones.
 - [verify-trusts-retired-keys-at-a-peer](verify-trusts-retired-keys-at-a-peer.md): `verify` took a forgery by retired validators from anyone but their admin.
+- [verify-vouches-for-another-key](verify-vouches-for-another-key.md): `verify --settlement` vouched for another call than the one that was signed for.
+- [void-votes-hand-went-to-a-later-run](void-votes-hand-went-to-a-later-run.md): A void `Vote`'s hand went to a later run, and the call that had waited stalled.
 - [void-votes-starve-sound-pairs](void-votes-starve-sound-pairs.md): Void votes starved a worker's sound pairs.
 - [voided-signature-counts-again](voided-signature-counts-again.md): A void signature counted again.
 - [vote-loses-its-result](vote-loses-its-result.md): A webhook's vote lost its result.
 - [vouch-fails-on-a-ledger-that-is-ahead](vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
+- [wait-for-an-ack-stalls-a-workers-call](wait-for-an-ack-stalls-a-workers-call.md): A wait for an ack stalled calls that a worker was never offered.
 - [waiting-gateway-exits-when-added](waiting-gateway-exits-when-added.md): A new gateway exited when it was added.
 - [waiting-node-says-that-all-is-archived](waiting-node-says-that-all-is-archived.md): A waiting node reported no unarchived blocks.
 - [waiting-proof-sends-the-client-back-to-a-hung-gateway](waiting-proof-sends-the-client-back-to-a-hung-gateway.md): A waiting proof sent the client back to a hung gateway.
@@ -654,7 +711,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
-- [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers can come out of order when its pair changes copies.
+- [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
 - [webhook-trouble-outlasts-its-call](webhook-trouble-outlasts-its-call.md): An offer's trouble outlasted its call.
 - [webhook-vote-with-a-further-field-stalls](webhook-vote-with-a-further-field-stalls.md): A vote with no result and a field of its own stalled its call.
