@@ -33,6 +33,7 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
 	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })
+	t.Run("serves a new Go worker", func(t *testing.T) { hangAVoteBesideIt(t, released) })
 }
 
 // The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.

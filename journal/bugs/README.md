@@ -702,6 +702,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [void-votes-starve-sound-pairs](void-votes-starve-sound-pairs.md): Void votes starved a worker's sound pairs.
 - [voided-signature-counts-again](voided-signature-counts-again.md): A void signature counted again.
 - [vote-loses-its-result](vote-loses-its-result.md): A webhook's vote lost its result.
+- [vote-on-its-way-frees-a-busy-hand](vote-on-its-way-frees-a-busy-hand.md): A call stalls behind one that an earlier vote has decided.
 - [vouch-fails-on-a-ledger-that-is-ahead](vouch-fails-on-a-ledger-that-is-ahead.md): `ferry vouch` did nothing on a ledger whose block time was ahead.
 - [wait-for-an-ack-stalls-a-workers-call](wait-for-an-ack-stalls-a-workers-call.md): A wait for an ack stalled calls that a worker was never offered.
 - [waiting-gateway-exits-when-added](waiting-gateway-exits-when-added.md): A new gateway exited when it was added.

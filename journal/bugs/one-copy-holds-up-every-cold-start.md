@@ -8,4 +8,4 @@ An independent tester, a model, had a validator write one copy of block 1,000,00
 
 A false copy of the very next block still holds up the start, as does any if the folder has no copy of those two blocks. A true rotation to unknown keys leaves the same objects, so the operator must delete it.
 
-**Test.** `TestACopyThatNoBlocksLeadToCastsNoDoubt`.
+**Test.** `TestACopyThatNoBlocksLeadToCastsNoDoubt`. `TestOneValidatorsFalseCopyOfTheNextBlockCastsNoDoubt` shows what is left.

@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -205,6 +206,15 @@ func TestACopyThatNoBlocksLeadToCastsNoDoubt(t *testing.T) {
 		h.must(os.Remove(path))
 	}
 	wantNoDenial(0, 1, 2, 3, 4)
+}
+
+func TestOneValidatorsFalseCopyOfTheNextBlockCastsNoDoubt(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(3)
+	strangers, _ := newValidators()
+	h.must(h.putBlock(t.Context(), strangers[0], Block{Record: &ledgerv1.Block{Height: 4}}))
+	_, wrong := h.read(h.root).Later(3, h.generation)
+	openbug.Shows(t, "One faulty validator can hold up a cold start with a false copy in the archive", wrong)
 }
 
 func TestALoneCopyIsNoProofAndNoDenial(t *testing.T) {

@@ -1,11 +1,13 @@
 package offer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestAVoidRunKeepsItsHandUntilTheWorkerShowsThatItIsFreeW6(t *testing.T) {
@@ -40,4 +42,20 @@ func TestAVoteThatOvertakesAnotherFreesNoVoidRunsHandW6(t *testing.T) {
 	if d.noteBegun(hand(&offered{from: caller{lane: 2}}, 1), now); !next.begun.IsZero() {
 		t.Error("the run behind the void one is timed")
 	}
+}
+
+func TestARunThatAnEarlierVoteHasDecidedKeepsItsHandW6(t *testing.T) {
+	d, now := &desk{concurrency: 1, awaitsVoid: true}, time.Now()
+	again := &handed{pair: &offered{}, open: []uint64{1}}
+	next := &handed{pair: &offered{from: caller{lane: 1}}, open: []uint64{1}}
+	d.hand(again, now)
+	d.hand(next, now)
+	if !next.begun.IsZero() {
+		t.Fatal("two runs have the one hand")
+	}
+	var wrong error
+	if d.decided(again.pair, 1, contract.Executed, now); !next.begun.IsZero() {
+		wrong = errors.New("the next run is timed, while the worker is still at the first")
+	}
+	openbug.Shows(t, "A slow worker's call can stall just after its gateway has failed", wrong)
 }
