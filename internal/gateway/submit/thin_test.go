@@ -2,10 +2,12 @@ package submit
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -49,4 +51,27 @@ func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 			t.Errorf("%s has no queue, and %v of a burst were refused", callee, m.refused)
 		}
 	}
+}
+
+// A receipt that says Pending makes no outcome, so the blocks that take the last few have no event at all.
+func TestALimitEndsWithAQueueWhoseLastCallsAreDeferred(t *testing.T) {
+	m := newModel(t)
+	m.callee, m.peerRoom = "slow", 3
+	if m.run(30, 6); len(m.refused) == 0 {
+		t.Fatal("the callee has no limit")
+	}
+	for len(m.sent) > 3 {
+		m.block()
+	}
+	m.reset()
+	for range 6 {
+		m.offer("busy", "bank", 3)
+		m.sent = nil
+		m.thinBlock()
+	}
+	var wrong error
+	if len(m.refused) > 0 {
+		wrong = fmt.Errorf("the callee has no queue, and %v of a few calls were refused", m.refused)
+	}
+	openbug.Shows(t, "Refusals can outlast an overload of long calls by several seconds", wrong)
 }

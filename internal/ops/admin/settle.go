@@ -52,7 +52,7 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 
 // lockedWith returns a Settlement's Locked.
 func (a *Admin) lockedWith(ctx context.Context, peer string) (deals []registry.Key, _ error) {
-	current, err := a.Current(ctx)
+	legs, err := a.OpenLegs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -60,24 +60,13 @@ func (a *Admin) lockedWith(ctx context.Context, peer string) (deals []registry.K
 		return strings.HasPrefix(leg.GetPair().GetTo(), peer+"/") &&
 			leg.GetState() != ferryv1.LegState_LEG_STATE_COMMITTED
 	}
-	for _, service := range current.Services {
-		for request := (&ledgerv1.PendingRequest{Service: service.Name}); ; {
-			page, err := a.Pending(ctx, request)
-			if err != nil {
+	for _, leg := range legs {
+		if deal := leg.GetDeal(); deal.GetCommitting() && slices.ContainsFunc(deal.GetLegs(), isUnheard) {
+			var id registry.Key
+			if err := id.UnmarshalText([]byte(deal.GetId())); err != nil {
 				return nil, err
 			}
-			for _, call := range page.GetCalls() {
-				if deal := call.GetDeal(); deal.GetCommitting() && slices.ContainsFunc(deal.GetLegs(), isUnheard) {
-					var id registry.Key
-					if err := id.UnmarshalText([]byte(deal.GetId())); err != nil {
-						return nil, err
-					}
-					deals = append(deals, id)
-				}
-			}
-			if request.From = page.GetNext(); request.From == 0 {
-				break
-			}
+			deals = append(deals, id)
 		}
 	}
 	return deals, nil

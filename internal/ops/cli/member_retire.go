@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -69,13 +71,14 @@ Your name stays yours, with its counters.`,
 	})
 }
 
-// drained returns nil once no call between a retiring member and its peers is open, and none can be saved.
-func (s *session) drained(ctx context.Context, name string, gone []string) error {
+// drained returns nil once no call or leg between a retiring member and its peers is open, and none can be saved.
+func (s *session) drained(ctx context.Context, name string, without []string) error {
 	key, err := identity.LoadKey(s.layout().RecordKey(name))
 	if err != nil {
 		return err
 	}
-	if gone, err = s.withSettled(ctx, name, gone); err != nil {
+	gone, err := s.withSettled(ctx, name, without)
+	if err != nil {
 		return err
 	}
 	network := s.inquiry(s.network, name).Trusting(ctx)
@@ -96,13 +99,37 @@ func (s *session) drained(ctx context.Context, name string, gone []string) error
 		open, err := client.Unsettled(ctx)
 		if peers := slices.DeleteFunc(slices.Sorted(maps.Keys(open)), isGone); len(peers) > 0 {
 			return fmt.Errorf("%s has unsettled calls to %s", name, hint.Some(peers))
+		} else if err != nil {
+			return err
 		}
-		return err
+		return checkLegsEnded(ctx, client, without)
 	}); err != nil {
 		return err
 	}
 	// A leg of this member's last deal may have reached its ledger only since that was asked.
 	return askPeers()
+}
+
+// checkLegsEnded fails while the ledger has a leg, unless the admin has given up on a ledger of its deal.
+// A settlement excuses none: the leg then ends without that peer, but only while the routes to the others are open.
+func checkLegsEnded(ctx context.Context, client *admin.Admin, without []string) error {
+	settled, err := client.Gone(ctx)
+	if err != nil {
+		return err
+	}
+	isGivenUp := func(address string) bool {
+		peer, _, _ := strings.Cut(address, "/")
+		return slices.Contains(without, peer) && !slices.Contains(settled, peer)
+	}
+	legs, err := client.OpenLegs(ctx)
+	isLost := func(other *ferryv1.LegStatus) bool { return isGivenUp(other.GetPair().GetTo()) }
+	for _, leg := range legs {
+		if pair := leg.GetPair(); !isGivenUp(pair.GetFrom()) && !slices.ContainsFunc(leg.GetDeal().GetLegs(), isLost) {
+			return fmt.Errorf("%s has an open leg of a deal from %s, which `ferry pending` lists", pair.GetTo(),
+				pair.GetFrom())
+		}
+	}
+	return err
 }
 
 // withSettled adds the peers whose routes a settlement has closed. It fails if this machine cannot ask any other peer
