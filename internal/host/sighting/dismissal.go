@@ -57,14 +57,25 @@ func (s service) Dismiss(
 }
 
 func (b *Book) keepDismissal(peer string, author identity.PublicKey, dismissal []byte) error {
+	// One that is not later than the last would be dropped.
+	at := max(time.Now().UnixMilli(), b.keptDismissal(peer, author).GetTimeUnixMs()+1)
 	return b.keepAs(peer, author.String()+dismissalSuffix, listOf(nil, &sightingv1.Handover{
-		Height: math.MaxUint64, TimeUnixMs: time.Now().UnixMilli(), Attestation: dismissal,
+		Height: math.MaxUint64, TimeUnixMs: at, Attestation: dismissal,
 	}))
+}
+
+func (b *Book) keptDismissal(peer string, author identity.PublicKey) *sightingv1.Handover {
+	return lastOf(ReadList(filepath.Join(b.listsOf(peer), author.String()+dismissalSuffix)))
 }
 
 // KeepOwnDismissal returns once the node has on its disk what Dismiss leaves with a sibling.
 func (c Config) KeepOwnDismissal(dismissal []byte) error {
 	return (&Book{config: c}).keepDismissal(c.Ledger, identity.Public(c.Key), dismissal)
+}
+
+// OwnDismissal returns what KeepOwnDismissal has last kept, or nil.
+func (c Config) OwnDismissal() []byte {
+	return (&Book{config: c}).keptDismissal(c.Ledger, identity.Public(c.Key)).GetAttestation()
 }
 
 // OwnDismissals returns the last that each of the ledger's own nodes has left with this one.

@@ -18,7 +18,7 @@ import (
 )
 
 // A dismissalNote is what a node keeps on its disk, and leaves with its siblings, since a warm start asks no member.
-// It has either a dismissal, which each reader checks anew, or the operator's word against some.
+// It has a dismissal, which each reader checks anew, or the operator's word against some, or both.
 type dismissalNote struct {
 	Member string   `json:"member,omitempty"`
 	Shown  [][]byte `json:"shown,omitempty"`
@@ -46,8 +46,10 @@ func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) er
 }
 
 // heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
+// A word that it takes from the others becomes its own, since theirs counts only until they are replaced.
 func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
-	nodes, notes := w.place().Ledger.Nodes, make([]dismissalNote, len(untrusted))
+	present := w.place().Ledger
+	nodes, notes := present.Nodes, make([]dismissalNote, len(untrusted))
 	told := map[string][]string{}
 	for i, encoded := range untrusted {
 		_ = json.Unmarshal(encoded, &notes[i]) // What is no note proves nothing below.
@@ -60,9 +62,18 @@ func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal e
 			if !slices.Contains(told[sentence], note.Node) {
 				told[sentence] = append(told[sentence], note.Node)
 			}
-			if note.Node == w.Name || len(told[sentence]) >= directory.EnoughSeats(w.Ledger) {
-				w.Latest.void.Store(sentence, true)
-			}
+		}
+	}
+	adopted := false
+	for sentence, by := range told {
+		if own := slices.Contains(by, w.Name); own || len(by) >= directory.EnoughSeats(present) {
+			_, known := w.Latest.void.LoadOrStore(sentence, true)
+			adopted = adopted || !own && !known
+		}
+	}
+	if adopted {
+		if err := w.leave(context.Background(), dismissalNote{}); err != nil {
+			w.Logger.Warn("cannot store the overruling of a dismissal", "error", err)
 		}
 	}
 	for _, note := range notes {
@@ -88,25 +99,38 @@ func (w witnesses) noteOf(tip hindsight.Tip, member string, shown [][]byte) dism
 
 // overrule voids the dismissals that some members have shown. It returns once that is on the disk.
 func (p *process) overrule(members []string) error {
-	note := dismissalNote{}
+	voided := false
 	for _, member := range members {
 		if sentence, shown := p.Latest.shown.Load(member); shown {
 			p.Latest.void.Store(sentence, true)
-			note.Node = p.Name
+			voided = true
 		}
 	}
-	if note.Node == "" {
+	if !voided {
 		return nil
 	}
-	for sentence := range p.Latest.void.Range {
-		note.Overruled = append(note.Overruled, sentence.(string))
-	}
-	note.Signature = ed25519.Sign(p.PrivateKey, p.overrulingOf(note.Overruled))
-	return p.leave(context.Background(), note)
+	return p.leave(context.Background(), dismissalNote{})
 }
 
-// leave needs no sibling to take the note. One that is away copies it when it starts.
-func (p *process) leave(ctx context.Context, note dismissalNote) error {
+// leave adds to the node's one note all that it holds void, and a dismissal unless that is zero. It needs no sibling to
+// take the note. One that is away copies it when it starts.
+func (p *process) leave(ctx context.Context, dismissal dismissalNote) error {
+	p.Latest.noting.Lock()
+	defer p.Latest.noting.Unlock()
+	var note dismissalNote
+	_ = json.Unmarshal(bookOf(p).OwnDismissal(), &note) // Usually there is none.
+	if !ed25519.Verify(p.PrivateKey.Public().(ed25519.PublicKey), p.overrulingOf(note.Overruled), note.Signature) {
+		note.Overruled = nil // The file may have been copied from a faulty sibling.
+	}
+	if dismissal.Member != "" {
+		note.Member, note.Shown = dismissal.Member, dismissal.Shown
+	}
+	for sentence := range p.Latest.void.Range {
+		if !slices.Contains(note.Overruled, sentence.(string)) {
+			note.Overruled = append(note.Overruled, sentence.(string))
+		}
+	}
+	note.Node, note.Signature = p.Name, ed25519.Sign(p.PrivateKey, p.overrulingOf(note.Overruled))
 	encoded, _ := json.Marshal(note) // Every field has a type that marshals.
 	err := bookOf(p).KeepOwnDismissal(encoded)
 	p.withSiblings(ctx, func(ctx context.Context, node ledger.Node) {

@@ -1,9 +1,12 @@
 package process
 
 import (
+	"cmp"
 	"encoding/json"
+	"fmt"
 	"testing"
 
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 )
@@ -27,5 +30,93 @@ func TestAnOperatorCanOverruleAnyNoteThatANodeHeeds(t *testing.T) {
 		if err := w.proceed([]string{member}); err != nil || w.heedNotes(tip, [][]byte{note}) != nil {
 			t.Errorf("a note from %q still counts: %v", member, err)
 		}
+	}
+}
+
+// fourShownAnOrder returns a ledger's nodes, which cannot reach each other, and a note of their dismissal.
+func fourShownAnOrder(t *testing.T) (nodes []witnesses, tip hindsight.Tip, dismissal dismissalNote) {
+	w, tip, shown := shownAnOrder(t, 3, 0, 2)
+	for i := range 4 {
+		p := &process{Network: w.Network, Latest: &latest{network: w.Network}}
+		p.Ledger, p.Name, p.PrivateKey = w.Ledger, fmt.Sprint("port.node", i), identity.NewKey()
+		p.Layout = netfile.Layout{Data: t.TempDir()}
+		key := identity.Public(p.PrivateKey)
+		w.Ledger.Nodes = append(w.Ledger.Nodes, netfile.Node{Name: p.Name, Key: key})
+		w.Ledger.Validators = append(w.Ledger.Validators, key)
+		nodes = append(nodes, witnesses{process: p})
+	}
+	w.Network.Ledgers = []netfile.Ledger{*w.Ledger}
+	return nodes, tip, dismissalNote{Member: "bank", Shown: shown}
+}
+
+// overruleOn returns the nodes' notes once their operators have overruled a sentence.
+func overruleOn(t *testing.T, nodes []witnesses, sentence string) (notes [][]byte) {
+	for _, w := range nodes {
+		w.Latest.shown.Store("customs", sentence)
+		if err := w.overrule([]string{"customs"}); err != nil {
+			t.Fatal(err)
+		}
+		notes = append(notes, bookOf(w.process).OwnDismissal())
+	}
+	return notes
+}
+
+// restartAlone is the verdict of a new process that has only the node's own note.
+func restartAlone(w witnesses, tip hindsight.Tip, dismissal dismissalNote) error {
+	w.Latest = &latest{network: w.Network}
+	return cmp.Or(w.heedNotes(tip, [][]byte{bookOf(w.process).OwnDismissal()}),
+		w.heed(tip, dismissal.Member, dismissal.Shown))
+}
+
+func TestAnOverrulingOutlastsTheNodesThatWereTold(t *testing.T) {
+	for told, holds := range map[int]bool{1: false, 2: true} {
+		nodes, tip, dismissal := fourShownAnOrder(t)
+		w := nodes[3]
+		sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
+		if err := w.heedNotes(tip, overruleOn(t, nodes[:told], sentence)); err != nil {
+			t.Fatal(err)
+		}
+		if err := restartAlone(w, tip, dismissal); (err == nil) != holds {
+			t.Errorf("with %d of 4 nodes told, a restart gives %v", told, err)
+		}
+	}
+}
+
+func TestTakingUpAnOverrulingKeepsAnotherDismissal(t *testing.T) {
+	nodes, tip, dismissal := fourShownAnOrder(t)
+	w := nodes[3]
+	if err := w.leave(t.Context(), dismissal); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.heedNotes(tip, overruleOn(t, nodes[:2], "another")); err != nil {
+		t.Fatal(err)
+	}
+	if restartAlone(w, tip, dismissalNote{}) == nil {
+		t.Error("the node's note has lost its dismissal")
+	}
+}
+
+func TestAnotherDismissalKeepsAnOverruling(t *testing.T) {
+	nodes, tip, dismissal := fourShownAnOrder(t)
+	w := nodes[0]
+	overruleOn(t, nodes[:1], "another")
+	if err := w.leave(t.Context(), dismissal); err != nil {
+		t.Fatal(err)
+	}
+	_ = restartAlone(w, tip, dismissal)
+	if _, void := w.Latest.void.Load("another"); !void {
+		t.Error("the node's note has lost its overruling")
+	}
+}
+
+func TestANodeSignsNoOverrulingThatWasPlantedInItsNote(t *testing.T) {
+	nodes, tip, dismissal := fourShownAnOrder(t)
+	w := nodes[3]
+	sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
+	if err := bookOf(w.process).KeepOwnDismissal(overruleOn(t, nodes[:1], sentence)[0]); err != nil {
+		t.Fatal(err)
+	}
+	if overruleOn(t, nodes[3:], "another"); restartAlone(w, tip, dismissal) == nil {
+		t.Error("one sibling's word has become the node's own")
 	}
 }

@@ -36,6 +36,8 @@ type latest struct {
 	overruled sync.Map
 	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
 	shown, void sync.Map
+	// noting is held while the node rewrites its dismissalNote.
+	noting sync.Mutex
 }
 
 // withHeard is for finding other ledgers' nodes while the process's own ledger takes no records.
