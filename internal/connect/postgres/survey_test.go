@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/openbug"
@@ -184,4 +186,33 @@ func TestASurveyFromBeforeADatabaseWasClonedClearsNoService(t *testing.T) {
 	b.becomes("SELECT surveying_since IS NULL FROM ferry.copies WHERE service = 'south/bank'", "true")
 	b.exec(draw("north/echo"))
 	b.keepsBack("", "the connector of south/other is not connected")
+}
+
+func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
+	b := south(t)
+	north := open(b.Net, "north")
+	north.prefix("reserve", "IF call.long THEN RETURN ferry.defer(); END IF; RETURN ferry.refuse('no');")
+	north.connect()
+	b.connect()
+	b.becomes(surveyed, "true")
+	b.exec("INSERT INTO ferry.calls (destination, long, timeout) VALUES ('north/bank', true, '1 hour')")
+	b.exec("INSERT INTO ferry.calls (key, destination) SELECT 'k' || i, 'north/bank' FROM generate_series(1, 20) i")
+	b.becomes("SELECT count(outcome) FROM ferry.calls WHERE NOT long", "20")
+	var first uint64
+	b.Until("the long call is pending", func() bool {
+		pairs, err := b.Client("south").Pairs(b.Ctx, &ferryv1.Pair{From: "south/bank", To: "north/bank"})
+		b.Must(err)
+		first = pairs[0].FirstPending
+		return first > 0
+	})
+	// The delay itself takes 100,000 calls to show, so this counts those beyond the mark at which the check begins.
+	const beyond = `SELECT count(outcome) FROM ferry.calls
+		WHERE index > greatest($1::bigint, (SELECT max(checked) FROM ferry.explained))`
+	var ended int
+	b.Must(b.db.QueryRow(b.Ctx, beyond, first).Scan(&ended))
+	var wrong error
+	if ended > 0 {
+		wrong = fmt.Errorf("the pair's check has %d ended calls to look up", ended)
+	}
+	openbug.Shows(t, "A pair's first call from a trigger can hold up that pair while a long call is open", wrong)
 }
