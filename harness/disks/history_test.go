@@ -135,6 +135,7 @@ func serveBucket(t *testing.T) (dir string, _ *buckettest.Bucket) {
 		t.Fatal(err)
 	}
 	t.Cleanup(bucket.Close)
+	bucket.MayPrune.Store(true)
 	buckettest.UseCredentials()
 	return dir, bucket
 }
