@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"golang.org/x/net/http2"
@@ -22,6 +23,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/rpc"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 func TestAStrangerIsChargedUntilItHasReadItsRefusal(t *testing.T) {
@@ -68,6 +70,14 @@ func (f *fixture) connectWithNoWindow(address string, server identity.PublicKey)
 	framer, headers := http2.NewFramer(conn, conn), new(bytes.Buffer)
 	framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
 	f.must(framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	// Nobody answers pings here, so a frame of an unknown type keeps the server from taking the client for dead.
+	go func() {
+		for alive := http2.NewFramer(conn, nil); alive.WriteRawFrame(0xfe, 0, 0, nil) == nil; {
+			if !wake.Sleep(f.t.Context(), time.Second) {
+				return
+			}
+		}
+	}()
 	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", "/"}} {
 		f.must(hpack.NewEncoder(headers).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
 	}
