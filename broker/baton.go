@@ -16,6 +16,8 @@ type workerRecord struct {
 	swampedMs int64
 	books     books
 	roll      roll
+	// gone names the last lone shift that has left. It is zero while there is a crew, and under rules 5.
+	gone uint32
 
 	// The rest lasts for one block. A dirty record is written with one of its pairs.
 	dirty, outdated bool
@@ -42,12 +44,14 @@ func (w *workerRecord) read(r *codec.Reader) {
 		return
 	}
 	w.attendedMs, w.swampedMs, w.books = r.Int(), r.Int(), readBooks(r)
-	if r.Len() > 0 {
+	if r.Len() >= txn.Lots {
 		w.Crew = make([]txn.Shift, txn.Lots)
 		for lot := range w.Crew {
 			w.Crew[lot] = txn.Shift(r.Uint())
 		}
 		w.roll = readRoll(r, w.Baton)
+	} else if r.Len() > 0 {
+		w.gone = uint32(r.Uint())
 	}
 }
 
@@ -58,7 +62,9 @@ func (b *Block) saveWorker(w *workerRecord) {
 	for _, shift := range w.Crew {
 		out = codec.AppendUints(out, uint64(shift))
 	}
-	out = w.roll.append(out, w.Baton)
+	if out = w.roll.append(out, w.Baton); w.gone != 0 {
+		out = codec.AppendUints(out, uint64(w.gone))
+	}
 	b.set(b.keys.named(tagWorker, w.name, ""), out)
 }
 
@@ -78,9 +84,13 @@ func (w *workerRecord) holder(p *pair) txn.Shift {
 	return w.Crew[txn.LotOf(p.routes.peer.Name, p.name.From, p.name.Lane)]
 }
 
+func (w *workerRecord) hasLeft(name uint32) bool { return name != 0 && name == w.gone }
+
 // changeCrew takes a Join or a Leave. Only the lots that change hands lose their votes (W5).
 func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 	switch name := txn.NameOf(op.Round); {
+	case op.Kind == txn.Leave && op.Index == 0 && len(w.Crew) == 0 && b.settings.mended():
+		w.gone = name
 	case w.InCrew(name) == (op.Kind == txn.Join):
 		return event.Result{Code: event.Done}
 	case op.Kind == txn.Leave && op.Index > 0:
@@ -95,7 +105,7 @@ func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 		if !joined.InCrew(name) {
 			return refuse(event.Rejected, "%d copies already share service %s", txn.Lots, w.name)
 		}
-		w.Baton = joined
+		w.Baton, w.gone = joined, 0
 		w.roll.note(name, b.env.Height+settlingBlocks)
 	}
 	b.saveWorker(w)

@@ -58,7 +58,9 @@ func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	if holds && (p.done < p.received || len(w.Crew) > 0 || !b.settings.mended()) {
 		b.showSign(p, op.Round)
 	}
-	if op.Accept && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {
+	// The last word of a shift that has left may come after the next one's first.
+	late := p.handedOver() && w.hasLeft(txn.NameOf(op.Round))
+	if op.Accept && !late && (holds || w.Admits(txn.ShiftOf(op.Round, p.round))) {
 		b.attend(w)
 		b.handOver(p, txn.NameOf(op.Round), op.Index, b.stall().agoMs(op.Timeout))
 	}

@@ -59,6 +59,9 @@ func (b *Block) releaseCall(p *pair) {
 // followHolder comes before the limit is applied to a call that waits for a vote.
 func (b *Block) followHolder(p *pair) {
 	w := b.worker(p.name.To)
+	if p.handedOver() && w.hasLeft(p.custody.givenTo) {
+		b.releaseCall(p)
+	}
 	name := w.holder(p).Name()
 	if name == p.custody.holder {
 		return
@@ -89,7 +92,8 @@ func (b *Block) renewForAck(p *pair) bool {
 
 func (b *Block) takeRenew(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	holds := op.Round == b.round(p)
-	if op.Index <= p.done || op.Index > p.received || !holds && !w.Admits(txn.ShiftOf(op.Round, p.round)) {
+	if op.Index <= p.done || op.Index > p.received || !holds && !w.Admits(txn.ShiftOf(op.Round, p.round)) ||
+		w.hasLeft(txn.NameOf(op.Round)) {
 		return event.Result{Code: event.Done}
 	}
 	if p.handedOver() && p.custody.givenTo == txn.NameOf(op.Round) {

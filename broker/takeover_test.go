@@ -101,6 +101,42 @@ func TestACallWhoseLotHasMovedWaitsItsTurnWithTheHeirW6(t *testing.T) {
 	}), handedAt+stallBlocks)
 }
 
+// The last word of the old stream's gateway may come before the new stream's first, or after it.
+func TestACallOfALoneShiftThatHasLeftWaitsItsTurnWithTheNextW6(t *testing.T) {
+	const leftAt, handedAt = 5, 2 * stallBlocks
+	for _, lastWordAt := range []int{leftAt - 1, leftAt + 1, handedAt + 1} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Do(f.jobs(0, 1, 0)...)
+		f.b.Step(f.a.Pending(f.b)...)
+		old, next := f.yeses(f.newShift(1), 0, 0)[0], f.yeses(f.newShift(2), 0, 0)[0]
+		f.equal(f.blocksUntilStalled(func(block int) []txn.Op {
+			op := handedOver(next, 0)
+			switch block {
+			case lastWordAt:
+				op = handedOver(old, 0)
+			case leftAt:
+				op = crewOp(txn.Leave, 1)
+			case handedAt:
+			case handedAt + 2:
+				op = renewalOf(old, false)
+			default:
+				op.Index = 0
+			}
+			return []txn.Op{op}
+		}), handedAt+stallBlocks)
+	}
+}
+
+func TestACallThatEndsEveryStreamStallsW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 1, 0)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	f.equal(f.blocksUntilStalled(func(block int) []txn.Op {
+		name := uint32(block)
+		return []txn.Op{handedOver(f.yeses(f.newShift(name), 0, 0)[0], 0), crewOp(txn.Leave, name)}
+	}), 4+stallBlocks)
+}
+
 func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.jobs(0, 3, 0)...)

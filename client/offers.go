@@ -35,9 +35,15 @@ type job struct {
 	inVain bool
 }
 
+// catchesUpFirst reports whether the next stream waits for Commit. Other copies would otherwise give up pairs that this
+// one cannot serve yet. But a run of several calls may hold Commit up for over the stall limit, and only a stream shows
+// the ledger that this copy is at work.
+func (w *work) catchesUpFirst() bool {
+	return w.Shared && !slices.ContainsFunc(w.unfinished(), func(r *ferryv1.UnfinishedRun) bool { return r.Index == 0 })
+}
+
 func (w *work) followOffers(ctx context.Context, a *attempt) error {
-	if w.Shared {
-		// Other copies would otherwise give up pairs that this one cannot serve yet.
+	if w.catchesUpFirst() {
 		info, err := a.Info(ctx, &ferryv1.InfoRequest{})
 		if err != nil {
 			return err

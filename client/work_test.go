@@ -128,3 +128,12 @@ func TestAVoteKeepsItsResultIfTheBufferIsReused(t *testing.T) {
 		t.Errorf("the caller would get %q", cast[0].Result)
 	}
 }
+
+func TestASharedCopyInALongRunOpensItsNextStreamAtOnceW6(t *testing.T) {
+	w := new(Client).newWork(t.Context(), Worker{Shared: true})
+	for last, want := range map[uint64]bool{1: true, 2: false} {
+		if w.inHand[pairName{}] = (&job{Run: &ferryv1.Run{}, first: 1, last: last}); w.catchesUpFirst() != want {
+			t.Errorf("with a run of %d calls in hand, it waits for Commit: %t", last, !want)
+		}
+	}
+}

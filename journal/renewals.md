@@ -18,6 +18,15 @@ The ledger cannot see a lone copy go, or one with no `concurrency` come, so thei
 
 The cost is that such a call can hold its pair for four limits. The audit wanted one limit from the first hand-over. It now wants one limit from each renewal, three renewals at most, and none for a contract.
 
+## Shifts that leave
+
+A call is timed only while a shift that can still decide it has it in hand. A gateway that has died cannot say that its shift has ended, so the worker's next stream does, with a `Leave`. That uses a renewal, and the next hand-over then uses none.
+
+| Option | Why not |
+|---|---|
+| The new stream sends a `Renew` for each call that it finds handed over | The old gateway's last word may come after that read. |
+| A `Leave` takes the baton from the shift | A shift that has not voted yet has calls and no baton. Sound votes on their way would be void. |
+
 ## Recalls
 
 A run of the default length is the gateway's guess, so its time counts against none of its calls. After a whole limit the gateway ends the round, and offers the first call alone.

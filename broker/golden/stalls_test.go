@@ -88,7 +88,7 @@ func signForADecidedCall(w *world) {
 	s.mends(len(last(s.b).Events.Offers) > 0, true, false)
 }
 
-// A call is given back by a lone copy, and then recalled from one of a crew.
+// A call is given back by a lone copy, left by another, and then recalled from one of a crew.
 func renewals(w *world) {
 	s, lot := w.stage("ab", clerk()), txn.LotOf("a", "app", 0)
 	s.do(s.a, s.call("b/worker", ""))
@@ -98,6 +98,12 @@ func renewals(w *world) {
 	renew := sign(1, 0)
 	renew.Kind, renew.Accept = txn.Renew, false
 	s.do(s.b, renew)
+	s.rounds(20)
+	again := sign(1, 0)
+	again.Round = s.b.View().Baton("worker").Begin(7).Round(0)
+	s.do(s.b, again)
+	s.rounds(20)
+	s.do(s.b, txn.Op{Kind: txn.Leave, Service: "worker", Round: again.Round})
 	s.rounds(20)
 	for name := range uint64(2) {
 		s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: (name + 1) << 32})

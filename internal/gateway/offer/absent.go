@@ -63,7 +63,8 @@ func (s *stream) summonAll(lots []uint64, after uint64) (ops []txn.Op) {
 // givingWay returns the operations that take this copy out, unless no other is watched or heard after a block. The
 // ledger takes summonses in order, and nothing can answer this copy's own.
 func (s *stream) givingWay(after uint64) []txn.Op {
-	return append(slices.Concat(s.leaving(), s.summonAll(s.crew.lots, after)), s.summonsOf(s.crew.name, math.MaxUint64))
+	slow := s.givingUp(func(*handed) bool { return true })
+	return append(slices.Concat(slow, s.summonAll(s.crew.lots, after)), s.summonsOf(s.crew.name, math.MaxUint64))
 }
 
 // canTellTheDead reports whether a summons would now leave only the live ones among the copies before this one.

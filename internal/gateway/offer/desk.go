@@ -68,7 +68,9 @@ type handed struct {
 	carrying    time.Duration
 	// told is the last round and index that the ledger was told are in hand.
 	told [2]uint64
-	mark mark
+	// outvoted is the last call that was decided by a vote which the desk has not seen.
+	outvoted uint64
+	mark     mark
 	// timed says that the first call's limit was running when it was sent, and recalled that the run's round was ended
 	// for taking too long.
 	timed, recalled bool
@@ -197,7 +199,7 @@ func (d *desk) decided(o *offered, index uint64, reason contract.Reason, now tim
 	switch h := o.current; {
 	case h == nil || index < h.open[0]:
 	case reason <= contract.Refused:
-		d.answer(h, index, now) // The vote took another way.
+		h.outvoted = index
 	case h.begun.IsZero():
 	case reason == contract.Stalled:
 		// A worker that has answered part of the run has shown where it hung.

@@ -95,13 +95,19 @@ func (s *stream) counts(h *handed) bool {
 	return h.pair.current == h && !h.recalled && s.serves(h.pair)
 }
 
+// isSpared reports whether a run in hand starts no limit yet. If it is in vain, its first call needs a whole one after
+// it. But that call may hang, so it is spared for one limit only.
+func (s *stream) isSpared(h *handed, now time.Time) bool {
+	return s.inVain(h) && s.desk.held(h, now) < s.stallLimit
+}
+
 // news is what there is to tell the ledger of a run in hand.
 func (s *stream) news(h *handed) [2]uint64 { return [2]uint64{s.roundOf(h.pair), h.open[0]} }
 
 // handOvers returns a sign for each call in hand for which one is due, unless the ledger knows.
 func (s *stream) handOvers(now time.Time, due func(h *handed, held time.Duration) bool) (signs []txn.Op) {
 	for _, h := range s.desk.inHand() {
-		if held := s.desk.held(h, now); h.told != s.news(h) && s.counts(h) && due(h, held) {
+		if held := s.desk.held(h, now); h.told != s.news(h) && s.counts(h) && !s.isSpared(h, now) && due(h, held) {
 			signs = append(signs, s.handOver(h, held))
 		}
 	}
@@ -119,6 +125,9 @@ func (s *stream) handOver(h *handed, held time.Duration) txn.Op {
 func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) (ops []txn.Op) {
 	waited := time.Duration(s.notedMs-status.HeldSinceUnixMs) * time.Millisecond
 	late := status.Hold == ferryv1.Hold_HOLD_WORKER && waited > time.Duration(patience(s.limits))*s.limits.Interval
+	if s.replaces != 0 && !s.replaced && s.crew == nil && s.mended() {
+		ops, s.replaced = append(ops, s.crewOp(txn.Leave, s.replaces)), true
+	}
 	if s.desk != nil {
 		if o.current.timed = status.HandedOver; status.HandedOver || status.Renewals > 0 {
 			o.inherited = status.Inbound + 1
@@ -129,10 +138,24 @@ func (s *stream) inherit(o *offered, status *ferryv1.PairStatus) (ops []txn.Op) 
 	return ops
 }
 
-// leaving returns the operations by which a stream gives up its calls. One that is in hand may be what stopped the
-// worker, so its limit begins now, unless it has begun.
+// withdrawal gives back the calls that were handed over to a shift whose bid has failed.
+func (s *stream) withdrawal(name uint32) []txn.Op {
+	for _, o := range s.pairs {
+		if h := o.current; h != nil && txn.NameOf(h.told[0]) == name && s.speaks() && s.mended() {
+			return []txn.Op{s.crewOp(txn.Leave, name)}
+		}
+	}
+	return nil
+}
+
+// leaving returns the operations by which a stream that ends gives up its calls. One that is in hand may be what
+// stopped the worker, so its limit begins now, unless it has begun. The next stream offers a run's first call alone.
 func (s *stream) leaving() []txn.Op {
-	ops := s.handOvers(time.Now(), func(*handed, time.Duration) bool { return s.speaks() })
+	return s.givingUp(func(h *handed) bool { return !s.desk.isGuess(h) })
+}
+
+func (s *stream) givingUp(blamed func(*handed) bool) []txn.Op {
+	ops := s.handOvers(time.Now(), func(h *handed, _ time.Duration) bool { return s.speaks() && blamed(h) })
 	for i := range ops {
 		ops[i].Timeout = 0
 	}

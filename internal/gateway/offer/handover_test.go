@@ -1,34 +1,70 @@
 package offer
 
 import (
-	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestAStreamThatEndsStartsNoLimitForARunOfSeveralCallsW6(t *testing.T) {
 	r := besideTheDead(t, 0, true)
 	r.desk.hand(&handed{pair: r.waiting, round: r.roundOf(r.waiting), open: []uint64{1, 2, 3}}, time.Now())
-	var wrong error
 	if len(r.leaving()) > 0 {
-		wrong = errors.New("the first call is timed for as long as the whole run takes")
+		t.Error("the first call is timed for as long as the whole run takes")
 	}
-	openbug.Shows(t, "A broken connection can stall the first call of a long run", wrong)
+	if r.desk.maxRun = 3; len(r.leaving()) != 1 {
+		t.Error("a run of a stated length could crash its worker for ever")
+	}
 }
 
-func TestARunWhoseLotHasLeftAndComeBackTimesNoCallW6(t *testing.T) {
-	r := besideTheDead(t, 1, true)
-	r.handOut(r.waiting, time.Now())
+func always(*handed, time.Duration) bool { return true }
+
+func TestARunWhoseLotHasLeftAndComeBackTimesNoCallUnlessItHangsW6(t *testing.T) {
+	r, began := besideTheDead(t, 1, true), time.Now()
+	r.handOut(r.waiting, began)
 	round := r.roundOf(r.waiting)
 	r.baton = r.baton.Left(ownCopy).Joined(ownCopy)
 	if r.runBlock(nil); !r.serves(r.waiting) || r.roundOf(r.waiting) == round {
 		t.Fatal("the lot has not come back in a new round")
 	}
-	var wrong error
-	if len(r.handOvers(time.Now(), func(*handed, time.Duration) bool { return true })) > 0 {
-		wrong = errors.New("a run whose votes are void starts the call's limit")
+	if late := began.Add(r.stallLimit - 1); len(r.handOvers(late, always)) > 0 || !r.isFinishing(late) {
+		t.Error("a run whose votes are void starts the call's limit, or does not count as work")
 	}
-	openbug.Shows(t, "Slow shared copies on different gateways can stall a call with no fault", wrong)
+	if signs := r.handOvers(began.Add(r.stallLimit), always); len(signs) != 1 || signs[0].Timeout != r.stallLimit {
+		t.Errorf("after a whole limit in hand, the ledger is told %v", signs)
+	}
+}
+
+// awaitLeave returns once a stream that is set going has submitted the Leave of a shift.
+func awaitLeave(t *testing.T, s *stream, name uint32, going func()) {
+	submitted := make(chan []txn.Op, 10)
+	s.gateway = recording{submitted: submitted}
+	going()
+	select {
+	case ops := <-submitted:
+		if !slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Kind == txn.Leave && txn.NameOf(op.Round) == name }) {
+			t.Errorf("the stream submits %v", ops)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the calls that the shift had stay timed")
+	}
+}
+
+func TestALoneStreamGivesBackTheCallsOfTheOneThatItReplacesW6(t *testing.T) {
+	s, _ := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Replaces: otherCopy << 32}, 1)
+	awaitLeave(t, s, otherCopy, func() { reads(t, s, oneCall()) })
+}
+
+func TestAShiftWhoseBidFailsGivesBackItsCallsW6(t *testing.T) {
+	s, _ := bidder(t)
+	s.handOvers(time.Now(), always)
+	awaitLeave(t, s, s.shift.Name(), func() {
+		if _, err := s.take(&ledgerv1.InboxResponse{Height: streamHeight + 1, Version: 1}, nil); err != nil {
+			t.Fatal(err)
+		}
+	})
 }

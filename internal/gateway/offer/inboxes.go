@@ -122,14 +122,19 @@ func (s *stream) followBaton(res *ledgerv1.InboxResponse) (bool, error) {
 	if s.crew != nil {
 		return s.followCrew(res)
 	}
-	baton, before := txn.Baton{Holder: txn.Shift(res.Holder), Version: res.Version}, s.shift.Shift
+	baton, before := txn.Baton{Holder: txn.Shift(res.Holder), Version: res.Version}, s.shift
 	if !s.shift.follow(baton, res.Height, rand.Uint32(), s.waited) {
 		s.restart(func(*offered) bool { return true })
 		s.passes = nil
+		s.followVotes()
+		s.post(s.withdrawal(before.Name())...)
 		return false, nil
 	}
-	if s.shift.Shift != before {
+	if s.shift.Shift != before.Shift {
 		s.known = max(s.known, res.Height)
+	}
+	if s.shift.held != before.held {
+		s.followVotes()
 	}
 	return true, nil
 }

@@ -11,9 +11,11 @@ import (
 // calls need have. So the gateway recalls it: it ends the pair's round, and offers the calls again, the first one alone
 // (W6). See journal/renewals.md.
 
-// mayRecall reports whether the run's time says nothing of its first call's.
+// isGuess reports whether the run's time says nothing of its first call's.
+func (d *desk) isGuess(h *handed) bool { return d.maxRun == 0 && len(h.open) > 1 }
+
 func (s *stream) mayRecall(h *handed) bool {
-	return s.desk.maxRun == 0 && len(h.open) > 1 && !s.shift.bidding() && s.mended()
+	return s.desk.isGuess(h) && !s.shift.bidding() && s.mended()
 }
 
 // recalls returns the operations for the runs whose time is up.

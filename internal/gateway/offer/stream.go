@@ -33,8 +33,9 @@ type stream struct {
 	service  string
 	encoding ferryv1.Encoding
 	shared   bool
-	// replaces names the shift of the copy's last stream, or is zero.
+	// replaces names the shift of the copy's last stream, or is zero. replaced says that the ledger has been told.
 	replaces uint32
+	replaced bool
 	// connection is the far end of the one that carries the stream.
 	connection string
 	// request is the stream's own context, and fail ends it.
@@ -320,6 +321,7 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		}
 		if s.desk != nil {
 			s.desk.decided(o, verdict.Index, verdict.Reason, now)
+			s.followVote(o, now)
 		}
 		s.noteDeadlines(o, verdict.Index, verdict.Reason, block.TimeUnixMs)
 		o.decide(verdict.Index, block.Height)

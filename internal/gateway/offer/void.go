@@ -5,14 +5,41 @@ import (
 	"time"
 )
 
-// A run is void once its first call has ended without a vote, or it has been recalled. Its pair goes on, but the worker
-// may still be at it. If the worker awaits void runs, that takes up a hand until it says that it has stopped, and the
-// pair's next run waits. No call is timed while it waits so (W6).
+// A run is void once its first call has ended without its vote, or it has been recalled. Its pair goes on, but the
+// worker may still be at it. If the worker awaits void runs, that takes up a hand until it says that it has stopped,
+// and the pair's next run waits. No call is timed while it waits so (W6).
 
 // void lets a run's pair go on.
 func (d *desk) void(h *handed, now time.Time) {
 	if h.pair.current, h.lingers, h.voided = nil, d.awaitsVoid, now; h.lingers {
 		d.ration.release(h, h.offers)
+	}
+}
+
+// inVain reports whether a run's round is over, so that its calls will be offered again.
+func (s *stream) inVain(h *handed) bool { return h.round != s.roundOf(h.pair) }
+
+// followVote deals with a pair's run if an unseen vote has decided a call of it. The worker's own vote, which took
+// another way, frees its hand, and an earlier shift's does not. Until the shift holds the baton or has lost its bid, it
+// may be either.
+func (s *stream) followVote(o *offered, now time.Time) {
+	switch h := o.current; {
+	case h == nil || h.outvoted < h.open[0]:
+	case s.shift.held && !s.inVain(h):
+		s.desk.noteBegun(h, now)
+		s.desk.answer(h, h.outvoted, now)
+	case h.begun.IsZero() || !s.speaks():
+		s.desk.answer(h, h.outvoted, now)
+	case s.inVain(h):
+		s.desk.void(h, now)
+	}
+}
+
+// followVotes takes a change of the baton.
+func (s *stream) followVotes() {
+	for _, o := range s.pairs {
+		s.followVote(o, time.Now())
+		s.review(o)
 	}
 }
 
@@ -72,8 +99,10 @@ func (d *desk) noteBegun(h *handed, now time.Time) {
 	}
 }
 
-// isFinishing reports whether the worker is alive, and still at a void run.
+// isFinishing reports whether the worker is alive and still at a void run, or may take longer over one in vain.
 func (s *stream) isFinishing(now time.Time) bool {
-	return now.Sub(s.desk.heardAt) < s.stallLimit &&
-		(len(s.desk.unfinished) > 0 || slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool { return h.lingers }))
+	heard := now.Sub(s.desk.heardAt) < s.stallLimit
+	return heard && len(s.desk.unfinished) > 0 || slices.ContainsFunc(s.desk.inHand(), func(h *handed) bool {
+		return heard && h.lingers || s.counts(h) && s.isSpared(h, now)
+	})
 }

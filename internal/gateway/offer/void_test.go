@@ -1,13 +1,14 @@
 package offer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
-	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func TestAVoidRunKeepsItsHandUntilTheWorkerShowsThatItIsFreeW6(t *testing.T) {
@@ -44,18 +45,41 @@ func TestAVoteThatOvertakesAnotherFreesNoVoidRunsHandW6(t *testing.T) {
 	}
 }
 
+// bidder returns a lone stream whose shift has yet to take the baton. Its one hand has a call of the pair.
+func bidder(t *testing.T) (*stream, *offered) {
+	s, o := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, AwaitsVoid: true}, 1)
+	reads(t, s, oneCall())
+	return s, o
+}
+
+func oneCall() *ledgerv1.Inbox {
+	return &ledgerv1.Inbox{Pair: &ferryv1.PairStatus{Received: 1}, Through: 1, Calls: []*ferryv1.WaitingCall{
+		{Index: 1, DeadlineUnixMs: 2 * streamTimeMs},
+	}}
+}
+
 func TestARunThatAnEarlierVoteHasDecidedKeepsItsHandW6(t *testing.T) {
-	d, now := &desk{concurrency: 1, awaitsVoid: true}, time.Now()
-	again := &handed{pair: &offered{}, open: []uint64{1}}
-	next := &handed{pair: &offered{from: caller{lane: 1}}, open: []uint64{1}}
-	d.hand(again, now)
-	d.hand(next, now)
-	if !next.begun.IsZero() {
-		t.Fatal("two runs have the one hand")
+	for name, own := range map[string]bool{"an earlier shift's": false, "its own, at another gateway": true} {
+		t.Run(name, func(t *testing.T) {
+			s, o := bidder(t)
+			dropped := &ferryv1.Ballot{Pair: &ferryv1.Pair{From: "bank/echo"}, Round: s.roundOf(o), Dropped: true}
+			next := &handed{pair: &offered{from: caller{lane: 1}}, open: []uint64{1}}
+			s.desk.hand(next, time.Now())
+			verdict := event.Verdict{Place: event.Place{Peer: "bank", Pair: route.Pair{From: "echo", To: "clerk"}}}
+			verdict.Index = 1
+			if err := s.note(&ledgerv1.Block{Height: streamHeight + 1, Verdicts: verdict.AppendTo(nil)}); err != nil {
+				t.Fatal(err)
+			}
+			baton := &ledgerv1.InboxResponse{Height: streamHeight + 1, Holder: otherCopy << 32, Version: 1}
+			if own {
+				baton.Holder = uint64(s.shift.Shift)
+			}
+			if _, err := s.take(baton, nil); err != nil || next.begun.IsZero() == own {
+				t.Errorf("the next run is timed: %t, %v", !next.begun.IsZero(), err)
+			}
+			if s.answered(dropped); next.begun.IsZero() {
+				t.Error("the next run is not timed once the hand is free")
+			}
+		})
 	}
-	var wrong error
-	if d.decided(again.pair, 1, contract.Executed, now); !next.begun.IsZero() {
-		wrong = errors.New("the next run is timed, while the worker is still at the first")
-	}
-	openbug.Shows(t, "A slow worker's call can stall just after its gateway has failed", wrong)
 }
