@@ -1,7 +1,6 @@
 package offer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -46,7 +45,7 @@ func awaitLeave(t *testing.T, s *stream, name uint32, going func()) {
 	going()
 	select {
 	case ops := <-submitted:
-		if !slices.ContainsFunc(ops, func(op txn.Op) bool { return op.Kind == txn.Leave && txn.NameOf(op.Round) == name }) {
+		if ops[0].Kind != txn.Leave || txn.NameOf(ops[0].Round) != name {
 			t.Errorf("the stream submits %v", ops)
 		}
 	case <-time.After(time.Minute):
