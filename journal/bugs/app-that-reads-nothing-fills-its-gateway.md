@@ -8,6 +8,6 @@
 To close it would have made a client on a slow link ask again for ever. To refuse by token would have let a paused copy of an app keep the others out.
 An open stream keeps its token's place, and is not counted, since an app may need another request answered before it reads on.
 
-**Cost.** Two more goroutines for each request, for a moment, which was not timed. The bound is soft: each further connection may take its share, so sixteen can hold about 900 MiB, and requests that were already admitted are still answered.
+**Cost.** Two more goroutines for each request, for a moment, which was not timed. The bound is soft: each further connection may take its share, so sixteen can hold about 900 MiB. [A later fix](burst-passes-the-bound-on-unread-answers.md) covers bursts and streams.
 
 **Test.** `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`.

@@ -59,7 +59,8 @@ type debt struct {
 type payer struct {
 	net.Conn
 	evicted bool
-	unread  atomic.Int64
+	// single and streamed are its unread bytes.
+	single, streamed atomic.Int64
 }
 
 func (p *payer) evict() {

@@ -2,9 +2,11 @@ package rpcserver
 
 import (
 	"context"
-	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +15,6 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut(t *testing.T) {
@@ -83,9 +84,35 @@ func TestABurstOfRequestsLeavesNoMoreUnreadThanTheBound(t *testing.T) {
 			held += len(padding)
 		}
 	}
-	var wrong error
-	if held > unreadBytes+len(padding) {
-		wrong = fmt.Errorf("%d MiB of answers wait for one connection", held>>20)
+	if held > unreadBytes+len(padding) || held < unreadBytes/2 {
+		t.Errorf("%d MiB of answers wait for one connection", held>>20)
 	}
-	openbug.Shows(t, "A burst of large reads can take a gateway far past its bound on memory", wrong)
+}
+
+func TestUnreadStreamsEndOnlyAStreamThatWouldAddMuchToThem(t *testing.T) {
+	f, conn, u := &fixture{t: t}, &payer{}, &unread{streams: map[string]bool{"/stream": true}}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		u.serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = http.NewResponseController(w).Flush()
+			share{&u.streamed, &conn.streamed}.add(unreadBytes) // The connection's other streams fill up.
+			_, _ = w.Write(make([]byte, 2*callBytes))
+		}), w, r)
+	}))
+	server.EnableHTTP2 = true
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, payerKey{}, conn)
+	}
+	server.StartTLS()
+	defer server.Close()
+	for _, path := range []string{"/stream", "/single"} {
+		req, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+path, nil)
+		f.must(err)
+		res, err := server.Client().Do(req)
+		f.must(err)
+		body, err := io.ReadAll(res.Body)
+		_ = res.Body.Close()
+		if cut := u.streams[path]; (err != nil) != cut || (len(body) == 0) != cut {
+			t.Errorf("%s gives %d bytes, and then %v", path, len(body), err)
+		}
+	}
 }
