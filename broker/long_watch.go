@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	tallyv1 "tidewater.example/ferry/api/ferry/tally/v1"
@@ -26,6 +27,8 @@ type LongWatch struct {
 	pairs, index, pending uint64
 	// These are by peer: what this sweep has found so far, and what the last one did.
 	found, last map[string]*longCalls
+	// These are when the two began.
+	beganMs, lastBeganMs int64
 }
 
 type longCalls struct {
@@ -85,7 +88,7 @@ func (c *pendingCall) isOverdue(nowMs int64) bool {
 
 func (w *LongWatch) sweep(v *View, nowMs int64) {
 	if w.found == nil {
-		w.found = map[string]*longCalls{}
+		w.found, w.beganMs = map[string]*longCalls{}, nowMs
 	}
 	for reads := 0; w.pairs < v.memory().pairs; w.pairs++ {
 		if reads++; reads > lookReads {
@@ -108,7 +111,7 @@ func (w *LongWatch) sweep(v *View, nowMs int64) {
 		}
 		w.index = 0
 	}
-	*w = LongWatch{last: w.found}
+	*w = LongWatch{last: w.found, lastBeganMs: w.beganMs}
 }
 
 func (w *LongWatch) read(v *View, p *pair, nowMs int64) {
@@ -150,7 +153,10 @@ func earliest(calls []overdueCall) []overdueCall {
 // describe reads again each call that it lists, since an earlier look may have found it.
 func (w *LongWatch) describe(v *View, r *peerRoutes, overdue []overdueCall, nowMs int64) *tallyv1.LongRoute {
 	peer := r.peer.Name
-	shown := &tallyv1.LongRoute{Peer: peer}
+	shown := &tallyv1.LongRoute{Peer: peer, UnreadMs: math.MaxInt64}
+	if w.last != nil {
+		shown.UnreadMs = max(0, nowMs-w.lastBeganMs)
+	}
 	for _, sweep := range []map[string]*longCalls{w.found, w.last} {
 		if found := sweep[peer]; found != nil {
 			shown.InOrder, overdue = found.inOrder, append(overdue, found.overdue...)

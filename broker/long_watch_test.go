@@ -1,13 +1,12 @@
 package broker_test
 
 import (
-	"errors"
+	"math"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -42,7 +41,7 @@ func TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads(t
 	}
 }
 
-func TestAWatchFindsALaterPendingCallOfABusyPairAtItsFirstLook(t *testing.T) {
+func TestAWatchSaysThatItHasMoreToReadUntilItFindsALaterPendingCallOfABusyPair(t *testing.T) {
 	f := deferring(t, brokertest.Terms())
 	f.a.Do(f.long(2)...)
 	f.roundTrip()
@@ -52,18 +51,14 @@ func TestAWatchFindsALaterPendingCallOfABusyPairAtItsFirstLook(t *testing.T) {
 		f.roundTrip()
 	}
 	var watch broker.LongWatch
-	look := func() (overdue []uint64) {
-		for _, call := range watch.Look(f.a.View(), f.a.Env.Time.Add(2*time.Hour).UnixMilli())[0].Overdue {
-			overdue = append(overdue, call.Index)
-		}
-		return overdue
+	look := func(after time.Duration) []any {
+		route := watch.Look(f.a.View(), f.a.Env.Time.Add(after).UnixMilli())[0]
+		return []any{len(route.Overdue), route.UnreadMs}
 	}
-	var wrong error
-	if len(look()) == 0 {
-		wrong = errors.New("the first look lists no overdue call")
-	}
-	f.equal(look(), []uint64{2})
-	openbug.Shows(t, "Doctor can be late to report a stuck long call on a busy pair", wrong)
+	f.equal(look(0), []any{0, int64(math.MaxInt64)})
+	f.equal(look(time.Second), []any{0, int64(1000)})
+	f.equal(look(2*time.Hour), []any{0, 2 * time.Hour.Milliseconds()})
+	f.equal(look(2*time.Hour+time.Second), []any{1, int64(1000)})
 }
 
 func TestAWatchAwaitsNoAnswerToACancelThatCameTooLate(t *testing.T) {

@@ -6,5 +6,9 @@ No list of pending calls is stored. `LongWatch` sweeps each pair from its newest
 
 Every look now also reads the call that each pair's tally names as its first pending one, for up to 32,768 pairs. `TestAWatchFindsAPendingCallPastItsDeadlineBehindMoreCallsThanOneLookReads` in `broker` shows it.
 
-Part of the bug is open. The tally's mark does not advance while any call of the pair is pending, so a stuck call that is not the marked one still waits for the sweep. Nothing says that a sweep is unfinished.
-A full fix needs a stored list, or a field in `LongRoute` that has `doctor` ask until a sweep ends. Neither has been tried. `TestAWatchFindsALaterPendingCallOfABusyPairAtItsFirstLook` is expected to fail.
+That left a stuck call which is not the marked one, since the mark does not advance while any call of the pair is pending. So a node now says how long ago its last whole sweep began.
+`doctor` keeps asking until that is no earlier than its own start, and each question takes the sweep further. After 20 s it reports `unchecked calls`.
+
+**Cost:** beside a pending long call on a busy pair, `doctor` takes up to 20 s. Behind more than about a million calls it reports that problem though the call may be sound. The metric of overdue calls still follows the scrapes.
+
+`TestAWatchSaysThatItHasMoreToReadUntilItFindsALaterPendingCallOfABusyPair` and `TestDoctorFindsNoRouteHealthyBeforeItsNodesHaveSearchedAllItsCalls` show it.

@@ -17,6 +17,8 @@ const (
 	slack = 2 * time.Second
 	// lookEvery is the pause between the snapshots of one Diagnose.
 	lookEvery = 300 * time.Millisecond
+	// searchPatience is how long nodes get to search a route's calls for long ones that are past their deadline.
+	searchPatience = 20 * time.Second
 )
 
 // Doctor turns a series of snapshots into findings. It has no clock and does no I/O. The zero value has seen nothing.
@@ -128,6 +130,9 @@ func (d *Doctor) Observe(network *netfile.Network, s *Snapshot) Diagnosis {
 		v.relay(&s.Relays[i])
 	}
 	v.outcomes()
+	for i := range s.Routes {
+		v.unchecked(&s.Routes[i])
+	}
 	d.waits = v.waiting
 	slices.SortStableFunc(v.Findings, func(a, b Finding) int {
 		return cmp.Compare(slices.Index(kindOrder, a.Kind), slices.Index(kindOrder, b.Kind))
@@ -244,6 +249,20 @@ func (v *visit) pending(r *Route) {
 	}
 	if r.Destination != nil && r.Destination.InDoubt > 0 {
 		v.add(inDoubt(r))
+	}
+}
+
+// unchecked waits for a whole search that is no older than the doctor's watch. Each snapshot takes it further.
+func (v *visit) unchecked(r *Route) {
+	watched := v.snapshot.Taken.Sub(v.first) + slack
+	if r.Source == nil || r.Source.Deferred == 0 || r.Source.unreadMS <= watched.Milliseconds() {
+		return
+	}
+	if v.watch(waitKey{UncheckedCalls, r.String()}, 0, searchPatience).late {
+		v.add(routeFinding(UncheckedCalls, r,
+			fmt.Sprintf("its pending long calls (%d) lie among too many others for their deadlines to be checked in %v",
+				r.Source.Deferred, searchPatience),
+			fmt.Sprintf("have the admin of %s list them with `ferry pending`; give long calls their own lane", r.To)))
 	}
 }
 

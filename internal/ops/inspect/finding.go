@@ -37,6 +37,7 @@ const (
 	SlowCalls         Kind = "slow calls"
 	WrongRoot         Kind = "wrong trust root"
 	OverdueCalls      Kind = "overdue calls"
+	UncheckedCalls    Kind = "unchecked calls"
 	DealsInDoubt      Kind = "deals in doubt"
 	FullRoute         Kind = "full route"
 	ProcessDown       Kind = "process down"
@@ -66,7 +67,7 @@ var kindOrder = []Kind{
 	WrongRoot, LedgerAhead,
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
-	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls,
+	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, UncheckedCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, RetiredKey,
 }

@@ -98,6 +98,7 @@ func agreedLong(peer string, w witnesses[*tallyv1.LongRoute]) *tallyv1.LongRoute
 	_, cancelling := commonest(w, (*long).GetCancelling)
 	return &long{
 		Peer: peer, InOrder: reached(w, (*long).GetInOrder), Cancelling: cancelling >= w.enough,
-		Overdue: agreedEntries(w, (*long).GetOverdue, pairKeyOf, agreedUnanswered),
+		Overdue:  agreedEntries(w, (*long).GetOverdue, pairKeyOf, agreedUnanswered),
+		UnreadMs: reached(w, (*long).GetUnreadMs),
 	}
 }

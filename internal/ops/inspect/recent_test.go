@@ -137,3 +137,39 @@ func TestAWorkerIsBlamedOnlyForMostOfTheLateCalls(t *testing.T) {
 		t.Error("a worker that took nearly all of the time is not blamed")
 	}
 }
+
+func TestDoctorFindsNoRouteHealthyBeforeItsNodesHaveSearchedAllItsCalls(t *testing.T) {
+	network := &netfile.Network{Ledgers: []netfile.Ledger{
+		{Name: "port", BlockMS: 1000, EmptyBlocks: new(false)}, {Name: "customs", BlockMS: 1000},
+	}}
+	const hour = 3_600_000
+	look := func(doctor *Doctor, after time.Duration, unreadMS ...int64) string {
+		answers := soundAnswers()
+		for i, answer := range answers {
+			answer.said.Routes[0].Pending, answer.recent.Flows = 1, nil
+			answer.recent.LongRoutes = []*tallyv1.LongRoute{{Peer: "customs", UnreadMs: unreadMS[i]}}
+		}
+		r := &reading{Ledger: Ledger{Name: "port", Own: true}, routes: answers[0].said, held: &ledgerv1.HeldResponse{}}
+		r.weigh(answers, light.Named("a", "b", "c", "d"))
+		s := &Snapshot{Taken: time.Unix(1000, 0).Add(after)}
+		s.merge([]*reading{r, {Ledger: Ledger{Name: "customs"}}})
+		diagnosis := doctor.Observe(network, s)
+		var kinds []Kind
+		for _, f := range diagnosis.Findings {
+			kinds = append(kinds, f.Kind)
+		}
+		return fmt.Sprint(diagnosis.Conclusive, kinds)
+	}
+	var ends, lasts, liedTo Doctor
+	for i, c := range [][2]string{
+		{look(&ends, 0, hour, hour, hour, 0), "false []"},
+		{look(&ends, 9*time.Second, 8000, 8000, 8000, hour), "true []"},
+		{look(&lasts, 0, hour, hour, hour, 0), "false []"},
+		{look(&lasts, searchPatience, hour, hour, hour, 0), "true [unchecked calls]"},
+		{look(&liedTo, 0, 0, 0, 0, hour), "true []"},
+	} {
+		if c[0] != c[1] {
+			t.Errorf("look %d gives %q, and not %q", i, c[0], c[1])
+		}
+	}
+}

@@ -153,6 +153,8 @@ type RouteSource struct {
 	PassedOver uint64 `json:"passed_over,omitempty"`
 	// PastDeadline has a long call of each of a few pairs, and how long it has been pending since its deadline.
 	PastDeadline []Unanswered `json:"past_deadline,omitempty"`
+	// unreadMS is the age of the nodes' last whole search for such calls.
+	unreadMS int64
 	// These say that the destination has yet to ack the cancel of a pending call, or an ending or a word about a deal.
 	UnackedCancel bool    `json:"unacked_cancel,omitempty"`
 	UnackedEnding bool    `json:"unacked_ending,omitempty"`
@@ -164,7 +166,7 @@ func sourceOf(ledger string, status *ferryv1.RouteStatus, long *tallyv1.LongRout
 		Head: status.Head, Acked: status.Acked, Saved: status.Saved, Settled: status.Settled,
 		Unsealed: status.Unsealed, Answered: status.Answered, Suspended: status.Suspended,
 		Window: windowOf(status.Outbound), OldestUnacked: timeOf(status.OldestUnackedUnixMs),
-		Deferred: status.Pending, PassedOver: status.Pending,
+		Deferred: status.Pending, PassedOver: status.Pending, unreadMS: long.GetUnreadMs(),
 		UnackedCancel: long.GetCancelling(), UnackedEnding: status.OwesEnding,
 	}
 	if long != nil { // A node of an earlier release does not say.

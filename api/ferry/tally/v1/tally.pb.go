@@ -157,7 +157,10 @@ type LongRoute struct {
 	// The peer has not acked the cancel of a pending call. If its service has refused that, no ack is owed.
 	Cancelling bool `protobuf:"varint,3,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// For a few pairs, a call that is still pending, and how long ago its deadline was.
-	Overdue       []*Unanswered `protobuf:"bytes,4,rep,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue []*Unanswered `protobuf:"bytes,4,rep,name=overdue,proto3" json:"overdue,omitempty"`
+	// How long ago the last search that has read all the calls began, or the greatest number if none has. A call that
+	// has fallen due since may be missing above. Each request takes the search further.
+	UnreadMs      int64 `protobuf:"varint,5,opt,name=unread_ms,json=unreadMs,proto3" json:"unread_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +221,13 @@ func (x *LongRoute) GetOverdue() []*Unanswered {
 		return x.Overdue
 	}
 	return nil
+}
+
+func (x *LongRoute) GetUnreadMs() int64 {
+	if x != nil {
+		return x.UnreadMs
+	}
+	return 0
 }
 
 // Counts is of calls that have ended.
@@ -623,14 +633,15 @@ const file_ferry_tally_v1_tally_proto_rawDesc = "" +
 	"unanswered\x18\x05 \x03(\v2\x1a.ferry.tally.v1.UnansweredR\n" +
 	"unanswered\x12:\n" +
 	"\vlong_routes\x18\x06 \x03(\v2\x19.ferry.tally.v1.LongRouteR\n" +
-	"longRoutes\"\x90\x01\n" +
+	"longRoutes\"\xad\x01\n" +
 	"\tLongRoute\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
 	"\bin_order\x18\x02 \x01(\x04R\ainOrder\x12\x1e\n" +
 	"\n" +
 	"cancelling\x18\x03 \x01(\bR\n" +
 	"cancelling\x124\n" +
-	"\aoverdue\x18\x04 \x03(\v2\x1a.ferry.tally.v1.UnansweredR\aoverdue\"\xa1\x01\n" +
+	"\aoverdue\x18\x04 \x03(\v2\x1a.ferry.tally.v1.UnansweredR\aoverdue\x12\x1b\n" +
+	"\tunread_ms\x18\x05 \x01(\x03R\bunreadMs\"\xa1\x01\n" +
 	"\x06Counts\x12\x18\n" +
 	"\areasons\x18\x01 \x03(\x04R\areasons\x12\x14\n" +
 	"\x05times\x18\x02 \x03(\x04R\x05times\x12\x14\n" +
