@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -31,6 +32,8 @@ type heardQueues []heardQueue
 type heardQueue struct {
 	route.Queue
 	receipts uint64
+	// deferred says that one of the route's receipts makes no outcome, by which gateways could count its call out.
+	deferred bool
 }
 
 // statedQueues is what one delivery says. inSegment counts those of the segment in hand.
@@ -130,6 +133,9 @@ func (b *Block) takeBacklog(r *peerRoutes, taken []arrival) {
 			continue
 		}
 		(*heard)[0].receipts++
+		if taken[i].reason == contract.Pending && b.settings.mended() {
+			(*heard)[0].deferred = true
+		}
 		if q := heard.of(taken[i].pair.name.To); q != nil {
 			q.receipts++
 		}
@@ -154,7 +160,7 @@ func (b *Block) reportBacklog(r *peerRoutes) {
 	for _, q := range slices.Backward(*heard) {
 		open, unseen := b.openAt(r, &q.Queue)
 		open -= min(open, q.Aside)
-		if open+q.receipts < leastReported {
+		if open+q.receipts < leastReported && !q.deferred {
 			continue
 		}
 		notice := event.Notice{Kind: event.Backlog, Peer: r.peer.Name, Queue: event.Queue{

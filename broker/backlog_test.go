@@ -44,6 +44,24 @@ func TestR8APeerWithFullBlocksStatesWhatWaits(t *testing.T) {
 	f.equal(len(f.backlogs()), 0)
 }
 
+func TestR8ABlockTellsOfEvenOneCallIfThatIsDeferred(t *testing.T) {
+	for _, deferred := range []bool{false, true} {
+		f := acquainted(t, brokertest.Terms())
+		call := f.long(1)[0]
+		call.Peer.Service = "worker"
+		f.a.Do(call)
+		f.b.Receive(f.a)
+		vote := f.yeses(f.newShift(1), 0, 0)[0]
+		vote.Long = deferred
+		f.b.Do(vote)
+		if queues := f.backlogs(); deferred {
+			f.equal(queues, []event.Queue{{Passed: 1}})
+		} else {
+			f.equal(len(queues), 0)
+		}
+	}
+}
+
 func TestR8AStalledPairIsNoBacklog(t *testing.T) {
 	f := acquainted(t, brokertest.Terms())
 	f.b.Env.Steps, f.stalling = 200, true

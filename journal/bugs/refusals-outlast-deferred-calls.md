@@ -4,6 +4,8 @@ An independent tester, a model, found it. An overload had drained, and the worke
 
 **Cause.** A block gives no notice of a queue of under four calls, so `countOutcomes` counts the last ones out by their outcomes. A receipt that says Pending makes no outcome.
 
-**Open.** No fix has been tried. One is a notice for the block that empties a queue, which changes blocks' events. Another is for a gateway that refuses calls to read the route's count from the ledger.
+**Fix.** Under rules 6, a block that takes such a receipt always gives the route's notice. That covers prepared legs too. A gateway could have read the count from the ledger, but only by polling while it refuses calls.
 
-**Test.** `TestALimitEndsWithAQueueWhoseLastCallsAreDeferred`, which is expected to fail.
+**Cost.** A notice of about ten bytes for each such route in a block.
+
+**Test.** `TestR8ABlockTellsOfEvenOneCallIfThatIsDeferred` fails without the fix. `TestALimitEndsWithAQueueWhoseLastCallsAreDeferred` shows that the notice ends the refusals.

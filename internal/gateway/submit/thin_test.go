@@ -2,19 +2,17 @@ package submit
 
 import (
 	"cmp"
-	"fmt"
 	"testing"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// thinBlock ends a second in which the few calls that are open end, with no notice, and those held are saved.
-func (m *model) thinBlock() {
-	block := new(ledgerv1.Block)
+// thinBlock ends a second in which the few calls that are open end, and those held are saved.
+func (m *model) thinBlock(notices ...byte) {
+	block := &ledgerv1.Block{Notices: notices}
 	for _, call := range m.sent {
 		outcome := event.Outcome{Place: event.Place{Peer: "bank", Pair: route.Pair{To: call.op.Peer.Service}}}
 		block.Outcomes = outcome.AppendTo(block.Outcomes)
@@ -53,7 +51,7 @@ func TestALimitEndsWithAQueueWhoseLastCallsGetNoNoticeR8(t *testing.T) {
 	}
 }
 
-// A receipt that says Pending makes no outcome, so the blocks that take the last few have no event at all.
+// A receipt that says Pending makes no outcome, so its block gives a notice however few calls there are.
 func TestALimitEndsWithAQueueWhoseLastCallsAreDeferred(t *testing.T) {
 	m := newModel(t)
 	m.callee, m.peerRoom = "slow", 3
@@ -66,12 +64,11 @@ func TestALimitEndsWithAQueueWhoseLastCallsAreDeferred(t *testing.T) {
 	m.reset()
 	for range 6 {
 		m.offer("busy", "bank", 3)
-		m.sent = nil
-		m.thinBlock()
+		deferred := event.Notice{Kind: event.Backlog, Peer: "bank", Queue: event.Queue{Passed: uint64(len(m.sent))}}
+		m.sent, deferred.Queue.Open = nil, uint64(len(m.held))
+		m.thinBlock(deferred.AppendTo(nil)...)
 	}
-	var wrong error
 	if len(m.refused) > 0 {
-		wrong = fmt.Errorf("the callee has no queue, and %v of a few calls were refused", m.refused)
+		t.Errorf("the callee has no queue, and %v of a few calls were refused", m.refused)
 	}
-	openbug.Shows(t, "Refusals can outlast an overload of long calls by several seconds", wrong)
 }
