@@ -8,12 +8,20 @@ import (
 )
 
 // The first copy answers a slow call in time, but its vote is void. The second answers once the limit has passed since
-// the first got the call.
+// the first got the call. Or it never does, and the first is offered the call again.
 func TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2(t *testing.T) {
+	t.Parallel()
+	t.Run("the second answers late", func(t *testing.T) { raceWithNoSigns(t, true) })
+	t.Run("the second never answers", func(t *testing.T) { raceWithNoSigns(t, false) })
+}
+
+func raceWithNoSigns(t *testing.T, secondAnswers bool) {
 	const limit = 10 * time.Second
 	t.Parallel()
 	n, port := start(t)
-	setStallLimit(n, time.Hour)
+	if secondAnswers {
+		setStallLimit(n, time.Hour)
+	}
 	bank := n.Link("bank", n.Token("bank"))
 	startCopy := func() (next func(lane uint32) *ferryv1.Run) {
 		offers, err := bank.Offers(n.Ctx, &ferryv1.OffersRequest{Service: "clerk"})
@@ -44,11 +52,16 @@ func TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2(t *testing.T) {
 	slow := first(slowLane)
 	second := startCopy()
 	again := second(slowLane)
-	time.Sleep(limit)
+	if secondAnswers {
+		time.Sleep(limit)
+	}
 	order(n, port, quickLane, 1)
 	vote(second(quickLane))
-	vote(slow)
-	setStallLimit(n, limit)
+	if vote(slow); secondAnswers {
+		setStallLimit(n, limit)
+	} else {
+		again = first(slowLane)
+	}
 	if vote(again); !executed(n, port, call) {
 		t.Errorf("the call ends as %v", reasonOf(n, port, call))
 	}

@@ -13,32 +13,45 @@ import (
 )
 
 func TestACallThatWaitsForAVoidVoteDoesNotStallW6(t *testing.T) {
-	waitBehindAHungVote(t, func(*testnet.Net) {})
+	waitBehindAHungVote(t, false, func(*testnet.Net) {})
 }
 
 func TestACallThatWaitsForAnEarlierStreamsVoteDoesNotStallW6(t *testing.T) {
 	t.Parallel()
-	waitBehindAHungVote(t, func(n *testnet.Net) { n.Process("bank.gateway0").Kill() })
+	for _, together := range []bool{false, true} {
+		waitBehindAHungVote(t, together, func(n *testnet.Net) { n.Process("bank.gateway0").Kill() })
+	}
 }
 
-func waitBehindAHungVote(t *testing.T, meanwhile func(*testnet.Net)) {
+// The next call comes after the one that hangs, or together with it.
+func waitBehindAHungVote(t *testing.T, together bool, meanwhile func(*testnet.Net)) {
 	const limit = 5 * time.Second
-	for name, concurrency := range map[string]int{"one hand": 0, "several": 8} {
+	workers := map[string]client.Worker{"one hand": {}, "several": {Concurrency: 8}}
+	if together {
+		workers = map[string]client.Worker{"sent together": {Concurrency: 8}, "in one run": {Concurrency: 8, MaxRun: 2}}
+	}
+	for name, worker := range workers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, port := start(t)
 			hanging, finish := context.WithCancel(n.Ctx)
 			defer finish()
 			var begun atomic.Bool
-			serve(t, n, client.Worker{
-				Concurrency: concurrency,
-				Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-					begun.Store(true)
-					<-hanging.Done()
-					return accept(run)
-				},
-			})
-			hung, next := order(n, port, slowLane, 1), order(n, port, slowLane, 1)
+			worker.Vote = func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+				begun.Store(true)
+				<-hanging.Done()
+				return accept(run)
+			}
+			var hung, next client.Saved
+			if together {
+				next = order(n, port, slowLane, 2)
+				first, err := port.LookupIndex(n.Ctx, &ferryv1.Pair{From: "desk", To: "bank/clerk", Lane: slowLane}, 1)
+				n.Must(err)
+				hung = client.Saved{Key: first.Key, Index: 1}
+			}
+			if serve(t, n, worker); !together {
+				hung, next = order(n, port, slowLane, 1), order(n, port, slowLane, 1)
+			}
 			n.Until("the first call is begun", begun.Load)
 			meanwhile(n)
 			setStallLimit(n, limit)

@@ -39,6 +39,8 @@ type watched struct {
 	// renewals is that call's count then. mayRestart says that it has since used one to wait for an ack.
 	renewals   uint32
 	mayRestart bool
+	// moved says that the pair has changed hands since that call was first held, or last renewed.
+	moved bool
 	// expiredMs is when a call last expired.
 	expiredMs int64
 }
@@ -105,6 +107,7 @@ func (m *monitor) finalized(l *ledger, b *block) {
 		m.must(err)
 		m.notice(l, b, notice)
 	}
+	m.renewals(l, b)
 	m.stalls(l, b)
 }
 

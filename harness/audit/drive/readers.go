@@ -187,7 +187,7 @@ func (l *ledger) readCounters(ctx context.Context, pairs []escrow.Pair, final bo
 	for _, s := range response.Pairs {
 		note(l.driver, &l.history.Counters, history.Counters{Exchange: exchange, Pair: pairOf(s.Pair), Source: s.Source,
 			Outbound: s.Outbound, Callback: s.Callback, Inbound: s.Inbound, Rollback: s.Rollback, Final: final,
-			HandedOver: s.HandedOver, Renewals: s.Renewals,
+			HandedOver: s.HandedOver, Renewals: s.Renewals, HeldSince: s.HeldSinceUnixMs,
 			Waiting: !s.Source && s.Received > s.Inbound && s.Hold != ferryv1.Hold_HOLD_UNACKED})
 	}
 	return nil

@@ -263,6 +263,8 @@ type Counters struct {
 	HandedOver bool `json:",omitempty"`
 	// Renewals counts the times that its stall limit has begun again.
 	Renewals uint32 `json:",omitempty"`
+	// HeldSince is the block time at which its present hold began.
+	HeldSince int64 `json:",omitempty"`
 	// Final is set on those read after every call had settled.
 	Final bool `json:",omitempty"`
 }

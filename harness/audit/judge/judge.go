@@ -155,7 +155,7 @@ func Judge(h *history.History) *Report {
 	for _, check := range []func(){
 		j.checkViews, j.checkEnds, j.checkAccounts, j.checkOrigins, j.checkAttempts, j.checkWindows, j.checkReadings,
 		j.checkFreshness, j.checkCounters, j.checkWorkers, j.checkProofs, j.checkProgress, j.checkShortStalls,
-		j.checkLongStalls,
+		j.checkLongStalls, j.checkRenewals,
 		j.checkRoutes, j.checkLies, j.checkTaps, j.checkErrands, j.checkForgotten, j.checkShops, j.checkFloors,
 		j.checkListings, j.checkLoad, j.checkLeads,
 	} {
