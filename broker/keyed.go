@@ -127,12 +127,21 @@ var noAfter = txn.DigestAfter("")
 
 // unmetAfter says why a call on this pair may not follow the one that it names, or returns "" (R7).
 func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
-	key, itsAfter, strict := txn.CutStrictAfter(op.After)
+	unused, after, unless := txn.CutUnless(op.After)
+	switch unless = unless && b.settings.mended(); {
+	case !unless:
+		after = op.After
+	case b.reader.Get(b.keys.whole(new(hashedID(unused, "")).bytes[:])) != nil:
+		return "the key that the after needs unused is withdrawn, or has a call"
+	case after == "":
+		return ""
+	}
+	key, itsAfter, strict := txn.CutStrictAfter(after)
 	if !strict {
-		key = op.After
+		key = after
 	}
 	id := idOf(op.Service, key)
-	if hash, date, is := txn.CutStandIn(key); is && strict {
+	if hash, date, is := txn.CutStandIn(key); is && (strict || unless) {
 		id = hashedID(hash, date)
 	}
 	switch before := b.keyed(&id, op.Service, key); {

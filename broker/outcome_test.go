@@ -173,6 +173,25 @@ func TestR7AStrictAfterNamesALongKeyByItsHash(t *testing.T) {
 	f.equal(txn.FitKey("app", "~t7."+strings.Repeat("x", 120)), "~#e1bb7675309c411779eb685a3d10e69e~t7.")
 }
 
+func TestR7AWithdrawalBarsTheCallsThatNeedItsKeyUnused(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, many("ok", 6)...)
+	first, second, third, otherLine, late, lateBehind := ops[0], ops[1], ops[2], ops[3], ops[4], ops[5]
+	unless := func(after string) string { return txn.Unless(first.Service, "fence", after) }
+	first.Key, second.Key = strings.Repeat("x", 128), strings.Repeat("y", 100)
+	first.After, second.After = unless(""), unless(first.Key)
+	third.After = unless(txn.StrictAfter(second.Key, second.After))
+	otherLine.After = unless(txn.StrictAfter(second.Key, "other"))
+	late.After, lateBehind.After = unless(""), unless(third.Key)
+	f.codes(f.a.Do(second, first, third, second, otherLine, third), event.AfterMissing, event.Saved, event.AfterMissing,
+		event.Saved, event.AfterMissing, event.Saved)
+	withdrawal := txn.Op{Kind: txn.Withdraw, Service: first.Service, Key: "fence"}
+	f.codes(f.a.Do(withdrawal, late, lateBehind, first), event.Done, event.AfterMissing, event.AfterMissing, event.Known)
+
+	old := newFixtureUnder(t, brokertest.Terms(), 5)
+	old.codes(old.a.Do(first), event.AfterMissing)
+}
+
 func TestABatchRunsOnceAndInTurn(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	first, second := f.a.Sign("gateway", f.calls(0, "ok")...), f.a.Sign("gateway", f.calls(0, "ok")...)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -27,7 +28,11 @@ type Call struct {
 	Key string
 	// After is the key of a call that must already be saved on the same pair. A Sender needs none, and holds a call
 	// that has one until its own earlier calls are saved.
-	After   string
+	After string
+	// Unless is another of the service's keys, with no date. The call is saved only while that key is unused, and is
+	// otherwise out of order. So one withdrawal stops all such calls, wherever they are held up. It needs From, and is
+	// never met under rules 5.
+	Unless  string
 	Payload []byte
 	// Timeout is 10 minutes if zero, and 7 days at most.
 	Timeout time.Duration
@@ -178,8 +183,8 @@ type Pending struct {
 	guarded bool
 	// name is the key by which its follower names it.
 	name string
-	// service is the caller's name, if the key is too long for a follower to name without that.
-	service string
+	// service is the caller's name, if the key is too long for a follower to name without that, or unless is set.
+	service, unless string
 	// withdrawing says that the call is refused and waits for its key to be withdrawn.
 	withdrawing bool
 	// promised says that a stream has taken over settled.
@@ -205,7 +210,7 @@ func (p *Pending) Wait(ctx context.Context) (Saved, error) {
 // own says that the key is the app's.
 func newPending(call Call, own bool) (*Pending, *CallError) {
 	timeout := (call.Timeout + time.Millisecond - 1).Milliseconds()
-	p := &Pending{done: make(chan struct{}), name: call.Key, call: &ferryv1.Call{
+	p := &Pending{done: make(chan struct{}), name: call.Key, unless: call.Unless, call: &ferryv1.Call{
 		From: call.From, To: call.To, Lane: uint32(call.Lane), Key: call.Key, After: call.After,
 		TimeoutMs: uint32(timeout), Payload: bytes.Clone(call.Payload), Long: call.Long,
 	}}
@@ -229,6 +234,8 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		problem = fmt.Sprintf("the timeout %v is out of range", call.Timeout)
 	case p.size()+len(call.After) > maxRequestBytes:
 		problem = fmt.Sprintf("a call of %d bytes is too large", p.size()+len(call.After))
+	case call.Unless != "" && (call.From == "" || strings.HasPrefix(call.Unless, txn.BrokerKeyPrefix)):
+		problem = fmt.Sprintf("Unless needs From, and a key that does not start with %q", txn.BrokerKeyPrefix)
 	case !validNames:
 		problem = "names and keys must be UTF-8"
 	default:

@@ -73,9 +73,17 @@ func (c *chain) link(i int) string {
 	return txn.StrictAfter(txn.FitKey(p.service, p.name), p.after)
 }
 
-// after is what the call at place i names. It is no key that is known to be saved: the ledger may have
-// forgotten that by now.
+// after is what the call at place i is sent with.
 func (c *chain) after(i int) string {
+	if p := c.calls[i]; p.unless != "" {
+		return txn.Unless(p.service, p.unless, c.forerunner(i))
+	}
+	return c.forerunner(i)
+}
+
+// forerunner names the call that the one at place i must follow. It is no key that is known to be saved: the ledger may
+// have forgotten that by now.
+func (c *chain) forerunner(i int) string {
 	switch p := c.calls[i]; {
 	case p.followsALoss():
 		return p.markers[0].name
@@ -93,7 +101,7 @@ func (c *chain) mayYetFollow(p *Pending) bool {
 	if !p.follows || p.guarded || p.followsALoss() {
 		return false
 	}
-	return p.place > c.gone || !c.broken() || c.keyWasUsed && p.after != c.failed
+	return p.place > c.gone || (!c.broken() || c.keyWasUsed) && p.after != c.after(0)
 }
 
 // goBack makes p the next call to be sent, unless an earlier one is.

@@ -68,7 +68,7 @@ func (l *pipeline) add(
 	if invalid != nil {
 		return l.reject(ctx, p, sender, invalid)
 	}
-	if sender != nil && len(call.Key) > txn.StrictKeyBytes {
+	if sender != nil && len(call.Key) > txn.StrictKeyBytes || call.Unless != "" {
 		p.service = l.client.serviceOf(ctx, call.From)
 	}
 	if sender != nil {

@@ -52,6 +52,35 @@ func TestAKeyAloneNamesOnlyACallThatIsInItsTurnR7(t *testing.T) {
 	}
 }
 
+func TestACallWhoseUnlessIsUsedFailsOnceItsTurnHasComeR7(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newPipeline(new(Client))
+		sender := &Sender{calls: l, chains: map[pairName]*chain{}}
+		for _, key := range []string{"first", "second"} {
+			call := Call{From: "port/gate", To: "bank/echo", Key: key, Unless: "fence"}
+			if _, err := sender.Send(t.Context(), call); err != nil {
+				t.Fatal(err)
+			}
+		}
+		flights, _ := l.take()
+		l.answer(flights[0], &ferryv1.Answer{Fate: ferryv1.Fate_FATE_SAVED})
+		second := flights[1].call
+		flights = flights[1:]
+		// The first refusal may have been for want of the call before.
+		for _, before := range []string{"first", ""} {
+			if len(flights) != 1 || flights[0].message().After != txn.Unless("gate", "fence", before) {
+				t.Fatalf("the client sends %v, want one call behind %q", flights, before)
+			}
+			l.answer(flights[0], refusedFor(ferryv1.Cause_CAUSE_OUT_OF_ORDER, ferryv1.Retry_RETRY_SAME_KEY))
+			time.Sleep(time.Second)
+			flights, _ = l.take()
+		}
+		if len(flights) > 0 || !hasCause(second.err, ferryv1.Cause_CAUSE_OUT_OF_ORDER) {
+			t.Errorf("the client sends %v, and the call's error is %v", flights, second.err)
+		}
+	})
+}
+
 func TestCallsThatAreRefusedTogetherComeBackApartR8(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls = 100

@@ -27,6 +27,15 @@ func longKeys(w *world) {
 	w.carry(2)
 }
 
+func unusedKeys(w *world) {
+	ops := w.calls("app", 0, "", "", "", "")
+	fence := ops[3]
+	ops[0].After, ops[1].After = txn.Unless("app", fence.Key, ""), txn.Unless("app", fence.Key, ops[0].Key)
+	ops[2].After = txn.Unless("app", fence.Key, txn.StrictAfter(ops[1].Key, ops[1].After))
+	w.do(w.a, ops[0], ops[1], about(txn.Withdraw, fence), ops[2])
+	w.carry(2)
+}
+
 func voidOrders(w *world) {
 	order := skip.Order{Height: 1, Call: skip.Call{Handler: "Execute", Index: 1, Pair: contract.Pair{
 		From: contract.Address{Ledger: "a", Service: "app"}, To: contract.Address{Ledger: "b", Service: "app"},

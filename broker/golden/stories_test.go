@@ -53,6 +53,7 @@ var stories = map[string]story{
 	"closed members":  {play: closedMembers},
 	"strict afters":   {play: strictAfters},
 	"long keys":       {play: longKeys},
+	"unused keys":     {play: unusedKeys},
 	"void orders":     {play: voidOrders},
 	"clock falls":     {play: clockFalls},
 

@@ -2,15 +2,11 @@ package postgres
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/client"
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
@@ -26,17 +22,17 @@ const (
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
 // break the pair's order, and their outcomes may be what explains the others.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
-	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && !l.checked.Load() }
-	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return doubtful(r) || r.ByHand }) {
+	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return r.InDoubt || r.ByHand }) {
 		return rows, nil
 	}
+	looks := l.looks.Load()
 	unsaved := make([]bool, len(rows))
 	var asking errgroup.Group
 	asking.SetLimit(lookUpsAtOnce)
 	for i, r := range rows {
 		if r.Verb == "call" || r.ByHand {
 			asking.Go(func() error {
-				status, err := l.ledger.Lookup(ctx, l.Service, r.Key)
+				status, err := l.client.Lookup(ctx, l.Service, r.Key)
 				unsaved[i] = status.GetIndex() == 0
 				return err
 			})
@@ -47,16 +43,12 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	}
 	var neverLost []string
 	for i, r := range rows {
-		if unsaved[i] && r.ByHand {
+		if unsaved[i] && r.ByHand && looks > 0 {
 			neverLost = append(neverLost, r.Key)
 		}
 		isNew := unsaved[i] && r.Verb == "call"
-		if isNew && doubtful(r) && l.doubted == "" {
-			if l.doubted = r.Key; !r.InDoubt {
-				if err := l.review(ctx); err != nil {
-					return nil, err
-				}
-			}
+		if isNew && r.InDoubt && l.doubted == "" {
+			l.doubted, l.doubtedAfter = r.Key, looks
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
@@ -70,36 +62,17 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	return free, err
 }
 
-// review ends the line's doubt, or else reports it.
+// review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows are
+// sifted again: their calls may have been saved since, and the survey would wait for their answers.
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	err := l.work.QueryRow(ctx, "SELECT ferry.doubt($1)", l.id).Scan(&why)
-	if err == nil && why == nil && !l.checked.Load() {
-		why, err = l.check(ctx)
-		l.checked.Store(err == nil && why == nil)
-	}
 	switch {
 	case err != nil:
-	case why == nil:
+	case why == nil, l.doubtedAfter != l.looks.Load():
 		l.doubted = ""
 	case *why != "":
 		l.report(ctx, l.doubt, fmt.Errorf("call %s and the later rows wait, since %s", l.doubted, *why))
 	}
 	return err
-}
-
-// check says why the line is in doubt, if it is, after a look at its own pair. That may have a lost call which was held
-// up on its way, and saved after the survey.
-func (l *line) check(ctx context.Context) (why *string, _ error) {
-	pairs, err := l.client.Pairs(ctx, l.pair)
-	if refusal, is := errors.AsType[*client.Refusal](err); is && refusal.Cause == ferryv1.Cause_CAUSE_INVALID {
-		return nil, nil // The ledger has no such peer, and will refuse the row too.
-	} else if err != nil {
-		return nil, err
-	}
-	keys, err := l.openKeys(ctx, func(open *openCalls) error { return l.askAboutPair(ctx, open, pairs[0], "checked") })
-	if err == nil {
-		err = l.work.QueryRow(ctx, "SELECT ferry.check_pair($1, $2, $3)", l.id, l.name, keys).Scan(&why)
-	}
-	return why, err
 }

@@ -32,7 +32,7 @@ const (
 var errRefused = errors.New("a call was not saved")
 
 // errOutdated ends a chain whose rows must be read again.
-var errOutdated = errors.New("a row has been cancelled, or is no longer in doubt")
+var errOutdated = errors.New("a row has been cancelled, is no longer in doubt, or has met a closed fence")
 
 // A line sends one pair's rows in the order of their ordinals. All that it does may be done twice, or by two copies at
 // once: a row's key makes one call, and each call is saved only after the one before it.
@@ -43,14 +43,15 @@ type line struct {
 	woken chan struct{}
 	// requests has a value for each withdrawal, cancel, completion or look-up that is in flight for the pair's peer.
 	requests chan struct{}
-	// unsent has the rows that are cleared to leave. It belongs to next.
+	// unsent has the rows that are cleared to leave, and unless the key of their fence. They belong to next.
 	unsent []row
+	unless string
 	// doubted is the key of a row that is kept back, and doubt its problem. They belong to next too.
 	doubted string
 	doubt   *connect.Setback
 	reviews *time.Ticker
-	// checked says that the pair had no suspect when its first drawn key was to make a new call.
-	checked atomic.Bool
+	// doubtedAfter is how many looks the survey had finished when that row was found to have no call.
+	doubtedAfter uint64
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
@@ -83,13 +84,16 @@ type row struct {
 	InDoubt, ByHand bool
 }
 
-func (r *row) call(pair *ferryv1.Pair) client.Call {
+func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
 	call := client.Call{From: pair.From, Key: r.Key, Timeout: time.Duration(r.TimeoutMS) * time.Millisecond}
 	for i, to := range r.LegDestinations {
 		call.Legs = append(call.Legs, client.Leg{To: to, Lane: uint8(r.LegLanes[i]), Payload: r.LegBodies[i]})
 	}
 	if call.Legs == nil {
 		call.To, call.Lane, call.Payload, call.Long = pair.To, uint8(pair.Lane), r.Body, r.Long
+	}
+	if r.Drawn {
+		call.Unless = fence
 	}
 	return call
 }
@@ -149,8 +153,9 @@ func (l *line) run(ctx context.Context) {
 		l.recalls.Store(recalls)
 		l.flying, l.unsent, l.doubted = map[int64]bool{}, nil, ""
 		l.lines.Go(func() { interrupt(l.awaitStuckRecall(chained, recalls)) })
+		fence := l.fence.Load()
 		interrupt(l.chain(chained, growth))
-		switch err := context.Cause(chained); {
+		switch err := l.passFence(ctx, fence, context.Cause(chained)); {
 		case errors.Is(err, errOutdated):
 			growth = quickGrowth
 		case errors.Is(err, errRefused):
@@ -232,7 +237,8 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 	for patience := ctx; len(l.unsent) > 0; patience = brief {
 		f := flight{row: l.unsent[0]}
 		if f.Verb == "call" {
-			if f.pending, f.err = sender.Send(patience, f.call(l.pair)); f.err != nil && patience.Err() != nil {
+			f.pending, f.err = sender.Send(patience, f.call(l.pair, l.unless))
+			if f.err != nil && patience.Err() != nil {
 				return page, ctx.Err()
 			}
 			f.Body, f.LegBodies = nil, nil
@@ -270,6 +276,7 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 			return fmt.Errorf("call %s is in ferry.outbox, but the connector sees no such row in ferry.calls", r.Key)
 		}
 	}
+	l.unless = fenceKey(l.fence.Load())
 	if err := l.flush(ctx); err != nil {
 		return err
 	}

@@ -16,6 +16,13 @@ import (
 func (t *term) survey(ctx context.Context) {
 	var suspects []string
 	s := t.setback(t.Service, "checking its open calls")
+	for err := t.closeFence(ctx); err != nil; err = t.closeFence(ctx) {
+		if ctx.Err() != nil {
+			return
+		}
+		s.Note(t.Logger, err)
+		s.Wait(ctx)
+	}
 	for ok := true; ok; ok = s.Wait(ctx) {
 		left, err := t.findSuspects(ctx, suspects)
 		switch {
@@ -31,40 +38,32 @@ func (t *term) survey(ctx context.Context) {
 
 // findSuspects is one pass of the survey. The first has no earlier suspects, and looks at every pair.
 func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []string, err error) {
-	keys, err := t.openKeys(ctx, func(open *openCalls) error {
-		if earlier == nil {
-			return t.askForOpenCalls(ctx, open)
-		}
-		for _, key := range earlier {
-			open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
-		}
-		return nil
-	})
-	if err == nil {
-		const query = "SELECT ferry.survey($1, $2, $3, $4)"
-		err = t.work.QueryRow(ctx, query, t.id, t.Service, keys, earlier).Scan(&suspects)
+	var open openCalls
+	open.asking.SetLimit(lookUpsAtOnce)
+	if earlier == nil {
+		err = t.askForOpenCalls(ctx, &open)
 	}
+	for _, key := range earlier {
+		open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
+	}
+	if err := cmp.Or(err, open.asking.Wait()); err != nil {
+		return nil, err
+	}
+	if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
+		return nil, err
+	}
+	if earlier == nil {
+		t.looks.Add(1)
+	}
+	const query = "SELECT ferry.survey($1, $2, $3, $4)"
+	err = t.work.QueryRow(ctx, query, t.id, t.Service, open.keys, earlier).Scan(&suspects)
 	return suspects, err
 }
 
-// openKeys returns the keys of the open calls among those that are asked for, once the inbox has had the outcomes of
-// the others.
-func (t *term) openKeys(ctx context.Context, ask func(*openCalls) error) ([]string, error) {
-	var open openCalls
-	open.asking.SetLimit(lookUpsAtOnce)
-	if err := cmp.Or(ask(&open), open.asking.Wait()); err != nil {
-		return nil, err
-	}
-	return open.keys, t.awaitTaken(ctx, &t.outcomes)
-}
-
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
-	if err := t.outwaitEarlierCalls(ctx); err != nil {
-		return err
-	}
 	for p, err := range t.client.ListOpenPairs(ctx, t.Service) {
 		if err == nil {
-			err = t.askAboutPair(ctx, open, p, "surveyed")
+			err = t.askAboutPair(ctx, open, p)
 		}
 		if err != nil {
 			return err
@@ -73,22 +72,10 @@ func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	return nil
 }
 
-// outwaitEarlierCalls returns once the client's reads show the calls that were on their way to a block. The first
-// withdrawal may overtake one that another gateway has for the next block, so a second follows it. Unlike a refusal, a
-// withdrawal tells the client its block, which then binds every gateway.
-func (t *term) outwaitEarlierCalls(ctx context.Context) error {
-	for range 2 {
-		if _, err := t.client.Withdraw(ctx, t.Service, "survey-"+t.id); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// askAboutPair looks up a pair's open calls beyond a mark, which is a column of ferry.explained.
-func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus, mark string) error {
+// askAboutPair looks up a pair's open calls beyond its mark in ferry.explained.
+func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus) error {
 	var explained uint64
-	query := "SELECT coalesce(max(" + mark + "), 0) FROM ferry.explained WHERE pair = $1"
+	const query = "SELECT coalesce(max(index), 0) FROM ferry.explained WHERE pair = $1"
 	if err := t.work.QueryRow(ctx, query, connect.Outgoing(p.Pair)).Scan(&explained); err != nil {
 		return err
 	}

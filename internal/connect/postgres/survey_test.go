@@ -2,7 +2,6 @@ package postgres_test
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -36,19 +35,6 @@ func (b *bank) halt(ledger string, halted bool) {
 	b.Must(err)
 }
 
-func (b *bank) sendLostCall() *client.Pending {
-	pending, err := b.Client("south").NewSender().Send(b.Ctx, lostCall)
-	b.Must(err)
-	return pending
-}
-
-func (b *bank) saveLostCallAfterTheSurvey() {
-	b.connect()
-	b.becomes(surveyed, "true")
-	_, err := b.sendLostCall().Wait(b.Ctx)
-	b.Must(err)
-}
-
 // leaves waits until the only drawn key for north/echo has made its call, or is in doubt.
 func (b *bank) leaves() bool {
 	left := "SELECT count(index)" + drawn + " AND destination = 'north/echo'"
@@ -62,38 +48,14 @@ func (b *bank) leaves() bool {
 func TestACallThatIsNotYetFinalWhenACopyConnectsRaisesADoubt(t *testing.T) {
 	b := south(t)
 	b.halt("south", true)
-	b.sendLostCall()
+	_, err := b.Client("south").NewSender().Send(b.Ctx, lostCall)
+	b.Must(err)
 	b.connect()
 	b.exec(draw("north/echo"))
 	b.exec(ageSurveys)
 	b.becomes("SELECT count(*) FROM ferry.problems", "1")
 	b.halt("south", false)
 	b.keepsBack(lostCall.Key, "may repeat call "+lostCall.Key)
-}
-
-func TestACallThatIsSavedAfterTheSurveyRaisesADoubtOnItsPair(t *testing.T) {
-	b := south(t)
-	b.saveLostCallAfterTheSurvey()
-	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('own', 'north/bank')")
-	b.becomes("SELECT index FROM ferry.calls", "2")
-	b.exec(draw("north/bank"))
-	b.keepsBack(lostCall.Key, "may repeat call "+lostCall.Key)
-
-	_, err := b.Client("south").Cancel(b.Ctx, "bank", lostCall.Key)
-	b.Must(err)
-	b.becomes("DELETE FROM ferry.strays RETURNING key", lostCall.Key)
-	b.becomes("SELECT index"+drawn, "3")
-}
-
-func TestACallThatIsSavedAfterTheSurveyRaisesADoubtOnOtherPairs(t *testing.T) {
-	b := south(t)
-	b.saveLostCallAfterTheSurvey()
-	b.exec(draw("north/echo"))
-	var wrong error
-	if b.leaves() {
-		wrong = errors.New("a drawn key made a new call while a lost one was open")
-	}
-	openbug.Shows(t, "A trigger can pay twice if its first call is held up through a failover", wrong)
 }
 
 // strandAnotherService gives the database a second service, whose connector loses its session while its ledger halts.
@@ -205,14 +167,14 @@ func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
 		first = pairs[0].FirstPending
 		return first > 0
 	})
-	// The delay itself takes 100,000 calls to show, so this counts those beyond the mark at which the check begins.
+	// The delay itself takes 100,000 calls to show, so this counts those beyond the mark at which look-ups begin.
 	const beyond = `SELECT count(outcome) FROM ferry.calls
-		WHERE index > greatest($1::bigint, (SELECT max(checked) FROM ferry.explained))`
+		WHERE index > greatest($1::bigint, (SELECT max(x.index) FROM ferry.explained x))`
 	var ended int
 	b.Must(b.db.QueryRow(b.Ctx, beyond, first).Scan(&ended))
-	var wrong error
 	if ended > 0 {
-		wrong = fmt.Errorf("the pair's check has %d ended calls to look up", ended)
+		t.Fatalf("the pair has %d ended calls to look up", ended)
 	}
-	openbug.Shows(t, "A pair's first call from a trigger can hold up that pair while a long call is open", wrong)
+	b.exec(draw("north/bank"))
+	b.becomes("SELECT index"+drawn, "22")
 }

@@ -51,6 +51,10 @@ type term struct {
 	inbox, notices connect.Drains
 	// replaying says that, at the last heartbeat, a verdict waited whose reservation was lost.
 	replaying atomic.Bool
+	// fence is the first that is not known to be closed.
+	fence atomic.Uint64
+	// looks counts the survey's finished looks at all of the service's pairs.
+	looks atomic.Uint64
 }
 
 // share is a copy's place among the service's copies. Two may overlap for a moment, which only repeats work.

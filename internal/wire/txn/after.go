@@ -18,6 +18,11 @@ const strictPrefix = BrokerKeyPrefix + "="
 // key is dated, its part up to the dot.
 const standInPrefix = BrokerKeyPrefix + "#"
 
+// An after that starts with unlessPrefix and a KeyHash in hex is met only while that key is unused, so its withdrawal
+// bars every such call (R7). Any other after may follow, whose key may be a stand-in. A gateway of any release passes
+// this form on, and rules before 6 take it as unmet. See journal/connector-fence.md.
+const unlessPrefix = BrokerKeyPrefix + "!"
+
 // StrictKeyBytes is the longest key that a strict after can hold.
 const StrictKeyBytes = limit.KeyBytes - len(strictPrefix) - 2*len(AfterDigest{})
 
@@ -38,6 +43,10 @@ func FitKey(service, key string) string {
 	if len(key) <= StrictKeyBytes {
 		return key
 	}
+	return standIn(service, key)
+}
+
+func standIn(service, key string) string {
 	hash, date := HashKey(service, key), ""
 	if _, dated := KeyDate(key); dated {
 		date = key[:strings.IndexByte(key, '.')+1]
@@ -72,6 +81,25 @@ func StrictAfter(key, itsAfter string) string {
 func CutStrictAfter(after string) (key string, itsAfter AfterDigest, strict bool) {
 	key, strict = cutHex(after, strictPrefix, itsAfter[:])
 	return key, itsAfter, strict && key != ""
+}
+
+// Unless adds to an after, which may be empty, that a key with no date must be unused.
+func Unless(service, unused, after string) string {
+	hash := HashKey(service, unused)
+	condition := unlessPrefix + hex.EncodeToString(hash[:])
+	if len(condition)+len(after) <= limit.KeyBytes {
+		return condition + after
+	}
+	if key, itsAfter, strict := CutStrictAfter(after); strict {
+		return condition + strictPrefix + hex.EncodeToString(itsAfter[:]) + standIn(service, key)
+	}
+	return condition + standIn(service, after)
+}
+
+// CutUnless takes apart what Unless has made.
+func CutUnless(after string) (unused KeyHash, rest string, is bool) {
+	rest, is = cutHex(after, unlessPrefix, unused[:])
+	return unused, rest, is
 }
 
 // cutHex fills out from the digits that follow the prefix.

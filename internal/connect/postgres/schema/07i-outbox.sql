@@ -57,7 +57,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[], line_checked boolean
+  results bytea[]
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -89,9 +89,8 @@ BEGIN
   END LOOP;
   DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
   IF EXISTS (SELECT FROM ferry.copies WHERE id = copy AND surveying_since IS NULL) THEN
-    INSERT INTO ferry.explained AS x SELECT line, max(i), CASE WHEN line_checked THEN max(i) ELSE 0 END FROM unnest(indexes) i
-    ON CONFLICT (pair) DO UPDATE
-    SET surveyed = greatest(x.surveyed, excluded.surveyed), checked = greatest(x.checked, excluded.checked);
+    INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
+    ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
   END IF;
 END $$;
 

@@ -30,10 +30,8 @@ CREATE FUNCTION ferry.cleared_at(service text) RETURNS timestamptz LANGUAGE sql 
   SELECT coalesce(max(at), '-infinity') FROM ferry.cleared c WHERE c.service = $1 AND server_start = pg_postmaster_start_time()
 $$;
 
--- These are the pair's last indexes that were answered after a survey, and after a check of the pair. The next of each
--- kind begins there.
-CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, surveyed bigint NOT NULL, checked bigint NOT NULL)
-WITH (fillfactor = 20);
+-- This is the pair's last index that was answered after a survey. The next survey begins there.
+CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, index bigint NOT NULL) WITH (fillfactor = 20);
 
 CREATE INDEX strays_drawn ON ferry.strays (pair, index) WHERE ferry.is_drawn(key);
 
@@ -109,9 +107,3 @@ BEGIN
       WHERE (c.id IS NULL OR c.surveying_since IS NOT NULL)
         AND (c.id = copy OR ferry.cleared_at(s.name) <= (SELECT began_at FROM ferry.copies WHERE id = copy))));
 END $$;
-
--- This is ferry.doubt for a pair's first new call with a drawn key. It needs of that pair what a survey needs of all.
-CREATE FUNCTION ferry.check_pair(copy text, line text, open text[]) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(ferry.doubt(copy), ferry.blame((ferry.suspects(split_part(line, ' ', 1),
-    open || ARRAY(SELECT key FROM ferry.inbox WHERE pair = line AND NOT late), 'infinity'))[1]))
-$$;
