@@ -145,6 +145,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
 - [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
+- [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.
 
 ## Operating
 

@@ -61,7 +61,7 @@ The rule now holds for the whole database, and only the operator's word ends the
 | Look for open calls only on pairs that the database knows | A restore may lose a pair's first call. So the gateway now lists a service's open pairs. |
 
 The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and after a restart of the server for every service's connector.
-A survey first outwaits two final blocks. It [cannot see a call that is held up for longer](bugs/failover-with-a-call-in-flight-pays-twice.md).
+A survey first [bars the calls that are still on their way](connector-fence.md).
 
 ## Cost
 

@@ -1,9 +1,10 @@
-# A PostgreSQL pair's first drawn key waits for a look-up of ended calls
+# A PostgreSQL pair's first drawn key waited for a look-up of ended calls
 
-Open. An independent tester, a model, found it. A pair had one open long call, and then 150,000 ended calls with their own keys. Its first drawn key held it for 30 to 55 s, with `ferry.problems` empty. Without the long call it took 0.4 s. Nothing is lost.
+An independent tester, a model, found it. A pair had one open long call, and then 150,000 ended calls with their own keys. Its first drawn key held it for 30 to 55 s, with `ferry.problems` empty. Without the long call it took 0.4 s. Nothing is lost.
 
-**Cause.** The pair's mark `checked` in `ferry.explained` moves only after a check, so `askAboutPair` looks up every index from the first pending call on.
+**Cause.** Each pair was checked before its first drawn key, for a lost call that was saved after the survey. That check had a mark of its own, which moved only afterwards, so it looked up every index from the first pending call on.
 
-**Not fixed**, and no fix was tried. Moving the mark without a check could skip a lost call that was saved after the survey, and a trigger would then pay twice. A fix could skip the indexes that a row of `ferry.calls` holds, but must allow for deleted rows and for a restored ledger that gives an index again.
+**Fix.** [No such call can be saved after the survey](held-call-outlasts-a-failover.md) any more, so the check and its mark are gone. The survey's mark moves with every answer.
+A database's very first survey has no mark, and so still looks up all calls since an open one. It shows as a `doubt` after 15 s.
 
-**Test.** `TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls` is expected to fail. It counts the ended calls beyond the mark, and does not time them.
+**Test.** `TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls` counts the ended calls beyond the mark, and does not time them.
