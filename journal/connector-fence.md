@@ -24,7 +24,8 @@ This assumes that the ledger itself has not gone back under a running copy, and 
 
 ## Cost
 
-- Under rules 5, a row with a drawn key waits for `ferry admin upgrade`, and its pair's later rows wait behind it. To send it unfenced would keep the double payment.
+- Rules 5 keep the bug. A member may stay on them for weeks, so calls there name no fence and do not wait. Each page of them first asks `Info` for the rules, so fences begin with the upgrade.
+  A gateway of the last release does not say, and the call then names one.
 - A copy's start costs each other copy one refusal and resend of its drawn keys.
 - A start takes two withdrawals and leaves one barred key, as before. The search adds look-ups, by the logarithm of all starts so far.
 - Each such call is 34 bytes longer.

@@ -154,7 +154,7 @@ func (g *gateway) Info(ctx context.Context, _ *ferryv1.InfoRequest) (*ferryv1.In
 	return &ferryv1.InfoResponse{
 		Series: true,
 		Ledger: g.name, Height: g.feed.Height(), Services: services, TimeUnixMs: g.feed.LedgerTimeMs(),
-		StrictAfter: true,
+		StrictAfter: true, Rules: g.access.Load().rules,
 	}, nil
 }
 

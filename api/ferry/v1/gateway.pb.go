@@ -317,6 +317,7 @@ type Call struct {
 	// If set, the call is refused unless the call with this key is already saved on the same pair. A resend of a
 	// saved call is answered whatever this says. The strict form is `~=`, the first 16 hex digits of the SHA-256 of that
 	// call's own `after`, and its key. It is met only if that call was saved with that `after`.
+	// Under rules 6 it may begin with `~!` and the hash of a key that must be unused, as docs/protocol.md describes.
 	After string `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	// 10 minutes if zero, and 7 days at most.
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -3243,7 +3244,9 @@ type InfoResponse struct {
 	// The ledger's rules know the strict form of a call's `after`. Otherwise that is never met.
 	StrictAfter bool `protobuf:"varint,5,opt,name=strict_after,json=strictAfter,proto3" json:"strict_after,omitempty"`
 	// The gateway and the ledger's rules know a call's `series`.
-	Series        bool `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
+	Series bool `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
+	// The version of the ledger's rules. A gateway of the fifth release gives zero, whatever they are.
+	Rules         uint32 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3318,6 +3321,13 @@ func (x *InfoResponse) GetSeries() bool {
 		return x.Series
 	}
 	return false
+}
+
+func (x *InfoResponse) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
 }
 
 type OffersRequest struct {
@@ -4873,7 +4883,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\rPairsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.ferry.v1.PairStatusR\x05pairs\"\r\n" +
-	"\vInfoRequest\"\xb7\x01\n" +
+	"\vInfoRequest\"\xcd\x01\n" +
 	"\fInfoResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
@@ -4881,7 +4891,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
-	"\x06series\x18\x06 \x01(\bR\x06series\"\xdc\x02\n" +
+	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xdc\x02\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +

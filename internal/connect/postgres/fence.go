@@ -14,6 +14,9 @@ import (
 // the row. So a lost row's call names no later fence than was open when the row was lost, and closing that one bars the
 // call wherever it is held up. See journal/connector-fence.md.
 
+// fenceRules is the first version of the rules under which a call can name a fence.
+const fenceRules = 6
+
 func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
 
 // closeFence returns once each call with a drawn key that was sent before shows in the client's reads, or never will.
@@ -48,6 +51,18 @@ func (t *term) findFence(ctx context.Context, ledger *client.Client) error {
 	return nil
 }
 
+// pickFence returns the key that drawn keys' calls are to name. It is empty if the ledger is known to have no fences.
+func (l *line) pickFence(ctx context.Context) (string, error) {
+	if !l.hasFences.Load() {
+		info, err := l.ledger.Info(ctx)
+		if err != nil || info.Rules > 0 && info.Rules < fenceRules {
+			return "", err
+		}
+		l.hasFences.CompareAndSwap(false, info.Rules >= fenceRules)
+	}
+	return fenceKey(l.fence.Load()), nil
+}
+
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.
 func (l *line) passFence(ctx context.Context, began uint64, failure error) error {
 	if refusal, is := errors.AsType[*client.Refusal](failure); !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
@@ -58,6 +73,5 @@ func (l *line) passFence(ctx context.Context, began uint64, failure error) error
 	} else if l.fence.Load() > began {
 		return errOutdated
 	}
-	return fmt.Errorf("%w; if the ledger is under rules 5, a function's or trigger's call needs `ferry admin upgrade`",
-		failure)
+	return fmt.Errorf("%w; under rules 5, a default key's call needs a gateway as new as the connector", failure)
 }

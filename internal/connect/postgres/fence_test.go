@@ -39,8 +39,9 @@ func (h *hoard) CallStream(_ context.Context, stream ferryv1connect.GatewayServi
 	return err
 }
 
-// holdUp has a copy of the connector send a row to a hoard, and ends that copy. release gives the call to the ledger.
-func (b *bank) holdUp(row string) (release func() ferryv1.Fate) {
+// holdUp runs a copy of the connector through any given steps, and until it has sent a hoard a trigger's call to
+// north/bank, which nothing serves. release gives that call to the ledger.
+func (b *bank) holdUp(steps ...func()) (release func() ferryv1.Fate) {
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(b.Ctx)
 	defer func() { stop(); running.Wait() }()
@@ -66,7 +67,10 @@ func (b *bank) holdUp(row string) (release func() ferryv1.Fate) {
 		}
 	})
 	b.becomes(surveyed, "true")
-	b.exec(row)
+	for _, step := range steps {
+		step()
+	}
+	b.exec(draw("north/bank"))
 	b.Until("the call has left", func() bool { return h.first.Load() != nil })
 	return func() ferryv1.Fate {
 		batch := &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{h.first.Load()}}
@@ -85,13 +89,13 @@ func (b *bank) closeFences(count int) {
 	}
 }
 
-// loseAHeldCall holds up a trigger's call to north/bank, which nothing serves, and loses its row.
-func (b *bank) loseAHeldCall() (release func() ferryv1.Fate) {
+// loseAHeldCall is holdUp, and then loses the call's row.
+func (b *bank) loseAHeldCall(steps ...func()) (release func() ferryv1.Fate) {
 	b.connect().Kill()
 	b.exec("DELETE FROM ferry.copies")
 	backup := b.server.Backup()
 	b.closeFences(6)
-	release = b.holdUp(draw("north/bank"))
+	release = b.holdUp(steps...)
 	b.fallBack(backup)
 	return release
 }
@@ -119,7 +123,7 @@ func TestAHeldCallThatComesBeforeItsFenceIsClosedRaisesADoubt(t *testing.T) {
 
 func TestARowWhoseCallIsSavedAsACopyConnectsGetsItsIndex(t *testing.T) {
 	b := south(t)
-	release := b.holdUp(draw("north/bank"))
+	release := b.holdUp()
 	b.exec("DELETE FROM ferry.copies; DELETE FROM ferry.cleared") // As after a crash of the server.
 	b.halt("south", true)
 	var releasing sync.WaitGroup
@@ -141,21 +145,31 @@ func TestRowsKeepTheirOrderPastAFenceThatAnotherCopyHasClosed(t *testing.T) {
 	b.exec(insert(strings.Repeat("x", 128)) + draw("north/echo") + insert(strings.Repeat("y", 100)) +
 		"INSERT INTO ferry.calls (destination) VALUES ('north/echo');" + insert("last"))
 	b.becomes("SELECT length(key) FROM ferry.calls WHERE outcome = 'executed' ORDER BY index", "128, 44, 100, 44, 4")
-	if log := readFile(t, p.Log); strings.Contains(log, "admin upgrade") {
+	if log := readFile(t, p.Log); strings.Contains(log, "as new as the connector") {
 		t.Errorf("the closed fence was taken for a problem:\n%s", log)
 	}
 }
 
-func TestADrawnKeyWaitsForRulesThatCanFenceIt(t *testing.T) {
+func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
 	t.Parallel()
 	plan := ledger("south")
 	plan.Rules = 5
 	b := open(testnet.Start(t, ledger("north"), plan), "south")
 	b.connect()
-	b.exec(insert("before") + draw("north/echo") + insert("behind"))
-	b.becomes("SELECT kind FROM ferry.problems WHERE message ~ 'ferry admin upgrade'", "sending")
-	b.is("SELECT key FROM ferry.calls WHERE index > 0", "before")
-	b.OK("admin", "upgrade", "south")
-	b.becomes("SELECT length(key) FROM ferry.calls WHERE outcome = 'executed' ORDER BY index", "6, 44, 6")
-	b.becomes(problems, "")
+	b.exec(draw("north/echo"))
+	b.becomes("SELECT outcome"+drawn, "executed")
+	b.Must(b.Process("south.copy0").Stop())
+	release := b.loseAHeldCall(func() {
+		b.OK("admin", "upgrade", "south")
+		c := b.Client("south")
+		b.Until("the rules are raised", func() bool {
+			info, err := c.Info(b.Ctx)
+			return err == nil && info.Rules > 5
+		})
+	})
+	b.connect()
+	b.becomes(surveyed, "true")
+	if fate := release(); fate != ferryv1.Fate_FATE_REFUSED {
+		t.Fatalf("the lost call is %v after the survey", fate)
+	}
 }

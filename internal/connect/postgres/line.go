@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -276,7 +277,12 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 			return fmt.Errorf("call %s is in ferry.outbox, but the connector sees no such row in ferry.calls", r.Key)
 		}
 	}
-	l.unless = fenceKey(l.fence.Load())
+	if slices.ContainsFunc(rows, func(r row) bool { return r.Drawn }) {
+		var err error
+		if l.unless, err = l.pickFence(ctx); err != nil {
+			return err
+		}
+	}
 	if err := l.flush(ctx); err != nil {
 		return err
 	}

@@ -51,8 +51,9 @@ type term struct {
 	inbox, notices connect.Drains
 	// replaying says that, at the last heartbeat, a verdict waited whose reservation was lost.
 	replaying atomic.Bool
-	// fence is the first that is not known to be closed.
-	fence atomic.Uint64
+	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
+	fence     atomic.Uint64
+	hasFences atomic.Bool
 	// looks counts the survey's finished looks at all of the service's pairs.
 	looks atomic.Uint64
 }
