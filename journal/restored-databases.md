@@ -60,7 +60,7 @@ The rule now holds for the whole database, and only the operator's word ends the
 | List the waiting rows in triggers, as before | A row that is entered and one that is drawn at the same moment miss each other. |
 | Look for open calls only on pairs that the database knows | A restore may lose a pair's first call. So the gateway now lists a service's open pairs. |
 
-The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and after a restart of the server for every service's connector.
+The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and for every service's connector.
 A survey first [bars the calls that are still on their way](connector-fence.md).
 
 ## Cost

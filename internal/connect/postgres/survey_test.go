@@ -150,6 +150,20 @@ func TestASurveyFromBeforeADatabaseWasClonedClearsNoService(t *testing.T) {
 	b.keepsBack("", "the connector of south/other is not connected")
 }
 
+// The connectors may have worked on a copy of the database meanwhile, and then been brought back.
+func TestASurveyByACopyThatHasSinceStoppedClearsNoService(t *testing.T) {
+	b := south(t)
+	b.exec(`SELECT ferry.enlist('stopped', 'south/other', ''); UPDATE ferry.copies SET surveying_since = NULL`)
+	b.start("copy0")
+	b.becomes("SELECT surveying_since IS NULL FROM ferry.copies", "true, true")
+	b.exec(`UPDATE ferry.copies SET began_at = began_at - interval '1 hour', seen_at = seen_at - interval '1 hour';
+		UPDATE ferry.cleared SET at = now() - interval '2 hours' WHERE service = 'south/other'`)
+	b.exec(draw("north/echo"))
+	b.keepsBack("", "the connector of south/other is not connected")
+	b.exec("SELECT ferry.enlist('back', 'south/other', ''); UPDATE ferry.copies SET surveying_since = NULL")
+	b.becomes("SELECT outcome"+drawn, "executed")
+}
+
 func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
 	b := south(t)
 	north := open(b.Net, "north")

@@ -5,13 +5,9 @@
 CREATE FUNCTION ferry.is_drawn(key text) RETURNS boolean LANGUAGE sql IMMUTABLE
 AS $$ SELECT octet_length(key) = 44 AND key ~ '^[0-9a-f]+$' $$;
 
--- A database that is made from a template has that one's rows of ferry.copies, but another number.
-CREATE FUNCTION ferry.this_database() RETURNS oid LANGUAGE sql STABLE
-AS $$ SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database() $$;
-
 -- A copy's survey is over once no call that is open, or has its outcome in the inbox, is a suspect.
 ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text,
-  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now(), ADD database oid DEFAULT ferry.this_database();
+  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now();
 
 -- This is when a copy of the service was last at work with its survey over. Only a restore since then could give it a
 -- suspect, and that would have ended every copy that had begun.
@@ -78,7 +74,10 @@ CREATE FUNCTION ferry.blame(suspect text) RETURNS text LANGUAGE sql IMMUTABLE AS
 $$;
 
 -- This says why a copy may make no new call with a drawn key, or gives NULL. It is empty while a survey is only young.
+-- Another service must have been clear since the copy began. It may have worked on another database before that.
 CREATE FUNCTION ferry.doubt(copy text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  began timestamptz := (SELECT began_at FROM ferry.copies WHERE id = copy);
 BEGIN
   PERFORM ferry.fence(copy);
   RETURN coalesce(
@@ -92,7 +91,7 @@ BEGIN
       ORDER BY d.source, d.lost LIMIT 1),
     (SELECT max(CASE
         WHEN c.suspect IS NOT NULL THEN ferry.blame(c.suspect)
-        WHEN coalesce(c.surveying_since, pg_postmaster_start_time()) > now() - interval '15 seconds' THEN ''
+        WHEN coalesce(c.surveying_since, began) > now() - interval '15 seconds' THEN ''
         WHEN c.id IS NULL OR c.seen_at < now() - interval '15 seconds' THEN format('the connector of %s is not '
           || 'connected, and has not checked its open calls for lost rows: start it or read its log, or delete that '
           || 'service from ferry.services if it is no longer used', s.name)
@@ -102,8 +101,6 @@ BEGIN
           || 'must be in reach and making blocks, with gateways and nodes as new as the connector', s.name) END)
       FROM ferry.services s LEFT JOIN LATERAL (
         SELECT * FROM ferry.copies k WHERE k.service = s.name AND k.server_start = pg_postmaster_start_time()
-          AND k.database = ferry.this_database()
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
-      WHERE (c.id IS NULL OR c.surveying_since IS NOT NULL)
-        AND (c.id = copy OR ferry.cleared_at(s.name) <= (SELECT began_at FROM ferry.copies WHERE id = copy))));
+      WHERE CASE WHEN c.id = copy THEN c.surveying_since IS NOT NULL ELSE ferry.cleared_at(s.name) <= began END));
 END $$;
