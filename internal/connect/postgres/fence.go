@@ -54,7 +54,7 @@ func (t *term) findFence(ctx context.Context, ledger *client.Client) error {
 // pickFence returns the key that drawn keys' calls are to name. It is empty if the ledger is known to have no fences.
 func (l *line) pickFence(ctx context.Context) (string, error) {
 	if !l.hasFences.Load() {
-		info, err := l.ledger.Info(ctx)
+		info, err := l.client.Info(ctx)
 		if err != nil || info.Rules > 0 && info.Rules < fenceRules {
 			return "", err
 		}
