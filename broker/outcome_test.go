@@ -186,7 +186,8 @@ func TestR7AWithdrawalBarsTheCallsThatNeedItsKeyUnused(t *testing.T) {
 	f.codes(f.a.Do(second, first, third, second, otherLine, third), event.AfterMissing, event.Saved, event.AfterMissing,
 		event.Saved, event.AfterMissing, event.Saved)
 	withdrawal := txn.Op{Kind: txn.Withdraw, Service: first.Service, Key: "fence"}
-	f.codes(f.a.Do(withdrawal, late, lateBehind, first), event.Done, event.AfterMissing, event.AfterMissing, event.Known)
+	f.codes(f.a.Do(withdrawal, late, lateBehind, first),
+		event.Done, event.AfterMissing, event.AfterMissing, event.Known)
 
 	old := newFixtureUnder(t, brokertest.Terms(), 5)
 	old.codes(old.a.Do(first), event.AfterMissing)

@@ -62,8 +62,8 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	return free, err
 }
 
-// review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows are
-// sifted again: their calls may have been saved since, and the survey would wait for their answers.
+// review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows
+// are sifted again: their calls may have been saved since, and the survey would wait for their answers.
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	err := l.work.QueryRow(ctx, "SELECT ferry.doubt($1)", l.id).Scan(&why)

@@ -65,7 +65,8 @@ func (l *line) pickFence(ctx context.Context) (string, error) {
 
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.
 func (l *line) passFence(ctx context.Context, began uint64, failure error) error {
-	if refusal, is := errors.AsType[*client.Refusal](failure); !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
+	refusal, is := errors.AsType[*client.Refusal](failure)
+	if !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
 		return failure
 	}
 	if err := l.findFence(ctx, l.ledger); err != nil {
