@@ -58,11 +58,12 @@ func (b *bank) holdUp(steps ...func()) (release func() ferryv1.Fate) {
 		next.Gateways = []client.Gateway{{Address: listener.Addr().String(), Key: key.Public().(ed25519.PublicKey)}}
 		return c, err
 	}
+	cfg := postgres.Config{Database: b.server.Database(), Serve: "bank", Config: connect.Config{
+		Service: b.name + "/bank", Open: open, Connections: 4, Logger: slog.New(slog.DiscardHandler),
+		Ready: func(bool) {},
+	}}
 	running.Go(func() {
-		if err := postgres.Run(ctx, postgres.Config{Database: b.server.Database(), Serve: "bank", Config: connect.Config{
-			Service: b.name + "/bank", Open: open, Connections: 4, Logger: slog.New(slog.DiscardHandler),
-			Ready: func(bool) {},
-		}}); err != nil {
+		if err := postgres.Run(ctx, cfg); err != nil {
 			b.Error(err)
 		}
 	})
