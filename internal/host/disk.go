@@ -107,20 +107,6 @@ func (h *Host) mayOverdraw(tx *txn.Tx) (may bool) {
 	return may
 }
 
-// waitsForDisk reports whether the disk can hold nothing of what is in the mempool. Blocks would then only fill it.
-func (h *Host) waitsForDisk() bool {
-	var plan *mempool.Plan
-	if !h.diskLow() || !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
-		return false
-	}
-	waits := true
-	plan.Fill(h.withinDisk(func(*txn.Tx) Fate {
-		waits = false
-		return NoRoom
-	}))
-	return waits
-}
-
 func (c collector) collectDisk(emit emitter) {
 	if c.config.Disk == nil {
 		return

@@ -142,6 +142,7 @@ type Host struct {
 	lastSearch lastSearch
 	recalled   *recall.Calls
 	sightings  *sighting.Book
+	callers    callers
 	renewals   *renewals.Log
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}
@@ -202,11 +203,13 @@ func New(config Config) (*Host, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	h.stopRing = stop
 	h.sightings = sighting.Open(h.sightingConfig(), config.Logger)
+	h.limits.IsHeld = h.sightings.IsHeld
 	h.readers.Go(func() { h.releaseForEver(ctx) })
 	h.readers.Go(func() { h.retireForEver(ctx) })
 	h.readers.Go(func() { h.sightings.Run(ctx) })
 	h.readers.Go(func() { h.sightings.Borrow(ctx, config.Verifiers) })
 	h.readers.Go(func() { h.sightings.Spread(ctx, h.Kept) })
+	h.readers.Go(func() { h.sightings.KeepVigil(ctx) })
 	h.readers.Go(func() { ring.Run(ctx, func() { wake.Raise(h.intake.arrived) }) })
 	h.readers.Go(func() { h.watchProgress(ctx) })
 	return h, nil

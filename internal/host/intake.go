@@ -70,7 +70,7 @@ func (h *Host) Fill(take func(*txn.Tx) Fate) {
 	if !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
 		return
 	}
-	failed := plan.Fill(h.withinDisk(h.budget.bound(take)))
+	failed := plan.Fill(h.ifAssured(h.withinDisk(h.budget.bound(take))))
 	if len(failed) > 0 {
 		h.counts.dropped.Add(uint64(len(failed)))
 		h.intake.with(func(pool *mempool.Pool) {
@@ -154,7 +154,21 @@ func (h *Host) PassedOver() (peers []string) {
 func (h *Host) Backlogged() bool {
 	waiting := 0
 	h.intake.with(func(pool *mempool.Pool) { waiting, _ = pool.Size() })
-	return waiting > 0 && !h.waitsForDisk() || h.ring.Wanted() || h.intake.alarm.ringing()
+	return waiting > 0 && !h.allWait() || h.ring.Wanted() || h.intake.alarm.ringing()
+}
+
+// allWait reports whether a block could take nothing of the mempool, for want of disk or of a source's word.
+func (h *Host) allWait() bool {
+	var plan *mempool.Plan
+	if !h.diskLow() && !h.sightings.HasHeld() || !h.intake.with(func(pool *mempool.Pool) { plan = pool.Plan() }) {
+		return false
+	}
+	waits := true
+	plan.Fill(h.ifAssured(h.withinDisk(func(*txn.Tx) Fate {
+		waits = false
+		return NoRoom
+	})))
+	return waits
 }
 
 // Arrived has a value after a transaction is accepted. It is for one receiver, which then asks Backlogged.
@@ -178,7 +192,8 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 		return c
 	}
 	c.Verify()
-	if from.client && c.Admission == 0 && h.isDismissed(c) {
+	h.noteSeal(c)
+	if from.client && c.Admission == 0 && h.sightings.IsDismissed() {
 		c.Admission = mempool.Full
 		in.with(func(*mempool.Pool) { h.decided(c, from) })
 		return c
@@ -234,11 +249,13 @@ func (in *intake) report(c *mempool.Candidate, from origin) {
 		}
 	}
 	asExpected := c.Admission == mempool.Accepted && notice.TrustRoot == nil && !notice.Full && !notice.Frozen
-	unanswered := from.tacit && asExpected
+	held := registered && in.pool.IsHeld(c.Peer)
+	unanswered := from.tacit && asExpected && !held
 	if from.submitter != nil && !unanswered {
 		answer := outbox.CopyCursor(notice)
 		answer.Carrier, answer.Offered = from.carrier, c.Offered
 		answer.Admission, answer.Detail = ledgerv1.Admission(c.Admission), c.Detail
+		answer.Unassured = held
 		from.submitter.AddCursor(answer)
 	}
 }
@@ -304,7 +321,7 @@ func (in *intake) watch(box *outbox.Box, watch *ledgerv1.Watch) {
 		}
 		in.announce(now)
 		answer := cursorOf(now)
-		answer.TrustRoot = now.Root.Encode()
+		answer.TrustRoot, answer.Unassured = now.Root.Encode(), pool.IsHeld(peer)
 		box.AddCursor(answer)
 	})
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"slices"
 
 	"tidewater.example/ferry/broker"
@@ -46,6 +47,8 @@ func (h *Host) sightingConfig() sighting.Config {
 		err = h.readStored(func(view *broker.View) { own = view.Registry() })
 		return own, err
 	}
+	config.Released = h.intake.arrived
+	config.PermitRelay = func(ctx context.Context) error { return h.Authorize(ctx, Relay) }
 	config.IsOwn = func(key identity.PublicKey) (is bool) {
 		_ = h.readStored(func(view *broker.View) { is = isOwn(view.Registry(), registry.Key(key)) })
 		listed := h.config.Sightings.IsOwn

@@ -3,56 +3,133 @@ package host_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/host/mempool"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// besideSurvivor returns a ledger whose peer shows a settlement, of which no other member knows.
-func besideSurvivor(t *testing.T) *fixture {
-	f := newFixture(t)
+// What the peer says when it is asked for a settlement. No other member knows of one.
+const (
+	saysNothing = iota
+	deniesIt
+	showsIt
+)
+
+func besideSource(t *testing.T) (_ *fixture, says *atomic.Int32) {
+	f, says := newFixture(t), new(atomic.Int32)
 	f.Configure = func(config *host.Config) {
-		config.Sightings.AskForDismissal = func(_ context.Context, _ *registry.Registry, of string, heard func(bool)) {
-			heard(of == peerName)
+		config.Sightings.AskForDismissal = func(context.Context, *registry.Registry, func(bool)) {}
+		config.Sightings.AskSource = func(_ context.Context, _ *registry.Registry, _ string, heard func(bool), no func()) {
+			switch says.Load() {
+			case deniesIt:
+				no()
+			case showsIt:
+				heard(true)
+			}
 		}
 	}
 	f.Stop()
 	f.Start()
-	return f
+	return f, says
 }
 
-// Promise 3: a sibling took the delivery before their machines were suspended, and the source has refunded it since.
-func TestNoBlockTakesAWaitingDeliveryOfASourceThatHasSettled(t *testing.T) {
-	f := besideSurvivor(t)
-	f.peer.Age = time.Minute
-	f.Host.Offer(f.peer.Call("echo", "refunded"), "")
-	var wrong error
+func (f *fixture) proposed() (deliveries, others int) {
 	f.Host.Fill(func(tx *txn.Tx) host.Fate {
 		if tx.Delivery != nil {
-			wrong = errors.New("it is proposed")
+			deliveries++
+		} else {
+			others++
 		}
 		return host.Taken
 	})
-	openbug.Shows(t, "A ledger that has been settled with runs the calls that its nodes already held", wrong)
+	return deliveries, others
 }
 
-// Promise 3: the source has refunded the call that its relay has held on to.
-func TestAnOldDeliveryWaitsForWordOfASettlementFromItsSource(t *testing.T) {
-	f := besideSurvivor(t)
+func (f *fixture) waitFor(holds func() bool) {
+	f.t.Helper()
+	for ; !holds(); time.Sleep(host.SignPoll) {
+		f.must(f.ctx.Err())
+	}
+}
+
+// Promise 3: the source may have refunded the call, and only its own pairs may wait for its word.
+func TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse(t *testing.T) {
+	f, says := besideSource(t)
 	stream := f.watch(f.relay)
-	deliver := func(key string, want ledgerv1.Admission) {
-		t.Helper()
-		_, answers := f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", key)}})
-		if len(answers) != 1 || answers[0].GetAdmission() != want || answers[0].GetPending() != 1 {
-			t.Fatalf("the %s delivery got %v", key, answers)
+	f.peer.Age = time.Minute
+	_, answers := f.exchange(stream, &ledgerv1.CarryRequest{Deliveries: [][]byte{f.call("echo", "old")}})
+	if len(answers) != 1 || !answers[0].GetUnassured() {
+		t.Fatalf("its relay hears %v", answers)
+	}
+	for range mempool.LapseBlocks + 1 {
+		f.Step()
+	}
+	if f.Host.Backlogged() {
+		t.Error("it calls for blocks that cannot take it")
+	}
+	f.submit(1, 1)
+	if deliveries, others := f.proposed(); deliveries != 0 || others != 1 || !f.Host.Backlogged() {
+		t.Fatalf("a block has %d deliveries and %d others", deliveries, others)
+	}
+	says.Store(deniesIt)
+	f.waitFor(func() bool { deliveries, _ := f.proposed(); return deliveries == 1 })
+}
+
+func TestAFreshSealSpeaksForTheOldCallsBeforeIt(t *testing.T) {
+	f, _ := besideSource(t)
+	for i, age := range []time.Duration{time.Minute, -time.Minute, 0} {
+		f.peer.Age = age
+		time.Sleep(2 * time.Millisecond) // A seal's time is rounded down, and must be after the node's start.
+		f.Host.Offer(f.peer.Call("echo", age.String()), "")
+		if deliveries, _ := f.proposed(); deliveries != []int{0, 0, 3}[i] {
+			t.Errorf("%d are proposed after a seal that is %v old", deliveries, age)
 		}
 	}
-	deliver("new", ledgerv1.Admission_ADMISSION_ACCEPTED)
-	f.peer.Age = time.Minute
-	deliver("old", ledgerv1.Admission_ADMISSION_FULL)
+}
+
+// heldCalls are the ways in which a ledger has a call that no proposer can leave out. Each returns the next block.
+var heldCalls = map[string]func(*fixture) [][]byte{
+	"decided": func(f *fixture) [][]byte {
+		f.peer.Age = time.Minute
+		return [][]byte{f.peer.Call("echo", "refunded")}
+	},
+	"in an inbox": func(f *fixture) [][]byte {
+		time.Sleep(2 * time.Millisecond)
+		f.Host.Offer(f.peer.Call("worker", "refunded"), "")
+		f.Step()
+		f.Stop()
+		f.Start()
+		return nil
+	},
+}
+
+// Promise 3: the source has refunded the call while the nodes stood still.
+func TestNoBlockIsSignedBeforeTheSourcesOfItsCallsAreAsked(t *testing.T) {
+	for name, hold := range heldCalls {
+		t.Run(name, func(t *testing.T) {
+			f, says := besideSource(t)
+			block := hold(f)
+			says.Store(showsIt)
+			for range 20 {
+				if time.Sleep(host.SignPoll); f.Host.MaySign(block) {
+					t.Fatal("it is signed")
+				}
+			}
+		})
+	}
+}
+
+func TestNoBlockRunsTheInboxOfASilentSource(t *testing.T) {
+	f, _ := besideSource(t)
+	block := heldCalls["in an inbox"](f)
+	f.waitFor(func() bool { return f.Host.MaySign(block) })
+	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+		errors.New("it signs a block that may run the survivor's call"))
 }

@@ -43,6 +43,9 @@ func (t *track) cursor(notice *ledgerv1.Cursor) {
 		if notice.GetAdmission() == ledgerv1.Admission_ADMISSION_INVALID {
 			t.complain(now, "the destination calls a verified delivery invalid", notice.GetDetail())
 		}
+		if notice.GetUnassured() {
+			t.assure(now)
+		}
 		t.told.cursor, t.told.blocked, t.told.watchedAt, t.told.assumed = cursor.Pending, cursor.Blocked, 0, false
 		if cursor.Answer != decide.NoAnswer {
 			t.told.offeredAt = 0

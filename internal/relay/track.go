@@ -54,6 +54,9 @@ type track struct {
 	timer      *time.Timer
 	ringAt     time.Duration
 	complainAt time.Duration
+	// assuring says that an errand is bringing the source's word. The next waits for mayAssureAt.
+	assuring    bool
+	mayAssureAt time.Duration
 }
 
 func newTrack(r *relay, e ends) *track {

@@ -13,6 +13,8 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
+	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // ballot is the blocks that are offered for the height after the last decided one, and the work on them.
@@ -36,6 +38,8 @@ type ballot struct {
 	decidedBy int
 	// warned says that a block of another history has been logged.
 	warned bool
+	// polling says that the driver is to be woken for maySign.
+	polling bool
 	// accused are the validators whose conflicting votes have been logged.
 	accused []address
 
@@ -216,6 +220,21 @@ func (b *ballot) lacksParent() bool {
 	return !b.beginsEpoch && b.disk.recent.decision(b.height-1) == nil
 }
 
+// maySign puts that question to the host, and until it says so has the driver come back.
+func (b *ballot) maySign(c *content) bool {
+	if b.host.MaySign(c.bodies) {
+		return true
+	}
+	if !b.polling {
+		b.polling = true
+		b.jobs.Go(func() {
+			wake.Sleep(b.ctx, host.SignPoll)
+			b.post(b.ctx, func() error { b.polling = false; return nil })
+		})
+	}
+	return false
+}
+
 // commit signs the decided block, if all that it needs is here, and moves to the next height.
 func (n *node) commit() (done bool, err error) {
 	b, d := n.ballot, n.ballot.decision
@@ -227,7 +246,7 @@ func (n *node) commit() (done bool, err error) {
 		return false, nil
 	}
 	c := b.gather(d.manifest, b.decidedBy, nil)
-	if c == nil {
+	if c == nil || !b.maySign(c) {
 		return false, nil
 	}
 	cut := n.clock.local(d.stamp)

@@ -7,6 +7,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // usualLead is how long before its finality a block is written when the disk is quick.
@@ -42,6 +43,9 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 			}
 			lead = 0
 		}
+		if b != nil && !c.awaitLeave(ctx, b) {
+			return nil
+		}
 		b = c.waiting.takeIfDue(lead)
 		if b == nil {
 			continue
@@ -66,6 +70,20 @@ func (c *chain) finalizeBlocks(ctx context.Context) error {
 		c.host.Publish(prepared)
 		c.metrics.published.Observe(time.Since(b.finalAt).Seconds())
 	}
+}
+
+// awaitLeave returns once the host lets a block be signed. It reports false if ctx ended first.
+func (c *chain) awaitLeave(ctx context.Context, b *block) bool {
+	txs := make([][]byte, len(b.txs))
+	for i, tx := range b.txs {
+		txs[i] = tx.Raw
+	}
+	for !c.host.MaySign(txs) {
+		if !wake.Sleep(ctx, host.SignPoll) {
+			return false
+		}
+	}
+	return true
 }
 
 // writeAhead writes and syncs the oldest block, and returns it. It returns nil if a reorg has left none.

@@ -15,11 +15,13 @@ func (c *Candidate) Attested() (route.TrustRoot, *route.Heading) {
 	return c.receiver.Root, &c.entry.tx.Delivery.Heading
 }
 
-// SealedAt returns the time of the block that attests a verified delivery.
-func (c *Candidate) SealedAt() (_ time.Time, isDelivery bool) {
-	if c.entry.tx == nil || c.entry.tx.Delivery == nil {
-		return time.Time{}, false
+// SealedAt returns a delivery that has just passed Verify, and the time of the block that attests it. For any other
+// candidate it returns no delivery.
+func (c *Candidate) SealedAt() (time.Time, *route.Delivery) {
+	if c.Admission != 0 || c.entry.tx == nil || c.entry.tx.Delivery == nil {
+		return time.Time{}, nil
 	}
-	attested, err := c.config.Verifiers.Attested(c.receiver.Root, c.entry.tx.Delivery.Proof.Attestation)
-	return time.UnixMilli(attested.TimeMs), err == nil
+	// One with no known time is as old as can be.
+	attested, _ := c.config.Verifiers.Attested(c.receiver.Root, c.entry.tx.Delivery.Proof.Attestation)
+	return time.UnixMilli(attested.TimeMs), c.entry.tx.Delivery
 }

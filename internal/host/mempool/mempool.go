@@ -36,6 +36,9 @@ type Config struct {
 	Accept func(*txn.Tx) error
 	// NowMs, if set, gives a recent block's time, so that a proof under an expired trust root is refused (R22).
 	NowMs func() int64
+	// IsHeld, if set, says that a peer's deliveries wait on purpose. They then do not lapse, or over a slow link they
+	// might never be here when the wait ends.
+	IsHeld func(peer string) bool
 }
 
 // State is the ledger's state after its last block, final or not: a *broker.View. It must not change
@@ -154,7 +157,7 @@ func (p *Pool) Advance(state State) {
 	p.rebuild(nil)
 	lapsed := false
 	for i, q := range queues {
-		if len(q.entries) == 0 || q.entries[0].tx != heads[i] {
+		if len(q.entries) == 0 || q.entries[0].tx != heads[i] || i < len(p.lanes) && p.IsHeld(p.lanes[i].peer) {
 			q.waited = 0
 			continue
 		}
@@ -167,6 +170,9 @@ func (p *Pool) Advance(state State) {
 		p.rebuild(nil)
 	}
 }
+
+// IsHeld is as in Config.
+func (p *Pool) IsHeld(peer string) bool { return p.config.IsHeld != nil && p.config.IsHeld(peer) }
 
 // Rewind moves the pool back to an earlier state. The orphans, transactions of the lost blocks in
 // their old order, go ahead of those that wait. They are taken whatever the room, since a ledger has

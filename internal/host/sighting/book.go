@@ -58,8 +58,16 @@ type Config struct {
 	Weigh func(ctx context.Context, source string, untrusted [][]byte) error
 	// AskForDismissal, if set, puts one question for IsDismissed. It calls heard when there is nobody left to wait
 	// for, and as it judges one. The last call counts. The host sets Registry, by which that is checked.
-	AskForDismissal func(ctx context.Context, own *registry.Registry, member string, heard func(dismissed bool))
+	AskForDismissal func(ctx context.Context, own *registry.Registry, heard func(dismissed bool))
 	Registry        func() (*registry.Registry, error)
+	// AskSource is set with it. It puts that question to all of a peer's nodes, and also calls assured once a quorum of
+	// them have denied a settlement. NodesOf lists them, with that quorum.
+	AskSource func(ctx context.Context, own *registry.Registry, peer string, heard func(dismissed bool), assured func())
+	NodesOf   func(peer string) (nodes []ledger.Node, quorum int)
+	// PermitRelay fails unless the node serves, and the caller is a relay. Released is raised when a delivery need wait
+	// no longer. The host sets them.
+	PermitRelay func(context.Context) error
+	Released    chan struct{}
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
 	// IsOwn, if set, says whether a key is of the ledger's gateways or admins. The host adds those in its state.
@@ -117,7 +125,7 @@ func Open(config Config, logger *slog.Logger) *Book {
 	b.unshelved = wake.NewSignal()
 	wake.Raise(b.unshelved)
 	b.vigil.ctx, b.vigil.end = context.WithCancel(context.Background())
-	b.vigil.watches = map[string]*watch{}
+	b.vigil.sources, b.vigil.woke, b.vigil.ran = map[string]*source{}, time.Now(), time.Now()
 	b.measureLists()
 	return b
 }

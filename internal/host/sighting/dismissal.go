@@ -23,6 +23,9 @@ import (
 // dismissalSuffix ends the name of the list in which a node's dismissal is kept. That list is after every block.
 const dismissalSuffix = ".dismissal"
 
+// ErrUnsure is the answer of a node that lacks blocks of its own ledger, or knows of a settlement.
+var ErrUnsure = errors.New("it cannot deny a settlement")
+
 // Dismiss leaves one with a node of another member. The key is that of a node of the ledger that it is about.
 func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dismissal []byte) error {
 	return askOwn(ctx, []ledger.Node{node}, 1, key,
@@ -33,6 +36,7 @@ func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dism
 }
 
 // Dismissals returns what a node of another member holds of a ledger that is after every block, among other things.
+// With that it returns ErrUnsure, if the node does not deny that its ledger has settled with that one.
 func Dismissals(
 	ctx context.Context, node ledger.Node, key ed25519.PrivateKey, of string,
 ) (untrusted [][]byte, _ error) {
@@ -43,6 +47,9 @@ func Dismissals(
 	defer link.Close()
 	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
 		&sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
+	if seen.GetUnsure() {
+		err = ErrUnsure
+	}
 	return bounded(seen.GetAttestations()), err
 }
 

@@ -27,6 +27,12 @@ func (b *Book) Register(server *connect.Server) {
 			if key, shown := rpcserver.Caller(ctx); !shown || b.config.IsOwn == nil || !b.config.IsOwn(key) {
 				return connect.NewError(connect.CodePermissionDenied, "this is for the ledger's gateways and admins")
 			}
+		case sightingv1connect.SightingServiceAssureProcedure, sightingv1connect.SightingServiceBringProcedure:
+			if b.config.PermitRelay == nil {
+				return connect.NewError(connect.CodePermissionDenied, "this is for the ledger's relays")
+			} else if err := b.config.PermitRelay(ctx); err != nil {
+				return err
+			}
 		default:
 			if len(b.ledgersOfCaller(ctx)) == 0 {
 				return connect.NewError(connect.CodePermissionDenied,
@@ -63,16 +69,7 @@ func (s service) Attestations(
 	response := new(sightingv1.AttestationsResponse)
 	// The cursor is read first, so that the book is no older than it.
 	if named != "" && named != s.config.Ledger {
-		behind := s.behind.Load()
-		incoming, err := s.config.Incoming(named)
-		if err == nil {
-			response.Taken = incoming[0].Cursor.Segment
-		}
-		behind = behind || s.behind.Load()
-		if settlement := s.settlementWith(named); settlement != nil {
-			response.Settled, response.Attestations = true, [][]byte{settlement}
-		}
-		response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
+		response = s.routeFrom(named)
 	}
 	for _, subject := range subjects {
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)
@@ -86,6 +83,22 @@ func (s service) Attestations(
 	}
 	response.Attestations = bounded(response.GetAttestations())
 	return response, nil
+}
+
+// routeFrom says what the ledger has taken from a peer, and whether it has settled with it.
+func (s service) routeFrom(peer string) *sightingv1.AttestationsResponse {
+	response := new(sightingv1.AttestationsResponse)
+	behind := s.behind.Load()
+	incoming, err := s.config.Incoming(peer)
+	if err == nil {
+		response.Taken = incoming[0].Cursor.Segment
+	}
+	behind = behind || s.behind.Load()
+	if settlement := s.settlementWith(peer); settlement != nil {
+		response.Settled, response.Attestations = true, [][]byte{settlement}
+	}
+	response.Unsure, response.Founding = behind || err != nil || response.Settled, !behind && err != nil
+	return response
 }
 
 func (s service) Keep(ctx context.Context, request *sightingv1.KeepRequest) (_ *sightingv1.KeepResponse, err error) {

@@ -67,7 +67,6 @@ func handoverOf(block *ledgerv1.Block) *sightingv1.Handover {
 // Spread leaves the ledger's handovers with its keepers after each block that does work, until ctx ends.
 // Meanwhile it leaves those of other ledgers in its archive. See journal/cold-starts.md.
 func (b *Book) Spread(ctx context.Context, block func(height uint64) (*ledgerv1.Block, error)) {
-	defer b.vigil.close()
 	if b.config.Keepers == nil {
 		<-ctx.Done()
 		return

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -24,53 +27,97 @@ type vigil struct {
 	end       context.CancelFunc
 	dismissed atomic.Bool
 
-	mu      sync.Mutex
-	watches map[string]*watch
-	asking  sync.WaitGroup
+	mu sync.Mutex
+	// began is when the last question to any members did, and over is closed once that has been answered or has had its
+	// patience. asOf is when the last that is over began.
+	began, asOf time.Time
+	over        chan struct{}
+	sources     map[string]*source
+	// held is the latest of theirs.
+	held time.Time
+	// ran is when the process was last seen to run, and woke is when it started or last went on after standing still.
+	ran, woke time.Time
+	// stoodStill says that it has done so since asOf.
+	stoodStill bool
+	asking     sync.WaitGroup
 }
 
-// AnyMember stands for whichever members have their turn.
-const AnyMember = ""
-
-type watch struct {
-	// began is when the last question did, and over is closed once that has been answered or has had its patience.
-	began time.Time
-	over  chan struct{}
-	// asOf is when the last question that is over began.
-	asOf time.Time
+// KeepVigil lets the node tell a quiet time from one in which it stood still. With ctx it ends all questions.
+func (b *Book) KeepVigil(ctx context.Context) {
+	v := &b.vigil
+	for b.config.AskForDismissal != nil && wake.Sleep(ctx, wake.NextBeat()) {
+		v.lock()
+		v.mu.Unlock()
+	}
+	v.mu.Lock()
+	v.end() // No question begins after this.
+	v.mu.Unlock()
+	v.asking.Wait()
 }
 
-// IsDismissed returns once a member has had a fresh chance to show a dismissal. It reports whether any has.
-func (b *Book) IsDismissed(member string) bool {
+// lock also brings woke up to date, since any goroutine may be the first to go on.
+func (v *vigil) lock() {
+	v.mu.Lock()
+	if isOlder(v.ran, fresh) {
+		v.woke, v.stoodStill = time.Now(), true
+	}
+	v.ran = time.Now()
+}
+
+// IsDismissed returns once some members have had a fresh chance to show a dismissal. It reports whether any has.
+func (b *Book) IsDismissed() bool {
 	if b.config.AskForDismissal == nil {
 		return false
 	}
-	for over := b.awaited(member); over != nil; over = b.awaited(member) {
+	for {
+		b.vigil.lock()
+		over := b.awaited()
+		b.vigil.mu.Unlock()
+		if over == nil {
+			return b.vigil.dismissed.Load()
+		}
 		<-over
 	}
-	return b.vigil.dismissed.Load()
 }
 
-// awaited begins any question that is due. It returns nil if there is none to wait for.
-func (b *Book) awaited(member string) (over <-chan struct{}) {
+// MayBeDismissed is IsDismissed for work that the node already has. It asks only if the node has stood still, and does
+// not wait.
+func (b *Book) MayBeDismissed() bool {
+	if b.config.AskForDismissal == nil {
+		return false
+	}
 	v := &b.vigil
-	v.mu.Lock()
+	v.lock()
 	defer v.mu.Unlock()
+	v.stoodStill = v.stoodStill && v.asOf.Before(v.woke) && b.awaited() != nil
+	return v.stoodStill || v.dismissed.Load()
+}
+
+// awaited begins any question that is due. It returns nil if there is none to wait for. It needs the lock.
+func (b *Book) awaited() <-chan struct{} {
+	v := &b.vigil
 	if v.ctx.Err() != nil {
 		return nil
 	}
-	w := v.watches[member]
-	if w == nil {
-		w = new(watch)
-		v.watches[member] = w
+	if isOlder(v.began, renewAfter) {
+		began, over := time.Now(), make(chan struct{})
+		v.began, v.over = began, over
+		b.beginQuestion(func(ctx context.Context, own *registry.Registry, release func()) {
+			b.config.AskForDismissal(ctx, own, func(dismissed bool) {
+				v.dismissed.Store(dismissed)
+				release()
+			})
+		}, func() {
+			if v.over == over {
+				v.asOf = began
+			}
+			close(over)
+		})
 	}
-	if isOlder(w.began, renewAfter) {
-		b.beginQuestion(w, member)
-	}
-	if !isOlder(w.asOf, fresh) {
+	if !isOlder(v.asOf, fresh) {
 		return nil
 	}
-	return w.over
+	return v.over
 }
 
 // isOlder reads both clocks, since the monotonic one stands still while a machine is suspended.
@@ -78,17 +125,13 @@ func isOlder(then time.Time, than time.Duration) bool {
 	return max(time.Since(then), time.Since(then.Round(0))) >= than
 }
 
-// beginQuestion needs the lock.
-func (b *Book) beginQuestion(w *watch, member string) {
-	v, began, over := &b.vigil, time.Now(), make(chan struct{})
-	w.began, w.over = began, over
+// beginQuestion needs the lock. It calls over with the lock, once ask has released it, returned or had its patience.
+func (b *Book) beginQuestion(ask func(_ context.Context, own *registry.Registry, release func()), over func()) {
+	v := &b.vigil
 	release := sync.OnceFunc(func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		if w.over == over {
-			w.asOf = began
-		}
-		close(over)
+		over()
 	})
 	patience := time.AfterFunc(VigilPatience, release)
 	v.asking.Go(func() {
@@ -97,17 +140,7 @@ func (b *Book) beginQuestion(w *watch, member string) {
 		ctx, cancel := context.WithTimeout(v.ctx, tellWithin)
 		defer cancel()
 		if own, err := b.config.Registry(); err == nil {
-			b.config.AskForDismissal(ctx, own, member, func(dismissed bool) {
-				v.dismissed.Store(dismissed)
-				release()
-			})
+			ask(ctx, own, release)
 		}
 	})
-}
-
-func (v *vigil) close() {
-	v.mu.Lock()
-	v.end() // No question begins after this.
-	v.mu.Unlock()
-	v.asking.Wait()
 }

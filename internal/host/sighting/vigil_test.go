@@ -19,7 +19,7 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 		var hung, shows atomic.Bool
 		b := Open(Config{
 			Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
-			AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ string, heard func(bool)) {
+			AskForDismissal: func(ctx context.Context, _ *registry.Registry, heard func(bool)) {
 				if asked.Add(1); hung.Load() {
 					<-ctx.Done()
 				} else if wake.Sleep(ctx, trip) {
@@ -27,12 +27,12 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 				}
 			},
 		}, slog.New(slog.DiscardHandler))
-		defer b.vigil.close()
+		go b.KeepVigil(t.Context())
 		takeAfter := func(idle, wantWait time.Duration, wantDismissed bool) {
 			t.Helper()
 			time.Sleep(idle)
 			began := time.Now()
-			if dismissed := b.IsDismissed(AnyMember); dismissed != wantDismissed || time.Since(began) != wantWait {
+			if dismissed := b.IsDismissed(); dismissed != wantDismissed || time.Since(began) != wantWait {
 				t.Fatalf("dismissed is %v after %v", dismissed, time.Since(began))
 			}
 		}

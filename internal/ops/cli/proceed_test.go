@@ -114,15 +114,20 @@ func settledWith(t *testing.T) *testnet.Operator {
 func settledAfter(t *testing.T, engine string, fault func(*testnet.Operator)) *testnet.Operator {
 	o := testnet.Running(t, "--engine", engine, "--ledgers", "port,customs,bank")
 	t.Cleanup(o.LogOnFailure)
-	file := filepath.Join(t.TempDir(), "settlement.json")
 	o.Expect("call port/echo customs/echo first", 0, "executed")
 	fault(o)
+	settle(o)
+	return o
+}
+
+// settle has bank refund its open calls to port.
+func settle(o *testnet.Operator) {
+	file := filepath.Join(o.TempDir(), "settlement.json")
 	o.OK("admin", "peer", "suspend", "bank", "port")
 	o.OK("admin", "settlement", "draft", "bank", "port", file)
-	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--without",
+	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--roll-back-rest", "--without",
 		strings.Join(nodesOf(o, "port"), ","))
 	o.OK("admin", "settlement", "apply", "bank", file)
-	return o
 }
 
 const signedAway = "their member has signed a settlement with bank"

@@ -36,7 +36,8 @@ func sightingsOf(p *process) sighting.Config {
 	}
 	if ferryRunsIt := p.Ledger.TrustRoot == nil; ferryRunsIt {
 		config.Keepers, config.Proceed = derive(p.Latest, p.keepersIn), p.proceed
-		config.AskForDismissal = (&vigil{witnesses: witnesses{process: p, generation: storedGeneration(p)}}).ask
+		v := &vigil{witnesses: witnesses{process: p, generation: storedGeneration(p)}}
+		config.AskForDismissal, config.AskSource, config.NodesOf = v.askAny, v.askSource, v.nodesOfSource
 		config.IsOwn = func(key identity.PublicKey) bool {
 			return slices.ContainsFunc(p.Ledger.Gateways, func(g netfile.Gateway) bool { return g.Key == key })
 		}

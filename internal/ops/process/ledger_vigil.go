@@ -11,8 +11,8 @@ import (
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -33,8 +33,8 @@ func untilDismissed(ctx context.Context, p *process, run func(context.Context) e
 // A vigil puts the questions of a sighting.Vigil.
 type vigil struct {
 	witnesses
-	// turns counts the nodes that have been asked, for each member that was named.
-	turns sync.Map
+	// turns counts the nodes that have been asked.
+	turns atomic.Int64
 	// silent has the nodes that have not answered in time since they were last waited for in vain.
 	silent sync.Map
 
@@ -48,13 +48,10 @@ type memberNode struct {
 }
 
 // next returns the nodes whose turn it is. Each member's first node comes before any member's second.
-func (v *vigil) next(member string) (due []memberNode) {
-	peers := slices.DeleteFunc(peersOf(v.Latest.withHeard(), v.Ledger), func(peer *netfile.Ledger) bool {
-		return member != sighting.AnyMember && peer.Name != member
-	})
-	turns, _ := v.turns.LoadOrStore(member, new(atomic.Int64))
+func (v *vigil) next() (due []memberNode) {
+	peers := peersOf(v.Latest.withHeard(), v.Ledger)
 	for i := 0; i < askedAtOnce && len(peers) > 0; i++ {
-		turn := int(turns.(*atomic.Int64).Add(1))
+		turn := int(v.turns.Add(1))
 		peer := peers[turn%len(peers)]
 		nodes := ledger.NodesOf(peer)
 		if node := (memberNode{peer.Name, nodes[turn/len(peers)%len(nodes)]}); !slices.Contains(due, node) {
@@ -64,32 +61,85 @@ func (v *vigil) next(member string) (due []memberNode) {
 	return due
 }
 
-func (v *vigil) ask(ctx context.Context, own *registry.Registry, member string, heard func(dismissed bool)) {
-	tip := hindsight.Tip{Root: own.Root, Registry: own}
-	judge := func(dismissal func() error) {
-		v.judging.Lock()
-		defer v.judging.Unlock()
-		if v.dismissal == nil {
-			v.dismissal = dismissal()
-		}
-		if heard(v.dismissal != nil); v.dismissal != nil {
-			v.standDown(v.dismissal)
-		}
+// nodesOfSource lists a peer's. The quorum is no more than run whenever it makes blocks, however many spares are off.
+func (v *vigil) nodesOfSource(name string) ([]ledger.Node, int) {
+	peer := v.Latest.withHeard().Ledger(name)
+	if peer == nil {
+		return nil, 1
 	}
-	if _, err := v.askOwnDisk(ctx, tip); err != nil {
-		judge(func() error { return fmt.Errorf("%s: %w", ownDisk, err) })
+	enough := quorumOf(peer)
+	if seats := len(peer.LatestValidators()); seats > 0 {
+		enough = min(enough, quorum.Threshold(seats))
+	}
+	return ledger.NodesOf(peer), enough
+}
+
+// A question is one asking of some nodes.
+type question struct {
+	*vigil
+	tip   hindsight.Tip
+	heard func(dismissed bool)
+}
+
+// begin returns false if the node's own disk has answered the question.
+func (v *vigil) begin(ctx context.Context, own *registry.Registry, heard func(bool)) (question, bool) {
+	q := question{v, hindsight.Tip{Root: own.Root, Registry: own}, heard}
+	_, err := v.askOwnDisk(ctx, q.tip)
+	if err != nil {
+		q.judge(func() error { return fmt.Errorf("%s: %w", ownDisk, err) })
+	}
+	return q, err == nil
+}
+
+func (q question) judge(dismissal func() error) {
+	q.judging.Lock()
+	defer q.judging.Unlock()
+	if q.dismissal == nil {
+		q.dismissal = dismissal()
+	}
+	if q.heard(q.dismissal != nil); q.dismissal != nil {
+		q.standDown(q.dismissal)
+	}
+}
+
+func (q question) put(ctx context.Context, node memberNode) error {
+	shown, failure := sighting.Dismissals(ctx, node.Node, q.PrivateKey, q.Ledger.Name)
+	if q.heed(q.tip, node.member, shown) != nil {
+		q.judge(func() error {
+			q.heard(true) // It takes no work meanwhile.
+			return q.confer(ctx, q.tip, node, shown)
+		})
+	}
+	return failure
+}
+
+func (v *vigil) askAny(ctx context.Context, own *registry.Registry, heard func(dismissed bool)) {
+	if q, open := v.begin(ctx, own, heard); open {
+		v.askEach(v.next(), func(node memberNode) error {
+			if err := q.put(ctx, node); !errors.Is(err, sighting.ErrUnsure) {
+				return err
+			}
+			return nil // It is not silent, and has shown any order.
+		}, func() { q.judge(func() error { return nil }) })
+	}
+}
+
+func (v *vigil) askSource(ctx context.Context, own *registry.Registry, peer string, heard func(bool), assured func()) {
+	q, open := v.begin(ctx, own, heard)
+	if !open {
 		return
 	}
-	v.askEach(v.next(member), func(node memberNode) error {
-		shown, failure := sighting.Dismissals(ctx, node.Node, v.PrivateKey, v.Ledger.Name)
-		if v.heed(tip, node.member, shown) != nil {
-			judge(func() error {
-				heard(true) // It takes no work meanwhile.
-				return v.confer(ctx, tip, node, shown)
-			})
-		}
-		return failure
-	}, func() { judge(func() error { return nil }) })
+	nodes, enough := v.nodesOfSource(peer)
+	var denials atomic.Int64
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			if q.put(ctx, memberNode{peer, node}) == nil && denials.Add(1) == int64(enough) {
+				assured()
+			}
+		})
+	}
+	asking.Wait()
 }
 
 // confer passes a dismissal on to the siblings and returns it, unless enough of them have been told to go on.

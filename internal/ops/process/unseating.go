@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -167,8 +168,10 @@ func (d *dismisser) tellNode(ctx context.Context, node ledger.Node) error {
 	defer cancel()
 	if d.word.Order == nil {
 		held, err := sighting.Dismissals(ctx, node, d.PrivateKey, d.Ledger.Name)
-		if err != nil || !d.addsTo(unseatingsIn(held)) {
+		if err != nil && !errors.Is(err, sighting.ErrUnsure) { // Orders are not kept in blocks.
 			return err
+		} else if !d.addsTo(unseatingsIn(held)) {
+			return nil
 		}
 	}
 	encoded, _ := json.Marshal(d.word) // The order was read from JSON.

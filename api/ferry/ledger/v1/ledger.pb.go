@@ -653,7 +653,9 @@ type Cursor struct {
 	Offered uint64 `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
 	Detail  string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The route's share of the mempool had no room for the last delivery offered.
-	Full          bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	Full bool `protobuf:"varint,11,opt,name=full,proto3" json:"full,omitempty"`
+	// A delivery in the mempool waits for the peer's word that it has not settled. See SightingService.Bring.
+	Unassured     bool `protobuf:"varint,13,opt,name=unassured,proto3" json:"unassured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +763,13 @@ func (x *Cursor) GetDetail() string {
 func (x *Cursor) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Cursor) GetUnassured() bool {
+	if x != nil {
+		return x.Unassured
 	}
 	return false
 }
@@ -3843,7 +3852,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04link\x18\x03 \x01(\fR\x04link\x12\x1a\n" +
 	"\bdelivery\x18\x04 \x01(\fR\bdelivery\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\rR\x05bytes\x12\x17\n" +
-	"\abusy_ms\x18\b \x01(\rR\x06busyMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xcc\x02\n" +
+	"\abusy_ms\x18\b \x01(\rR\x06busyMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xea\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x18\n" +
 	"\apending\x18\x02 \x01(\x04R\apending\x12!\n" +
@@ -3857,7 +3866,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aoffered\x18\t \x01(\x04R\aoffered\x12\x16\n" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x12\n" +
-	"\x04full\x18\v \x01(\bR\x04fullJ\x04\b\f\x10\r\"`\n" +
+	"\x04full\x18\v \x01(\bR\x04full\x12\x1c\n" +
+	"\tunassured\x18\r \x01(\bR\tunassuredJ\x04\b\f\x10\r\"`\n" +
 	"\x10ReadRouteRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\"\n" +

@@ -749,6 +749,193 @@ func (x *KeptResponse) GetHeight() uint64 {
 	return 0
 }
 
+type AssureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssureRequest) Reset() {
+	*x = AssureRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssureRequest) ProtoMessage() {}
+
+func (x *AssureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssureRequest.ProtoReflect.Descriptor instead.
+func (*AssureRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AssureRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+type AssureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the node's clock.
+	TimeUnixMs int64 `protobuf:"varint,1,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// With the node's key.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssureResponse) Reset() {
+	*x = AssureResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssureResponse) ProtoMessage() {}
+
+func (x *AssureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssureResponse.ProtoReflect.Descriptor instead.
+func (*AssureResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AssureResponse) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *AssureResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type BringRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// By the names of its nodes.
+	Assurances    map[string]*AssureResponse `protobuf:"bytes,2,rep,name=assurances,proto3" json:"assurances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BringRequest) Reset() {
+	*x = BringRequest{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BringRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BringRequest) ProtoMessage() {}
+
+func (x *BringRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BringRequest.ProtoReflect.Descriptor instead.
+func (*BringRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BringRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *BringRequest) GetAssurances() map[string]*AssureResponse {
+	if x != nil {
+		return x.Assurances
+	}
+	return nil
+}
+
+type BringResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BringResponse) Reset() {
+	*x = BringResponse{}
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BringResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BringResponse) ProtoMessage() {}
+
+func (x *BringResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_sighting_v1_sighting_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BringResponse.ProtoReflect.Descriptor instead.
+func (*BringResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_sighting_v1_sighting_proto_rawDescGZIP(), []int{18}
+}
+
 var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
@@ -791,7 +978,22 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\vKeptRequest\x12\x16\n" +
 	"\x06except\x18\x01 \x01(\tR\x06except\"&\n" +
 	"\fKeptResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height2\xba\x04\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"#\n" +
+	"\rAssureRequest\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\"P\n" +
+	"\x0eAssureResponse\x12 \n" +
+	"\ftime_unix_ms\x18\x01 \x01(\x03R\n" +
+	"timeUnixMs\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd9\x01\n" +
+	"\fBringRequest\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12O\n" +
+	"\n" +
+	"assurances\x18\x02 \x03(\v2/.ferry.sighting.v1.BringRequest.AssurancesEntryR\n" +
+	"assurances\x1a`\n" +
+	"\x0fAssurancesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x127\n" +
+	"\x05value\x18\x02 \x01(\v2!.ferry.sighting.v1.AssureResponseR\x05value:\x028\x01\"\x0f\n" +
+	"\rBringResponse2\xd5\x05\n" +
 	"\x0fSightingService\x12_\n" +
 	"\fAttestations\x12&.ferry.sighting.v1.AttestationsRequest\x1a'.ferry.sighting.v1.AttestationsResponse\x12G\n" +
 	"\x04Keep\x12\x1e.ferry.sighting.v1.KeepRequest\x1a\x1f.ferry.sighting.v1.KeepResponse\x12P\n" +
@@ -799,7 +1001,9 @@ const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\x04Lend\x12\x1e.ferry.sighting.v1.LendRequest\x1a\x1f.ferry.sighting.v1.LendResponse\x12P\n" +
 	"\aProceed\x12!.ferry.sighting.v1.ProceedRequest\x1a\".ferry.sighting.v1.ProceedResponse\x12G\n" +
 	"\x04Show\x12\x1e.ferry.sighting.v1.ShowRequest\x1a\x1f.ferry.sighting.v1.ShowResponse\x12G\n" +
-	"\x04Kept\x12\x1e.ferry.sighting.v1.KeptRequest\x1a\x1f.ferry.sighting.v1.KeptResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
+	"\x04Kept\x12\x1e.ferry.sighting.v1.KeptRequest\x1a\x1f.ferry.sighting.v1.KeptResponse\x12M\n" +
+	"\x06Assure\x12 .ferry.sighting.v1.AssureRequest\x1a!.ferry.sighting.v1.AssureResponse\x12J\n" +
+	"\x05Bring\x12\x1f.ferry.sighting.v1.BringRequest\x1a .ferry.sighting.v1.BringResponseB:Z8tidewater.example/ferry/api/ferry/sighting/v1;sightingv1b\x06proto3"
 
 var (
 	file_ferry_sighting_v1_sighting_proto_rawDescOnce sync.Once
@@ -813,7 +1017,7 @@ func file_ferry_sighting_v1_sighting_proto_rawDescGZIP() []byte {
 	return file_ferry_sighting_v1_sighting_proto_rawDescData
 }
 
-var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ferry_sighting_v1_sighting_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*AttestationsRequest)(nil),  // 0: ferry.sighting.v1.AttestationsRequest
 	(*AttestationsResponse)(nil), // 1: ferry.sighting.v1.AttestationsResponse
@@ -830,29 +1034,40 @@ var file_ferry_sighting_v1_sighting_proto_goTypes = []any{
 	(*ShowResponse)(nil),         // 12: ferry.sighting.v1.ShowResponse
 	(*KeptRequest)(nil),          // 13: ferry.sighting.v1.KeptRequest
 	(*KeptResponse)(nil),         // 14: ferry.sighting.v1.KeptResponse
+	(*AssureRequest)(nil),        // 15: ferry.sighting.v1.AssureRequest
+	(*AssureResponse)(nil),       // 16: ferry.sighting.v1.AssureResponse
+	(*BringRequest)(nil),         // 17: ferry.sighting.v1.BringRequest
+	(*BringResponse)(nil),        // 18: ferry.sighting.v1.BringResponse
+	nil,                          // 19: ferry.sighting.v1.BringRequest.AssurancesEntry
 }
 var file_ferry_sighting_v1_sighting_proto_depIdxs = []int32{
 	2,  // 0: ferry.sighting.v1.KeepRequest.handovers:type_name -> ferry.sighting.v1.Handover
 	3,  // 1: ferry.sighting.v1.LendResponse.list:type_name -> ferry.sighting.v1.KeepRequest
-	0,  // 2: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
-	3,  // 3: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
-	5,  // 4: ferry.sighting.v1.SightingService.Dismiss:input_type -> ferry.sighting.v1.DismissRequest
-	7,  // 5: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
-	9,  // 6: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
-	11, // 7: ferry.sighting.v1.SightingService.Show:input_type -> ferry.sighting.v1.ShowRequest
-	13, // 8: ferry.sighting.v1.SightingService.Kept:input_type -> ferry.sighting.v1.KeptRequest
-	1,  // 9: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
-	4,  // 10: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
-	6,  // 11: ferry.sighting.v1.SightingService.Dismiss:output_type -> ferry.sighting.v1.DismissResponse
-	8,  // 12: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
-	10, // 13: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
-	12, // 14: ferry.sighting.v1.SightingService.Show:output_type -> ferry.sighting.v1.ShowResponse
-	14, // 15: ferry.sighting.v1.SightingService.Kept:output_type -> ferry.sighting.v1.KeptResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	19, // 2: ferry.sighting.v1.BringRequest.assurances:type_name -> ferry.sighting.v1.BringRequest.AssurancesEntry
+	16, // 3: ferry.sighting.v1.BringRequest.AssurancesEntry.value:type_name -> ferry.sighting.v1.AssureResponse
+	0,  // 4: ferry.sighting.v1.SightingService.Attestations:input_type -> ferry.sighting.v1.AttestationsRequest
+	3,  // 5: ferry.sighting.v1.SightingService.Keep:input_type -> ferry.sighting.v1.KeepRequest
+	5,  // 6: ferry.sighting.v1.SightingService.Dismiss:input_type -> ferry.sighting.v1.DismissRequest
+	7,  // 7: ferry.sighting.v1.SightingService.Lend:input_type -> ferry.sighting.v1.LendRequest
+	9,  // 8: ferry.sighting.v1.SightingService.Proceed:input_type -> ferry.sighting.v1.ProceedRequest
+	11, // 9: ferry.sighting.v1.SightingService.Show:input_type -> ferry.sighting.v1.ShowRequest
+	13, // 10: ferry.sighting.v1.SightingService.Kept:input_type -> ferry.sighting.v1.KeptRequest
+	15, // 11: ferry.sighting.v1.SightingService.Assure:input_type -> ferry.sighting.v1.AssureRequest
+	17, // 12: ferry.sighting.v1.SightingService.Bring:input_type -> ferry.sighting.v1.BringRequest
+	1,  // 13: ferry.sighting.v1.SightingService.Attestations:output_type -> ferry.sighting.v1.AttestationsResponse
+	4,  // 14: ferry.sighting.v1.SightingService.Keep:output_type -> ferry.sighting.v1.KeepResponse
+	6,  // 15: ferry.sighting.v1.SightingService.Dismiss:output_type -> ferry.sighting.v1.DismissResponse
+	8,  // 16: ferry.sighting.v1.SightingService.Lend:output_type -> ferry.sighting.v1.LendResponse
+	10, // 17: ferry.sighting.v1.SightingService.Proceed:output_type -> ferry.sighting.v1.ProceedResponse
+	12, // 18: ferry.sighting.v1.SightingService.Show:output_type -> ferry.sighting.v1.ShowResponse
+	14, // 19: ferry.sighting.v1.SightingService.Kept:output_type -> ferry.sighting.v1.KeptResponse
+	16, // 20: ferry.sighting.v1.SightingService.Assure:output_type -> ferry.sighting.v1.AssureResponse
+	18, // 21: ferry.sighting.v1.SightingService.Bring:output_type -> ferry.sighting.v1.BringResponse
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ferry_sighting_v1_sighting_proto_init() }
@@ -866,7 +1081,7 @@ func file_ferry_sighting_v1_sighting_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_sighting_v1_sighting_proto_rawDesc), len(file_ferry_sighting_v1_sighting_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,10 @@ const (
 	SightingServiceShowProcedure = "/ferry.sighting.v1.SightingService/Show"
 	// SightingServiceKeptProcedure is the procedure name of the SightingService's Kept RPC.
 	SightingServiceKeptProcedure = "/ferry.sighting.v1.SightingService/Kept"
+	// SightingServiceAssureProcedure is the procedure name of the SightingService's Assure RPC.
+	SightingServiceAssureProcedure = "/ferry.sighting.v1.SightingService/Assure"
+	// SightingServiceBringProcedure is the procedure name of the SightingService's Bring RPC.
+	SightingServiceBringProcedure = "/ferry.sighting.v1.SightingService/Bring"
 )
 
 var (
@@ -92,6 +96,20 @@ var (
 			Procedure:  SightingServiceKeptProcedure,
 		}
 	})
+	sightingServiceAssureSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Assure"),
+			Procedure:  SightingServiceAssureProcedure,
+		}
+	})
+	sightingServiceBringSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_sighting_v1_sighting_proto.Services().ByName("SightingService").Methods().ByName("Bring"),
+			Procedure:  SightingServiceBringProcedure,
+		}
+	})
 )
 
 // SightingServiceClient is a client for the ferry.sighting.v1.SightingService service.
@@ -110,6 +128,10 @@ type SightingServiceClient interface {
 	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
 	// Kept says how far another member has been told of this node's blocks. For the ledger's admins.
 	Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error)
+	// Assure signs that this node's ledger has not settled with a peer, or fails. For relays.
+	Assure(context.Context, *v1.AssureRequest) (*v1.AssureResponse, error)
+	// Bring takes what Assure has returned, for a node that does not reach that ledger itself. For relays.
+	Bring(context.Context, *v1.BringRequest) (*v1.BringResponse, error)
 }
 
 // NewSightingServiceClient constructs a client for the ferry.sighting.v1.SightingService service.
@@ -134,6 +156,10 @@ type SightingServiceHandler interface {
 	Show(context.Context, *v1.ShowRequest) (*v1.ShowResponse, error)
 	// Kept says how far another member has been told of this node's blocks. For the ledger's admins.
 	Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error)
+	// Assure signs that this node's ledger has not settled with a peer, or fails. For relays.
+	Assure(context.Context, *v1.AssureRequest) (*v1.AssureResponse, error)
+	// Bring takes what Assure has returned, for a node that does not reach that ledger itself. For relays.
+	Bring(context.Context, *v1.BringRequest) (*v1.BringResponse, error)
 }
 
 // RegisterSightingServiceHandler registers svc as the ferry.sighting.v1.SightingService
@@ -148,6 +174,8 @@ func RegisterSightingServiceHandler(server *connect.Server, svc SightingServiceH
 		connect.Method{Spec: sightingServiceProceedSpec(), Handler: adapter.proceed},
 		connect.Method{Spec: sightingServiceShowSpec(), Handler: adapter.show},
 		connect.Method{Spec: sightingServiceKeptSpec(), Handler: adapter.kept},
+		connect.Method{Spec: sightingServiceAssureSpec(), Handler: adapter.assure},
+		connect.Method{Spec: sightingServiceBringSpec(), Handler: adapter.bring},
 	)
 }
 
@@ -180,6 +208,14 @@ func (UnimplementedSightingServiceHandler) Show(context.Context, *v1.ShowRequest
 
 func (UnimplementedSightingServiceHandler) Kept(context.Context, *v1.KeptRequest) (*v1.KeptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Kept is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Assure(context.Context, *v1.AssureRequest) (*v1.AssureResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Assure is not implemented")
+}
+
+func (UnimplementedSightingServiceHandler) Bring(context.Context, *v1.BringRequest) (*v1.BringResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.sighting.v1.SightingService.Bring is not implemented")
 }
 
 type sightingServiceClient struct {
@@ -237,6 +273,22 @@ func (c *sightingServiceClient) Show(ctx context.Context, req *v1.ShowRequest) (
 func (c *sightingServiceClient) Kept(ctx context.Context, req *v1.KeptRequest) (*v1.KeptResponse, error) {
 	var res v1.KeptResponse
 	if err := c.client.CallUnary(ctx, sightingServiceKeptSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Assure(ctx context.Context, req *v1.AssureRequest) (*v1.AssureResponse, error) {
+	var res v1.AssureResponse
+	if err := c.client.CallUnary(ctx, sightingServiceAssureSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *sightingServiceClient) Bring(ctx context.Context, req *v1.BringRequest) (*v1.BringResponse, error) {
+	var res v1.BringResponse
+	if err := c.client.CallUnary(ctx, sightingServiceBringSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -322,6 +374,30 @@ func (h sightingServiceHandler) kept(ctx context.Context, _ connect.Spec, stream
 		return err
 	}
 	res, err := h.svc.Kept(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) assure(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.AssureRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Assure(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h sightingServiceHandler) bring(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.BringRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Bring(ctx, &req)
 	if err != nil {
 		return err
 	}

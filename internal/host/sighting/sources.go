@@ -1,0 +1,131 @@
+package sighting
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Only a call's source can have refunded it, by a settlement. So a node keeps track of how lately each source is known
+// not to have made one. See journal/dismissals.md.
+
+// assuredFor is how long that holds, unless the node stands still. Two admins take longer to settle, and a shorter time
+// would have every route of an overloaded network ask.
+const assuredFor = 30 * time.Second
+
+// heldFor outlasts the time between two looks at a delivery that waits.
+const heldFor = 3 * wake.Beat
+
+type source struct {
+	assured time.Time
+	// asked is when the last question began. awaited is when the first of a series did, until that is over.
+	asked, awaited time.Time
+	// held is when a delivery was last found to wait for the peer.
+	held, warned time.Time
+}
+
+// sourceOf needs the lock, as isWithin does.
+func (v *vigil) sourceOf(peer string) *source {
+	if v.sources[peer] == nil {
+		v.sources[strings.Clone(peer)] = new(source)
+	}
+	return v.sources[peer]
+}
+
+func (v *vigil) isWithin(then time.Time, age time.Duration) bool {
+	return !then.Before(v.woke) && !isOlder(then, age)
+}
+
+// Assured takes a time, by a peer's clock, at which that had not settled. A ledger seals nothing after it has.
+func (b *Book) Assured(peer string, at time.Time) {
+	// A time that is ahead is wrong by that much at least.
+	now := time.Now()
+	b.assure(peer, now.Add(-now.Sub(at).Abs()))
+}
+
+func (b *Book) assure(peer string, at time.Time) {
+	v := &b.vigil
+	v.lock()
+	defer v.mu.Unlock()
+	if s := v.sourceOf(peer); at.After(s.assured) {
+		if s.assured = at; v.isWithin(at, assuredFor) && !s.held.IsZero() {
+			s.held = time.Time{}
+			wake.Raise(b.config.Released)
+		}
+	}
+}
+
+// Holds reports whether a delivery must stay out of blocks, since its source may have settled what it brings. Receipts
+// need not wait for that. Like IsAsking, it begins any question that is due, and does not wait.
+func (b *Book) Holds(d *route.Delivery) bool {
+	if b.config.AskSource == nil {
+		return false
+	}
+	v, peer := &b.vigil, d.Seal.Source
+	v.lock()
+	defer v.mu.Unlock()
+	s, assured := b.renew(peer)
+	if assured || !d.Has(route.Call, route.Word) {
+		return false
+	}
+	s.held, v.held = v.ran, v.ran
+	if s.awaited.IsZero() && isOlder(s.warned, time.Minute) {
+		s.warned = v.ran
+		b.logger.Warn("a peer's old calls wait until its nodes say that it has not settled with this ledger",
+			"peer", peer)
+	}
+	return true
+}
+
+// IsHeld reports whether Holds has lately been true of a peer's delivery, and would be still.
+func (b *Book) IsHeld(peer string) bool {
+	b.vigil.mu.Lock()
+	defer b.vigil.mu.Unlock()
+	s := b.vigil.sources[peer]
+	return s != nil && time.Since(s.held) < heldFor
+}
+
+// HasHeld reports whether it has lately been true of any.
+func (b *Book) HasHeld() bool {
+	b.vigil.mu.Lock()
+	defer b.vigil.mu.Unlock()
+	return time.Since(b.vigil.held) < heldFor
+}
+
+// IsAsking reports whether a peer may have settled, and has yet to have its chance to say so. That lasts for
+// VigilPatience at most, and does not come again while the node keeps asking.
+func (b *Book) IsAsking(peer string) bool {
+	b.vigil.lock()
+	defer b.vigil.mu.Unlock()
+	s, assured := b.renew(peer)
+	return !assured && !s.awaited.IsZero()
+}
+
+// renew needs the lock. It asks ahead of time, so that a steady flow of old deliveries never waits.
+func (b *Book) renew(peer string) (_ *source, assured bool) {
+	v := &b.vigil
+	s := v.sourceOf(peer)
+	if !v.isWithin(s.assured, assuredFor/2) && !v.isWithin(s.asked, renewAfter) && v.ctx.Err() == nil {
+		b.askSource(strings.Clone(peer), s)
+	}
+	return s, v.isWithin(s.assured, assuredFor)
+}
+
+func (b *Book) askSource(peer string, s *source) {
+	v, began := &b.vigil, time.Now()
+	if !v.isWithin(s.asked, assuredFor) {
+		s.awaited = began
+	}
+	s.asked = began
+	b.beginQuestion(func(ctx context.Context, own *registry.Registry, _ func()) {
+		b.config.AskSource(ctx, own, peer, v.dismissed.Store, func() { b.assure(peer, began) })
+	}, func() {
+		if s.awaited.Equal(began) {
+			s.awaited = time.Time{}
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package sighting
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// amongSilentMembers returns the book of a node of port. Unless it keeps its vigil, a sleep is a standstill to it.
+func amongSilentMembers(t *testing.T) *Book {
+	b := Open(Config{
+		Ledger: "port", Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
+		AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ func(bool)) { <-ctx.Done() },
+		AskSource:       func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) { <-ctx.Done() },
+	}, slog.New(slog.DiscardHandler))
+	t.Cleanup(func() { b.KeepVigil(t.Context()) })
+	return b
+}
+
+func TestASourceThatHangsHoldsUpOneBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 300 * time.Millisecond
+		b := amongSilentMembers(t)
+		go b.KeepVigil(t.Context())
+		for since := time.Duration(0); since < 3*assuredFor; since += step {
+			if asking := b.IsAsking("bank"); asking != (since < VigilPatience) || b.MayBeDismissed() {
+				t.Fatalf("after %v, asking is %v", since, asking)
+			}
+			time.Sleep(step)
+		}
+	})
+}
+
+func TestANodeThatHasStoodStillAsksAgainBeforeItSigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, sealed := amongSilentMembers(t), time.Now()
+		for _, c := range []struct {
+			after time.Duration
+			waits bool
+		}{{0, false}, {fresh, true}, {VigilPatience + 1, false}, {fresh, true}} {
+			time.Sleep(c.after)
+			b.Assured("bank", sealed)
+			if source, others := b.IsAsking("bank"), b.MayBeDismissed(); source != c.waits || others != c.waits {
+				t.Fatalf("%v after the seal it waits for the source: %v, and for others: %v", time.Since(sealed), source,
+					others)
+			}
+		}
+	})
+}
+
+func TestARelaysAssuranceTakesAFreshQuorumThatHasNotSettled(t *testing.T) {
+	faults := map[string]func(third *Book){
+		"none":           func(*Book) {},
+		"settled":        func(b *Book) { b.config.Settlement = func(string) []byte { return []byte{} } },
+		"behind":         func(b *Book) { b.SetBehind(true) },
+		"another key":    func(b *Book) { b.config.Key = identity.NewKey() },
+		"another ledger": func(b *Book) { b.config.Ledger = "customs" },
+		"two are old":    func(*Book) { time.Sleep(assuredFor) },
+	}
+	for name, fault := range faults {
+		synctest.Test(t, func(t *testing.T) {
+			b, words := amongSilentMembers(t), map[string]*sightingv1.AssureResponse{}
+			go b.KeepVigil(t.Context())
+			var nodes []ledger.Node
+			for i, key := range []ed25519.PrivateKey{identity.NewKey(), identity.NewKey(), identity.NewKey()} {
+				nodes = append(nodes, ledger.Node{Name: fmt.Sprint("bank.node", i), Key: identity.Public(key)})
+				node := Open(Config{Ledger: "bank", Key: key, Incoming: func(...string) ([]route.Receiver, error) {
+					return make([]route.Receiver, 1), nil
+				}}, b.logger)
+				if i == 2 {
+					fault(node)
+				}
+				words[nodes[i].Name], _ = service{node}.Assure(t.Context(), &sightingv1.AssureRequest{Peer: "port"})
+			}
+			b.config.NodesOf = func(string) ([]ledger.Node, int) { return nodes, 3 }
+			_, _ = service{b}.Bring(t.Context(), &sightingv1.BringRequest{Source: "bank", Assurances: words})
+			if assured := !b.IsAsking("bank"); assured != (name == "none") {
+				t.Errorf("with the fault %q, assured is %v", name, assured)
+			}
+		})
+	}
+}
