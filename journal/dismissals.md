@@ -32,7 +32,27 @@ A quorum that was paused or cut off ran on for good, even beside a member that h
 | **Ask before taking work.** Chosen. | An idle node asks nothing. A busy one asks again after 2 s, so nothing waits. |
 
 Only the last was built. It costs a busy node three handshakes in 2 s, and the first call after a quiet time one request. Each node that hangs costs 1 s, once.
-Every member has an order, but only the survivor has a settlement, and in a large network its turn is rare. So a delivery that is over 30 s old also waits for its own source. Asking for every delivery would cost a handshake for each route.
+
+## A call waits for its own source
+
+Every member has an order, but only the survivor has a settlement, and only its own calls are refunded. So the invariant is: **no sound node proposes a peer's calls unless that peer is known not to have settled, within 30 s and since the node last stood still.**
+Silence is no such word. Only that peer's route waits, so no pair depends on a third member. A closed route is sealed no more, so a fresh seal is the word, and a route that flows asks nothing.
+
+| Option | Why, or why not |
+|---|---|
+| Ask for every delivery | A handshake for each route and pair of nodes, all the time. |
+| Take any fresh attestation of the source | A survivor goes on making blocks. Only a seal for this very route says that it is open. |
+| Take only fresh seals | An idle source makes none, and a long backlog begins with old ones. |
+| Only ask the source's nodes | A route would need a path between the two ledgers' nodes. So relays also carry their signed word. |
+| Refuse the delivery, or drop it | Built first. On a link that takes over 30 s for a delivery, the word would have lapsed each time that it came again. It now stays in the mempool. |
+| Vote against such a block | A node that is cut off from the source would cost other pairs rounds, and a backed block must be voted for anyway. |
+| **Hold it when filling a block, and ask again before signing.** Chosen. | The second step covers a proposal from before a pause, and the inboxes. It waits only 1 s, since the block has other pairs' calls. |
+
+`settlement sign` waits 3 s for a paused node, and a pause of 3 s voids every word. So however quick the admins are, no paused node goes by an earlier one.
+
+It costs availability. A call that a relay has read waits while its source has no quorum, if it is 30 s old or older than the node's start, and so do the receipts behind it.
+A node asks such a source's nodes every few seconds. After 30 s without a block, the first waits up to 1 s for a distant or hung peer that has open calls here.
+A node cannot tell a peer's spares from its validators, so it counts as many nodes as the validators' quorum. A fuller count would halt a route whose spares are off.
 
 ## What has no fix
 
@@ -42,4 +62,8 @@ A lease from the other members would end the loss only by halting a running ledg
 
 A remembered start within five minutes that reaches no survivor is the [same as a crash](bugs/remembered-start-outruns-a-paused-witness.md) beside a dead member.
 
-Two narrowings are not built. Third members could hold a settlement too, and validators that reach their archive could look there for a later generation before each signature.
+A block that a quorum has backed must be finished, or one silent source would halt the ledger. A node can also be paused between its last look and its signature.
+
+Holding a silent source's inbox is not built. It needs new rules, and calls that workers are serving would stall whenever their source is down for 30 s. `TestNoBlockRunsTheInboxOfASilentSource` shows the loss.
+
+Two more narrowings are not built. Third members could hold a settlement too, and validators that reach their archive could look there for a later generation before each signature.
