@@ -26,7 +26,9 @@ func besideSource(t *testing.T) (_ *fixture, says *atomic.Int32) {
 	f, says := newFixture(t), new(atomic.Int32)
 	f.Configure = func(config *host.Config) {
 		config.Sightings.AskForDismissal = func(context.Context, *registry.Registry, func(bool)) {}
-		config.Sightings.AskSource = func(_ context.Context, _ *registry.Registry, _ string, heard func(bool), no func()) {
+		config.Sightings.AskSource = func(
+			_ context.Context, _ *registry.Registry, _ string, heard func(bool), no func(),
+		) {
 			switch says.Load() {
 			case deniesIt:
 				no()

@@ -21,7 +21,9 @@ func amongSilentMembers(t *testing.T) *Book {
 	b := Open(Config{
 		Ledger: "port", Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
 		AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ func(bool)) { <-ctx.Done() },
-		AskSource:       func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) { <-ctx.Done() },
+		AskSource: func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) {
+			<-ctx.Done()
+		},
 	}, slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { b.KeepVigil(t.Context()) })
 	return b
@@ -51,8 +53,8 @@ func TestANodeThatHasStoodStillAsksAgainBeforeItSigns(t *testing.T) {
 			time.Sleep(c.after)
 			b.Assured("bank", sealed)
 			if source, others := b.IsAsking("bank"), b.MayBeDismissed(); source != c.waits || others != c.waits {
-				t.Fatalf("%v after the seal it waits for the source: %v, and for others: %v", time.Since(sealed), source,
-					others)
+				t.Fatalf("%v after the seal it waits for the source: %v, and for others: %v", time.Since(sealed),
+					source, others)
 			}
 		}
 	})

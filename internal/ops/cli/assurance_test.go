@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,9 +26,9 @@ func TestALedgerThatWasSettledWithDoesNotRunItsMempool(t *testing.T) {
 	}
 	o.Expect("call bank/echo port/echo first", 0, "executed")
 	halt(true)
-	const payload = 20_000
+	const payload, waiting = 20_000, `ferry_ledger_mempool_bytes\S*`
 	o.OK("call", "bank/echo", "port/echo", strings.Repeat("x", payload), "--detach", "--timeout", "1h")
-	o.Until("port has the call", func() bool { return o.Metric("port.node0", `ferry_ledger_mempool_bytes\S*`) > payload })
+	o.Until("port has the call", func() bool { return o.Metric("port.node0", waiting) > payload })
 	o.Pause(o.Process("port.node0"))
 	settle(o.Operator)
 	o.Stop("bank.node0")
@@ -58,7 +59,7 @@ func TestARelayBringsTheWordOfASourceThatTheNodesDoNotReach(t *testing.T) {
 		o.Must(err)
 		text, blind := string(file), o.Layout
 		for _, node := range bank {
-			text = strings.Replace(text, `"`+node.Address+`"`, `"`+ports.Reserve(o.TB)+`"`, 1)
+			text = regexp.MustCompile(regexp.QuoteMeta(node.Address)+`\b`).ReplaceAllString(text, ports.Reserve(o.TB))
 		}
 		blind.File = filepath.Join(o.TempDir(), "network.toml")
 		o.Must(os.WriteFile(blind.File, []byte(text), 0o600))
