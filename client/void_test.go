@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -94,8 +96,9 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 	n, port := start(t)
 	hanging, finish := context.WithCancel(n.Ctx)
 	defer finish()
+	var begun atomic.Int32
 	crewOf(t, n, port, 3, func(run *ferryv1.Run) {
-		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 {
+		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 && begun.Add(1) <= 2 {
 			<-hanging.Done()
 		}
 	})
@@ -108,6 +111,11 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 		if !executed(n, port, call) {
 			t.Errorf("a sound call ends as %v", reasonOf(n, port, call))
 		}
+	}
+	// On a machine that pauses, the heir is rightly taken out for its silence.
+	log, err := os.ReadFile(n.Process("bank.gateway0").Log)
+	if n.Must(err); begun.Load() > 2 && !bytes.Contains(log, []byte("it is silent")) {
+		t.Error("the call has moved on from its heir")
 	}
 }
 

@@ -8,6 +8,6 @@ A run of several calls whose length the gateway chose now starts no limit. The n
 
 A shared copy with one hand had a second cause. It opened no stream until `Commit` had caught up, which waited for that run, so the ledger heard of no copy at work. It now opens one at once beside such a run.
 
-**Cost:** if such a run never returns, its calls wait until their deadlines, as after a recall. A shared copy that hangs in one takes pairs again for a moment after each two limits, as one with several hands does.
+**Cost:** if such a run never returns, its calls wait until their deadlines, as after a recall. The second fix at first [let a hung copy back into its crew](hung-copy-comes-back-with-no-free-hand.md).
 
 `TestAStreamThatEndsStartsNoLimitForARunOfSeveralCallsW6` and `TestASharedCopyInALongRunOpensItsNextStreamAtOnceW6` fail without the fixes.

@@ -63,6 +63,9 @@ func (s *stream) crewOp(kind txn.Kind, name uint32) txn.Op {
 
 // join returns once the copy has its lots. It never bids, and never stands by.
 func (s *stream) join(ctx context.Context) error {
+	if failure := s.leaveToOthers(ctx); failure != nil {
+		return cause.Error(failure)
+	}
 	s.shift = shift{Shift: txn.Baton{}.Begin(rand.Uint32()), begun: true, held: true}
 	s.crew = &crew{name: s.shift.Name(), awaited: map[uint32]awaited{}}
 	var before []submit.Entry

@@ -44,8 +44,9 @@ type desk struct {
 	byCaller     map[caller][]*handed
 	ahead, bytes int
 	ration       ration
-	// unfinished has the runs of earlier streams that the worker is still at.
+	// unfinished has the runs of earlier streams that the worker is still at. All began before this one was opened.
 	unfinished map[caller]*ferryv1.UnfinishedRun
+	opened     time.Time
 	// behind counts the runs that wait for a void one of their pair.
 	behind int
 	// carrying is the time that the link has spent on large messages, the last of which ended at carriedTo.

@@ -114,6 +114,9 @@ func (s *stream) benchIfHung(now time.Time) {
 	}
 	oldest := owed[at]
 	overdue := now.Sub(s.desk.owedSince) > allowed && min(now.Sub(oldest.sent), now.Sub(oldest.voided)) > allowed
+	if oldest.begun.IsZero() && len(s.desk.unfinished) > 0 {
+		overdue = now.Sub(s.desk.opened) > allowed // Each run that waits for an unfinished one may expire sooner.
+	}
 	if !s.crew.bench.since.IsZero() || !overdue || !s.canTellTheDead(now) {
 		return
 	}

@@ -99,7 +99,7 @@ func (srv *Server) newStream(
 	if s.request, s.fail = context.WithCancelCause(ctx); req.Concurrency > 0 {
 		s.desk = &desk{
 			concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun),
-			inParts: req.InParts, awaitsVoid: req.AwaitsVoid, unfinished: unfinishedOf(req),
+			inParts: req.InParts, awaitsVoid: req.AwaitsVoid, unfinished: unfinishedOf(req), opened: time.Now(),
 		}
 	}
 	return s

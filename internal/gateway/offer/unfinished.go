@@ -1,10 +1,13 @@
 package offer
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -60,4 +63,20 @@ func (s *stream) overstays(now time.Time) (signs []txn.Op) {
 		}
 	}
 	return signs
+}
+
+// leaveToOthers refuses a shared copy that has no free hand, unless no other is in the crew.
+func (s *stream) leaveToOthers(ctx context.Context) *ferryv1.Failure {
+	if s.desk.hands() > 0 {
+		return nil
+	}
+	lots, failure := s.readLots(ctx, s.height)
+	if !slices.ContainsFunc(copiesOf(lots), func(name uint32) bool { return name != s.replaces }) {
+		return failure
+	}
+	if slices.Contains(copiesOf(lots), s.replaces) {
+		_, failure = s.cast(ctx, []txn.Op{s.crewOp(txn.Leave, s.replaces)}, func() {})
+	}
+	return cmp.Or(failure, cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, fullCrewRetry,
+		"unfinished runs take up all of this copy's concurrency, so others have the pairs"))
 }

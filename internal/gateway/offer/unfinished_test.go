@@ -1,11 +1,16 @@
 package offer
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 func TestAnUnfinishedRunTakesUpAHandUntilItIsDroppedW6(t *testing.T) {
@@ -33,6 +38,65 @@ func TestACopyThatHangsOnAnUnfinishedRunSitsOutW5(t *testing.T) {
 			r.handOut(r.waiting, time.Now())
 			if r.benchIfHung(time.Now().Add(time.Hour)); r.crew.bench.since.IsZero() {
 				t.Error("it keeps a pair that it cannot serve")
+			}
+		})
+	}
+}
+
+func TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5(t *testing.T) {
+	r, late := besideTheDead(t, 1, true), time.Now().Add(time.Hour)
+	r.desk.unfinished[r.waiting.from], r.crew.settledAt = &ferryv1.UnfinishedRun{}, time.Now()
+	r.handOut(r.waiting, late)
+	if r.benchIfHung(late); r.crew.bench.since.IsZero() {
+		t.Error("it keeps a pair that it cannot serve")
+	}
+}
+
+// crewed is a gateway whose ledger has a crew.
+type crewed struct {
+	recording
+	txn.Baton
+}
+
+func (g crewed) Inbox(context.Context, uint64, *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, *ferryv1.Failure) {
+	res := &ledgerv1.InboxResponse{}
+	for _, shift := range g.Crew {
+		res.Crew = append(res.Crew, uint64(shift))
+	}
+	return res, nil
+}
+
+func (g crewed) Submit(ctx context.Context, entries []submit.Entry) (int, func() []submit.Reply) {
+	g.recording.Submit(ctx, entries)
+	return 0, func() []submit.Reply {
+		return slices.Repeat([]submit.Reply{{Failure: &ferryv1.Failure{}}}, len(entries))
+	}
+}
+
+func TestACopyWithNoFreeHandTakesNoPairFromAnotherW5(t *testing.T) {
+	for name, test := range map[string]struct {
+		crew txn.Baton
+		want []txn.Kind
+	}{
+		"it was alone":       {txn.Baton{}.Joined(ownCopy), []txn.Kind{txn.Leave, txn.Join}},
+		"it was beside one":  {txn.Baton{}.Joined(ownCopy).Joined(otherCopy), []txn.Kind{txn.Leave}},
+		"it was already out": {txn.Baton{}.Joined(otherCopy), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := streamWith(t, &ferryv1.OffersRequest{
+				Concurrency: 1, Replaces: ownCopy << 32, Unfinished: []*ferryv1.UnfinishedRun{{}},
+			}, 1)
+			submitted := make(chan []txn.Op, 10)
+			s.gateway = crewed{recording{submitted: submitted}, test.crew}
+			err := s.join(t.Context())
+			var kinds []txn.Kind
+			for range len(submitted) {
+				for _, op := range <-submitted {
+					kinds = append(kinds, op.Kind)
+				}
+			}
+			if !slices.Equal(kinds, test.want) {
+				t.Errorf("it submits %v, and ends with %v", kinds, err)
 			}
 		})
 	}

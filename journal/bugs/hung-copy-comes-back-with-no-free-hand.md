@@ -1,0 +1,11 @@
+# A hung copy came back to its crew with no free hand
+
+An independent tester, a model, hung one of two shared Go copies in a run of several calls. Two stall limits later it had half of the pairs again, and 272 of 784 calls with short timeouts expired.
+
+[A fix](reset-stalls-the-first-call-of-a-run.md) had let such a copy open its next stream at once, and every stream joined the crew. A gateway now refuses a copy with no free hand while another is in the crew.
+
+The copy then stayed, because its wait was timed from its oldest run, and those kept expiring. That also held for a copy with several hands. A wait for an unfinished run is now timed from the stream's start.
+
+**Cost:** such a copy asks again each second, which takes one read of the ledger.
+
+`TestACopyWithNoFreeHandTakesNoPairFromAnotherW5` and `TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5` fail without the fixes.
