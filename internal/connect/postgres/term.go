@@ -49,7 +49,7 @@ type term struct {
 	// heard is a block before which all outcomes have come to the inbox.
 	heard          atomic.Uint64
 	inbox, notices connect.Drains
-	// replaying says that, at the last heartbeat, a verdict waited whose reservation was lost.
+	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
 	replaying atomic.Bool
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
@@ -166,7 +166,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending = t.startSending(ctx, now)
 		}
 		if t.replaying.Store(replaying); replaying {
-			problems = append([]string{"no new call is reserved until lost reservations are made again"}, problems...)
+			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

@@ -1,7 +1,7 @@
 -- Verdicts and outcomes enter the inbox with their stream's cursor.
 
--- An event from a stream has its place in the ledger. A verdict is lost if it came while its call had no reservation.
--- One that executes a call at once says whether that was long, if the ledger knows.
+-- An event from a stream has its place in the ledger. It is lost if it came while the database lacked its cause.
+-- A verdict that executes a call at once says whether that was long, if the ledger knows.
 ALTER TABLE ferry.inbox ADD height bigint, ADD position bigint, ADD lost boolean NOT NULL DEFAULT false, ADD long boolean;
 
 -- This is the first block whose events the stream has brought, if that is known.
@@ -14,6 +14,18 @@ BEGIN
 END $$;
 UPDATE ferry.inbox e SET lost = true WHERE ferry.lacks_reservation(e);
 
+-- A cause is what was durable before the event could happen: a reservation, a completion or a row that code made.
+CREATE FUNCTION ferry.lacks_cause(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF ferry.is_drawn(e.key) AND NOT e.late THEN
+    RETURN NOT EXISTS (SELECT FROM ferry.calls WHERE source = split_part(e.pair, ' ', 1) AND key = e.key);
+  ELSIF e.key IS NULL AND e.late AND (e.verdict = 'executed' OR e.reason = 'refused' AND e.deal_id IS NULL) THEN
+    RETURN NOT EXISTS (
+      SELECT FROM ferry.incoming WHERE id = e.pair || ' #' || e.index AND (vote = 'accept' OR completion IS NOT NULL));
+  END IF;
+  RETURN ferry.lacks_reservation(e);
+END $$;
+
 -- The lock on a pair's row makes its ordinals commit in order.
 CREATE OR REPLACE FUNCTION ferry.enqueue(events ferry.inbox[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -24,7 +36,7 @@ BEGIN
   SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
       - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
     index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
-    ferry.lacks_reservation(e), long
+    ferry.lacks_cause(e), long
   FROM unnest(events) e;
 END $$;
 

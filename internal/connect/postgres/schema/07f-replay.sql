@@ -1,6 +1,6 @@
--- A database that was put back lacks the reservations of calls that are decided. While the inbox has a verdict of
--- such a call, the service reserves nothing new, and its events are applied one at a time in the ledger's order. So
--- reserve finds all that it counted on the first time, and nothing that came later has taken it.
+-- A database that was put back lacks the causes of events that have happened. While the inbox has such a lost event,
+-- the service reserves nothing new, and its events are applied one at a time in the ledger's order. So earlier events
+-- make each cause again, reserve finds all that it counted on the first time, and nothing that came later has taken it.
 
 CREATE INDEX inbox_lost ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE lost;
 CREATE INDEX inbox_sound ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE NOT lost;
@@ -15,7 +15,7 @@ BEGIN
   RETURN EXISTS (SELECT FROM ferry.problems WHERE pair = line AND kind IN ('applying', 'sending'));
 END $$;
 
--- This gives the event whose turn it is in a replay, or NULL. A pair that fails is passed, but no lost verdict is.
+-- This gives the event whose turn it is in a replay, or NULL. A pair that fails is passed, but no lost event is.
 CREATE FUNCTION ferry.next_replayed(service text) RETURNS ferry.inbox LANGUAGE plpgsql STABLE AS $$
 DECLARE
   first_lost ferry.inbox;
@@ -42,8 +42,10 @@ BEGIN
     RETURN true;
   ELSIF (due.pair, due.ordinal) = (e.pair, e.ordinal) THEN
     RETURN e.height <= heard;
+  ELSIF e.lost THEN
+    RETURN e.key IS NOT NULL AND due.key IS NULL AND ferry.is_failing(due.pair);
   END IF;
-  RETURN NOT e.lost AND (ferry.is_failing(due.pair) OR ferry.is_failing(e.pair));
+  RETURN (ferry.is_failing(due.pair) OR ferry.is_failing(e.pair));
 END $$;
 
 -- These calls were executed with one result, which their callers were told, while the database had booked another.
@@ -59,12 +61,36 @@ CREATE TABLE ferry.misbookings (
 -- A result may differ harmlessly, as by a time in it. Only the app can tell, so a mismatch holds nothing up.
 -- Nobody is told the result of a deal's leg.
 CREATE FUNCTION ferry.compare_results(e ferry.inbox, c ferry.incoming) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  uncompleted boolean := c.vote = 'defer' AND c.completion IS NULL;
 BEGIN
-  IF e.verdict = 'executed' AND e.deal_id IS NULL AND (c.vote = 'accept' OR c.completion IS NOT NULL)
-    AND coalesce(c.result, '') <> coalesce(e.result, '') THEN
+  IF e.verdict = 'executed' AND (uncompleted OR e.deal_id IS NULL AND coalesce(c.result, '') <> coalesce(e.result, ''))
+  THEN
     INSERT INTO ferry.misbookings VALUES (e.pair, e.index, c.bytes, e.result, c.result) ON CONFLICT DO NOTHING;
-    PERFORM ferry.report(e.pair, 'mismatch',
-      format('call %s was executed with another result than the database gave: see ferry.misbookings', e.index));
+    PERFORM ferry.report(e.pair, 'mismatch', format('call %s was executed %s: see ferry.misbookings', e.index, CASE
+      WHEN uncompleted THEN 'by a completion that the database lacks' ELSE 'with another result than the database gave' END));
+  END IF;
+END $$;
+
+-- A stray is passed once a later call of its pair has had its outcome written.
+ALTER TABLE ferry.strays ADD passed boolean NOT NULL DEFAULT false;
+CREATE INDEX strays_in_turn ON ferry.strays (pair, index) WHERE NOT passed;
+
+-- This follows the writing of a row's outcome. One that was looked up for a row that came late may have been taken for
+-- a stray. An operator who enters a row knows that it is late, but nobody would know that of a row that code made.
+CREATE FUNCTION ferry.review_strays(e ferry.inbox, c ferry.calls) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  overtaken boolean;
+BEGIN
+  UPDATE ferry.strays SET passed = true WHERE pair = e.pair AND index < e.index AND NOT passed;
+  IF e.late THEN
+    DELETE FROM ferry.strays WHERE pair = e.pair AND index = e.index RETURNING passed INTO overtaken;
+    DELETE FROM ferry.problems WHERE pair = e.pair AND kind = 'stray'
+      AND NOT EXISTS (SELECT FROM ferry.strays WHERE pair = e.pair);
+    PERFORM ferry.report(e.pair, 'disorder', format('call %s had its outcome written after that of a later call, since '
+      || 'its row was made again late: if a trigger counts on their order, check what it has booked', e.key))
+    WHERE overtaken AND ferry.is_drawn(e.key) AND NOT c.long AND c.legs IS NULL
+      AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key);
   END IF;
 END $$;
 

@@ -17,12 +17,7 @@ BEGIN
     c.result := CASE e.verdict WHEN 'executed' THEN ferry.json(e.result) END;
     PERFORM ferry.run_app('outcome', NULL, c);
     INSERT INTO ferry.notices VALUES (e.pair, e.ordinal, e.key);
-    -- An outcome that was looked up for a row that came late may have been taken for a stray.
-    IF e.late THEN
-      DELETE FROM ferry.strays WHERE pair = e.pair AND index = e.index;
-      DELETE FROM ferry.problems WHERE pair = e.pair AND kind = 'stray'
-        AND NOT EXISTS (SELECT FROM ferry.strays WHERE pair = e.pair);
-    END IF;
+    PERFORM ferry.review_strays(e, c);
   ELSIF FOUND AND num_nonnulls(c.index, c.outcome, c.reason) = 0 THEN
     RETURN 'early';
   -- A look-up is made only for a row. If that is gone, the stream brought its outcome first.
@@ -84,6 +79,8 @@ BEGIN
       state := 'done';
     ELSIF NOT ferry.has_turn(e, heard) THEN
       state := 'held';
+    ELSIF e.lost AND NOT ferry.lacks_reservation(e) THEN
+      state := 'reserved'; -- It has waited for all that could make its cause, and is now like any other.
     ELSE
       state := CASE WHEN e.key IS NULL THEN ferry.apply_verdict(e) ELSE ferry.apply_outcome(e) END;
       moved := moved OR state <> 'early';

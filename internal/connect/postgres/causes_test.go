@@ -1,0 +1,82 @@
+package postgres_test
+
+import "testing"
+
+// forward has a bank defer a long call, for which it calls north/bank. It returns a backup from before that call's
+// outcome, and then has north serve it.
+func (b *bank) forward() (fallBack func(), ends func(string)) {
+	b.prefix("reserve", "INSERT INTO ferry.calls (destination) VALUES ('north/bank'); RETURN ferry.defer();")
+	b.connect()
+	call := payment(0, "bob", 300)
+	call.Long = true
+	ends = b.send(call)
+	b.becomes("SELECT pending, c.index FROM ferry.incoming, ferry.calls c", "true 1")
+	backup := b.server.Backup()
+	open(b.Net, "north").connect()
+	return func() { b.fallBack(backup); b.connect() }, ends
+}
+
+func TestACommitThatRunsAgainFollowsTheTriggerThatCompletedItsCall(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, step text)")
+	b.prefix("settle", `INSERT INTO steps (step) VALUES (NEW.destination); PERFORM pg_sleep(0.2);
+		IF NEW.destination = 'north/bank' THEN INSERT INTO ferry.calls (destination) VALUES ('north/echo');
+		ELSE PERFORM ferry.complete(id, ferry.accept()) FROM ferry.incoming; END IF;`)
+	b.prefix("commit", "INSERT INTO steps (step) VALUES ('commit');")
+	fallBack, ends := b.forward()
+	ends("executed")
+	fallBack()
+	b.becomes("SELECT count(*) FROM steps", "3")
+	b.is("SELECT step FROM steps ORDER BY n", "north/bank, north/echo, commit")
+	b.becomes(problems, "")
+}
+
+func TestACommitWhoseCompletionIsLostForGoodIsAMismatch(t *testing.T) {
+	b := south(t)
+	fallBack, ends := b.forward()
+	b.is("SELECT ferry.complete(id, ferry.accept()) FROM ferry.incoming", "true")
+	ends("executed")
+	fallBack()
+	b.becomes(accounts, "ann 1000 0, bob 1300 0")
+	b.is("SELECT index FROM ferry.misbookings", "1")
+	b.becomes(problems, "south/bank from north/bank lane 0 mismatch")
+}
+
+// loseTwoPayments has a trigger pay north/echo on the outcomes of a and then of b, and loses all four outcomes. After
+// that, the trigger runs the given statement for a.
+func (b *bank) loseTwoPayments(obstacle string) {
+	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
+	b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+obstacle+`; END IF;
+		IF NEW.lane > 0 THEN INSERT INTO ferry.calls (destination) VALUES ('north/echo');
+		ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
+	b.connect()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1), ('b', 'north/bank', 2)")
+	b.becomes("SELECT count(index) FROM ferry.calls", "2")
+	backup := b.server.Backup()
+	for _, step := range [][2]string{{"a", "1"}, {"b", "1, 2"}} {
+		b.exec("UPDATE ferry.calls SET cancel = true WHERE key = $1", step[0])
+		b.becomes(written, step[1])
+	}
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES")
+	b.connect()
+}
+
+const written = "SELECT index FROM steps ORDER BY n"
+
+func TestOutcomesOfRowsThatAreMadeAgainKeepTheirPairsOrder(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments("PERFORM pg_sleep(1)")
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
+	b.becomes(problems, "")
+}
+
+func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments("RAISE 'not yet'")
+	b.becomes(written, "2")
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "2, 1")
+	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+}
