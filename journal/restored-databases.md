@@ -32,6 +32,16 @@ The client does not say when a stream has caught up. So a term lists the service
 
 A vote that the old primary gave can still be on its way when the new one begins to reserve. Its verdict then starts a replay of its own, and a problem shows if the money is gone.
 
+A lost reservation is not the only sign that order matters. So is a deferred call's end with no completion, and an outcome with a drawn key and no row.
+
+| Option | Judgement |
+|---|---|
+| Order every catch-up | A plain restart would then apply its backlog one event at a time, and take no calls meanwhile. |
+| Hold a verdict until its call is completed again | The app may never do that, and lost reservations behind it would stop the whole service. |
+| **Begin a replay on any of the three signs, and report what it cannot mend** | Chosen. |
+
+A replay waits a block's finality for each row that it must send again before it can go on. Services that only call now pay that too, so their catch-up from an old backup is slower. That was not measured.
+
 ## Keys
 
 A default key from the event and a count makes code that runs again repeat its calls under the same keys. Skipping keys that already have a row was rejected: an operator who had entered the stray by hand would then pay twice.

@@ -1,6 +1,11 @@
 package postgres_test
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
+)
 
 // forward has a bank defer a long call, for which it calls north/bank. It returns a backup from before that call's
 // outcome, and then has north serve it.
@@ -77,6 +82,11 @@ func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
 	b.loseTwoPayments("RAISE 'not yet'")
 	b.becomes(written, "2")
 	b.exec("DELETE FROM restored")
-	b.becomes(written, "2, 1")
-	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+	b.becomes("SELECT count(*) FROM steps", "2")
+	var wrong error
+	if got := b.show(written); got != "1, 2" {
+		b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+		wrong = errors.New("the outcomes were written as " + got)
+	}
+	openbug.Shows(t, "After a restore, an outcome can come out of turn if code makes its row again late", wrong)
 }
