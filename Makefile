@@ -10,7 +10,7 @@ TIMEOUT := -timeout 30m
 # Many packages run several networks of real processes at once, so each is given four cores.
 AT_ONCE := -p $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores / 4)))
 
-.PHONY: verify test race dist
+.PHONY: verify test test-ferry test-cosmos race dist
 
 # verify checks formatting, line width, the direction of imports, types, and that generated code is current.
 verify: $(LINT) $(NODE)
@@ -20,8 +20,13 @@ verify: $(LINT) $(NODE)
 	$(NODE)/.bin/tsc -p tools
 	mypy --strict --cache-dir=/dev/null experiments/*/*.py examples/python/*.py
 
-test: $(NODE)
-	for module in $(MODULES); do go -C $$module test $(TIMEOUT) $(AT_ONCE) ./... || exit 1; done
+test: test-ferry test-cosmos
+
+test-ferry: $(NODE)
+	go test $(TIMEOUT) $(AT_ONCE) ./...
+
+test-cosmos:
+	go -C cosmos test $(TIMEOUT) $(AT_ONCE) ./...
 
 race:
 	go test -race $(TIMEOUT) $(AT_ONCE) $(CONCURRENT)
