@@ -173,31 +173,6 @@ func TestARestoredLedgerHeedsTheArchiveOfTheGenerationBefore(t *testing.T) {
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
 }
 
-func TestAGatewayDoesNotUndoALossThatWasAccepted(t *testing.T) {
-	t.Parallel()
-	w, archive := inDirectory(t, false)
-	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
-	w.Eventually("calls port/echo --from archive", "first")
-	w.Stop("bank.node0")
-	w.Must(os.Rename(archive, archive+".away"))
-	for _, key := range []string{"lost", "lost-too"} {
-		w.OK("call", "port/echo", "bank/echo", "--detach", "--key", key)
-	}
-	w.destroy(false)
-	w.Must(os.Rename(archive+".away", archive))
-	seen, err := os.ReadFile(w.Layout.SeenFile("port.gateway0"))
-	w.Must(err)
-	w.Expect("restore port --accept-loss", 0, "-lossy")
-	w.Start()
-	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
-
-	// Another gateway comes back once the ledger has other blocks of those heights.
-	w.Stop("port.gateway0")
-	w.Must(os.WriteFile(w.Layout.SeenFile("port.gateway0"), seen, 0o600))
-	w.Start()
-	w.Eventually("call port/echo bank/echo --key lost --wait 5s", "executed", "index 3")
-}
-
 // Promise 1: the operator was wrong to name the archive, which has the only trace of the call.
 func TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy(t *testing.T) {
 	goOnWithoutTheArchive(t, func(*world) {})

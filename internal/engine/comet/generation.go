@@ -54,6 +54,11 @@ func Enter(cfg Config, g generation.Generation, marked uint64) error {
 		return generation.Write(cfg.Disk, dir, g)
 	}
 	if err := enter(cfg.stateDir(), func() error {
+		if g.Lossy {
+			if err := hindsight.RecordLoss(cfg.Disk, cfg.stateDir()); err != nil {
+				return err
+			}
+		}
 		return errors.Join(bft.ForgetLastSigned(cfg.Disk, cfg.stateDir()),
 			hindsight.Heed(cfg.Disk, cfg.stateDir(), watermark.Word{TimeMs: g.VouchedMs, Marked: marked}))
 	}); err != nil {

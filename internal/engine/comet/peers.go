@@ -8,6 +8,7 @@ import (
 	"tidewater.example/ferry/internal/engine/comet/bft"
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/comet/mesh"
+	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/wire/codec"
 )
@@ -173,7 +174,7 @@ func (n *node) receive(m message) error {
 		}
 	case attestationMessage:
 		if m.height > max(n.chain.height(), n.core.Proof().Height) {
-			n.takeProof("node "+p.name, m.body)
+			n.takeProof(hindsight.PassedOn+p.name, m.body)
 		}
 		return n.take(m)
 	case signatureMessage:

@@ -86,7 +86,8 @@ func restoredFrom(nodes []Stopped, source Place) (generation.Generation, error) 
 	// Data that was itself just restored passes its generation on.
 	next := source.Generation
 	if !source.IsBaseOf(next) {
-		next.Number, next.Height, next.Commitment, next.Lossy = next.Number+1, source.Height, source.Commitment, false
+		next.LostFrom, next.Lossy = next.GaveUpFrom(), false
+		next.Number, next.Height, next.Commitment = next.Number+1, source.Height, source.Commitment
 	}
 	for _, node := range nodes {
 		last := node.state().Generation

@@ -27,7 +27,7 @@ import (
 // Topic is that of the statement in a generation's first block, whose value is the generation's name.
 const Topic route.Topic = "ferry/generation/v1"
 
-const nameFormat, lossySuffix = "%d-%d-%x-%d", "-lossy"
+const nameFormat, lostFormat, lossySuffix = "%d-%d-%x-%d", "-%d", "-lossy"
 
 // Generation is comparable. The zero value is that of a ledger which was never recovered.
 type Generation struct {
@@ -40,6 +40,16 @@ type Generation struct {
 	VouchedMs int64
 	// Lossy says that the operator has given up any blocks after the base that only the archive or a gateway shows.
 	Lossy bool
+	// LostFrom is the first height that the last lossy generation before this one gave up, or zero.
+	LostFrom uint64
+}
+
+// GaveUpFrom is the first height of the last loss that an operator has accepted, or zero.
+func (g Generation) GaveUpFrom() uint64 {
+	if g.Lossy {
+		return g.Height + 1
+	}
+	return g.LostFrom
 }
 
 // String is the name that operators pass from machine to machine.
@@ -48,6 +58,9 @@ func (g Generation) String() string {
 		return "0"
 	}
 	name := fmt.Sprintf(nameFormat, g.Number, g.Height, g.Commitment[:], g.VouchedMs)
+	if g.LostFrom > 0 {
+		name += fmt.Sprintf(lostFormat, g.LostFrom)
+	}
 	if g.Lossy {
 		name += lossySuffix
 	}
@@ -57,7 +70,8 @@ func (g Generation) String() string {
 // Parse reads a name.
 func Parse(name string) (g Generation, _ error) {
 	var commitment []byte
-	_, _ = fmt.Sscanf(name, nameFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs) // It is checked below.
+	// The result is checked below.
+	_, _ = fmt.Sscanf(name, nameFormat+lostFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs, &g.LostFrom)
 	copy(g.Commitment[:], commitment)
 	if g.Lossy = strings.HasSuffix(name, lossySuffix); g.String() != name || g.VouchedMs < 0 {
 		return Generation{}, fmt.Errorf("%.120q is not the name of a generation", name)
@@ -80,7 +94,7 @@ func (g Generation) IsZero() bool { return g.Number == 0 }
 // Compare puts generations in the order of their beginning. After one vouch, no restore goes back to a lower block.
 func Compare(a, b Generation) int {
 	return cmp.Or(cmp.Compare(a.VouchedMs, b.VouchedMs), cmp.Compare(a.Height, b.Height),
-		cmp.Compare(a.Number, b.Number), compareLosses(a, b))
+		cmp.Compare(a.Number, b.Number), compareLosses(a, b), cmp.Compare(a.LostFrom, b.LostFrom))
 }
 
 func compareLosses(a, b Generation) int {

@@ -18,8 +18,12 @@ var vouched = Generation{Number: 2, Height: 40, Commitment: route.Hash{0, 7}, Vo
 
 func TestOnlyAWholeNameIsRead(t *testing.T) {
 	name := vouched.String()
-	if got, err := Parse(name); got != vouched || err != nil {
-		t.Errorf("%s gives %s, %v", name, got, err)
+	for _, g := range []Generation{
+		vouched, {Number: 1, Lossy: true}, {Number: 2, LostFrom: 7}, {Number: 3, LostFrom: 7, Lossy: true},
+	} {
+		if got, err := Parse(g.String()); got != g || err != nil {
+			t.Errorf("%s gives %s, %v", g, got, err)
+		}
 	}
 	shortHash := strings.Replace(name, "0007", "07", 1)
 	for _, bad := range []string{"", "2", name[:30], name + "x", "0" + name[1:], shortHash} {

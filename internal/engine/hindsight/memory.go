@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/files"
 )
 
@@ -22,7 +24,7 @@ const mostNamed = 1024
 
 // memory is what earlier searches have found out.
 type memory struct {
-	// Source showed the last proof, which is this Attestation. It is checked anew at each use, so it is never deleted.
+	// Source showed the last proof, which is this Attestation. It is checked anew at each use.
 	Source      string `json:"source,omitempty"`
 	Attestation []byte `json:"attestation,omitempty"`
 	// RivalSource showed Rival, which attests another block than the node's own at that height.
@@ -74,6 +76,32 @@ func (s *Search) recalled(tip Tip) *Proof {
 	source, attestation := s.memory.Source, s.memory.Attestation
 	s.mu.Unlock()
 	return s.Check(tip, source, attestation)
+}
+
+// PassedOn begins the source of a proof that a sibling has passed on, whoever showed it first.
+const PassedOn = "node "
+
+// AcceptLoss passes over a kept proof that may be a gateway's. Every other witness is asked again.
+func (s *Search) AcceptLoss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.memory.acceptLoss()
+}
+
+// RecordLoss is AcceptLoss for all of a stopped node's later runs.
+func RecordLoss(disk vfs.FS, dir string) error {
+	m, err := recall(disk, dir)
+	if err != nil || !m.acceptLoss() {
+		return err
+	}
+	return m.store(disk, dir)
+}
+
+func (m *memory) acceptLoss() (changed bool) {
+	if changed = m.Source == sighting.Gateway || strings.HasPrefix(m.Source, PassedOn); changed {
+		m.Source, m.Attestation = "", nil
+	}
+	return changed
 }
 
 // Word is the last that an operator gave for the data.

@@ -73,11 +73,11 @@ func (s *Search) proofsAgainst(
 		tips = append(tips, own.Unseated()...)
 	}
 	var firstMs int64
-	if base := own.Generation.Height; source == sighting.Gateway && own.Generation.Lossy {
-		if own.Height <= base {
+	if lost := own.Generation.GaveUpFrom(); source == sighting.Gateway && lost > 0 {
+		if own.Height < lost {
 			return nil, nil
 		}
-		first, err := own.Block(ctx, base+1)
+		first, err := own.Block(ctx, lost)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnread, err)
 		}

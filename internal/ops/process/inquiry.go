@@ -58,6 +58,9 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	if err != nil {
 		return last, err
 	}
+	if q.lossy {
+		search.AcceptLoss()
+	}
 	// A new machine has no record of a vouch, but the data does.
 	tip := q.data.Tip
 	tip.GenesisMs = max(tip.GenesisMs, known.VouchedMs)
