@@ -47,6 +47,9 @@ func (s hearingService) exchangeStored(request *memberv1.ExchangeRequest) (*memb
 		} else {
 			newRoles(view.Registry(), nil).describeMembers(request, response)
 		}
+		if request.GetRoots() {
+			response.Roots = map[string][]byte{s.config.Ledger: view.Registry().Root.Encode()}
+		}
 		if len(response.Records) > 0 {
 			nameTheGone(view, request, response)
 		}

@@ -136,8 +136,9 @@ func checkOrder(cfg *Config, order *generation.Reseating, root route.TrustRoot, 
 	case root.Equal(current.Root):
 		return errors.New("its validators are in office already")
 	case !order.Replaces(current.Root):
-		return fmt.Errorf("it replaces the validators %.80q, and those of this data are %s", order.From,
-			light.Fingerprint(current.Root))
+		return fmt.Errorf("it replaces the validators %.80q, and those of this data are %s: if those are the "+
+			"latest, run `ferry trust %s --fingerprint %[2]s` on the admin's machine while a node runs, and write "+
+			"another order", order.From, light.Fingerprint(current.Root), cfg.Ledger)
 	case !enough:
 		return fmt.Errorf("%d of the ledger's admins have signed it, and %d must", len(signers), current.Need())
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
 )
@@ -54,7 +55,8 @@ add this admin's signature to the order in FILE. Either way the network file get
 					"nothing was signed: get the order as it was written, or write a new one")
 			}
 		}
-		if roots := l.Roots(); slices.ContainsFunc(roots[:len(roots)-1], root.Equal) {
+		isLast := s.network.TrustRoot(l, l.LatestValidators()).Equal(root)
+		if !isLast && slices.ContainsFunc(l.Roots(), root.Equal) {
 			return hint.Next(process.ErrFormerSet, "run `ferry member key NODE` on one of their machines, and order "+
 				"that key in place of its old one")
 		}
@@ -67,16 +69,26 @@ add this admin's signature to the order in FILE. Either way the network file get
 		}
 		s.result.Details["order"], s.result.Details["signatures"] = args[1], len(order.Signatures)
 		s.result.Details["validators"], s.result.Details["fingerprint"] = order.Validators, light.Fingerprint(root)
-		s.result.Next = fmt.Sprintf("once enough admins have signed, give the order and the network file to the "+
-			"machine with the latest data, and there run `ferry restore %s DIR --order FILE`", l.Name)
-		if roots := l.Roots(); roots[len(roots)-1].Equal(root) {
-			return nil
-		}
-		written := s.draft.Ledger(l.Name)
-		written.Rotations = append(written.Rotations,
-			netfile.Rotation{Edition: s.draft.NextEdition(), Validators: order.Validators, Reseated: true})
-		return s.save()
+		s.result.Next = fmt.Sprintf("once enough admins have signed, give the order and its writer's network file "+
+			"to the machine with the latest data, and there run `ferry restore %s DIR --order FILE`", l.Name)
+		return s.noteReseating(l, order, isLast)
 	})
+}
+
+// noteReseating ends the network file with an order's validators, and lists those that it replaces before them. A node
+// or gateway takes the file's last set only if the file also has the one that it knows.
+func (s *session) noteReseating(l *netfile.Ledger, order *process.Reseating, isLast bool) error {
+	written := s.draft.Ledger(l.Name)
+	anchor, _ := light.OriginOf(s.network.Name, l).KeptIn(s.layout()).Anchor() // The writer's has been read.
+	if order.Replaces(anchor.Root) && !slices.ContainsFunc(l.Roots(), anchor.Root.Equal) {
+		written.Rotations = append(written.Rotations,
+			netfile.Rotation{Edition: s.draft.NextEdition(), Validators: directory.KeysOf(anchor.Root)})
+	} else if isLast {
+		return nil
+	}
+	written.Rotations = append(written.Rotations,
+		netfile.Rotation{Edition: s.draft.NextEdition(), Validators: order.Validators, Reseated: true})
+	return s.save()
 }
 
 // mayBeInOffice gives the fingerprint of the latest set that this machine knows. The network file gets an order's set

@@ -80,10 +80,10 @@ func askSeats[Answer any](ctx context.Context, l Ledger, key ed25519.PrivateKey,
 	return p, errors.Join(err, failures)
 }
 
-// RootsNamed returns the trust root that each node says its ledger has. Nothing vouches for them.
+// RootsNamed returns the trust root that each node says its ledger has, even if it is halted. Nothing vouches for them.
 func RootsNamed(ctx context.Context, nodes []netfile.Node) (untrusted []route.TrustRoot) {
 	named, _ := AskEach(ctx, nodes, nil, func(ctx context.Context, link *Link) (*route.TrustRoot, error) {
-		answer, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true})
+		answer, err := link.Exchange(ctx, &memberv1.ExchangeRequest{Roots: true, Stored: true})
 		if err != nil {
 			return nil, err
 		}
