@@ -15,7 +15,7 @@ func loseCalls(t *testing.T) (w *world, seen []byte) {
 	t.Parallel()
 	w, archive := inDirectory(t, false)
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
-	w.Eventually("calls port/echo --from archive", "first")
+	w.Eventually("calls port/echo --from archive", "first", "executed")
 	w.Stop("bank.node0")
 	w.Must(os.Rename(archive, archive+".away"))
 	for _, key := range []string{"lost", "lost-too"} {

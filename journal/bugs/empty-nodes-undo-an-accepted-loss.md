@@ -6,4 +6,6 @@ An independent tester, a model, ran `restore --accept-loss` on two machines of f
 
 **Fix.** A node that enters a lossy generation forgets a kept proof that a gateway or a sibling showed. A restore that accepts a loss passes over it too. A member's proof stays, and the start asks every member again.
 
-**Test.** `TestEmptyNodesThatAGatewayHasReachedDoNotUndoALoss`.
+A second reader saw that the first form of this took a member's node for a sibling.
+
+**Test.** `TestEmptyNodesThatAGatewayHasReachedDoNotUndoALoss` and `TestAnAcceptedLossLeavesAMembersProof`.

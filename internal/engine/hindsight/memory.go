@@ -79,7 +79,7 @@ func (s *Search) recalled(tip Tip) *Proof {
 }
 
 // PassedOn begins the source of a proof that a sibling has passed on, whoever showed it first.
-const PassedOn = "node "
+const PassedOn = "sibling node "
 
 // AcceptLoss passes over a kept proof that may be a gateway's. Every other witness is asked again.
 func (s *Search) AcceptLoss() {
@@ -90,9 +90,9 @@ func (s *Search) AcceptLoss() {
 
 // RecordLoss is AcceptLoss for all of a stopped node's later runs.
 func RecordLoss(disk vfs.FS, dir string) error {
-	m, err := recall(disk, dir)
-	if err != nil || !m.acceptLoss() {
-		return err
+	m, _ := recall(disk, dir) // One that is damaged is left for the next start to report.
+	if !m.acceptLoss() {
+		return nil
 	}
 	return m.store(disk, dir)
 }

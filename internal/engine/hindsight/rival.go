@@ -78,10 +78,9 @@ func (s *Search) proofsAgainst(
 			return nil, nil
 		}
 		first, err := own.Block(ctx, lost)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", errUnread, err)
+		if firstMs = first.GetTimeUnixMs(); err != nil {
+			firstMs, failure = own.TimeMs, fmt.Errorf("%w: %w", errUnread, err) // Later blocks still count.
 		}
-		firstMs = first.GetTimeUnixMs()
 	}
 	for _, tip := range tips {
 		tip.GenesisMs = max(tip.GenesisMs, firstMs)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/attest"
 )
 
@@ -38,5 +39,38 @@ func TestALateProofOfAnotherBlockStopsANodeUntilAVouch(t *testing.T) {
 		}
 		m.vouch()
 		m.check(restart().CheckRival(m.t.Context(), own))
+	})
+}
+
+func TestAnAcceptedLossLeavesAMembersProof(t *testing.T) {
+	for source, stays := range map[string]bool{
+		"node bank.node0": true, PassedOn + "port.node1": false, sighting.Gateway: false,
+	} {
+		onMachine(t, func(m *machine) {
+			open := func() *Search {
+				search, err := Open(m.disk, "/", attest.NewVerifiers(), nil)
+				m.check(err)
+				return search
+			}
+			m.check(open().Keep(source, m.block(9, ago(time.Second))))
+			m.check(RecordLoss(m.disk, "/"))
+			if kept := open().Kept(m.tip) != nil; kept != stays {
+				m.t.Errorf("the proof of %s is kept: %t", source, kept)
+			}
+		})
+	}
+}
+
+func TestAGatewaysLaterBlockCountsThoughTheFirstAfterALossCannotBeRead(t *testing.T) {
+	onMachine(t, func(m *machine) {
+		search, err := Open(m.disk, "/", attest.NewVerifiers(), nil)
+		m.check(err)
+		own := Chain{Tip: m.tip, Block: func(context.Context, uint64) (*ledgerv1.Block, error) {
+			return nil, errors.New("the archive is away")
+		}}
+		own.Generation.LostFrom = 2
+		if proof, _ := search.Compare(m.t.Context(), own, sighting.Gateway, m.block(9, ago(time.Second))); proof == nil {
+			m.t.Error("it is passed over")
+		}
 	})
 }
