@@ -5,13 +5,9 @@
 CREATE FUNCTION ferry.is_drawn(key text) RETURNS boolean LANGUAGE sql IMMUTABLE
 AS $$ SELECT octet_length(key) = 44 AND key ~ '^[0-9a-f]+$' $$;
 
--- A database that is made from a template has that one's rows of ferry.copies, but another number.
-CREATE FUNCTION ferry.this_database() RETURNS oid LANGUAGE sql STABLE
-AS $$ SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database() $$;
-
 -- A copy's survey is over once no call that is open, or has its outcome in the inbox, is a suspect.
 ALTER TABLE ferry.copies ADD surveying_since timestamptz DEFAULT now(), ADD suspect text,
-  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now(), ADD database oid DEFAULT ferry.this_database();
+  ADD unanswered text, ADD began_at timestamptz NOT NULL DEFAULT now();
 
 -- This is when a copy of the service was last at work with its survey over. Only a restore since then could give it a
 -- suspect, and that would have ended every copy that had begun.
@@ -30,10 +26,8 @@ CREATE FUNCTION ferry.cleared_at(service text) RETURNS timestamptz LANGUAGE sql 
   SELECT coalesce(max(at), '-infinity') FROM ferry.cleared c WHERE c.service = $1 AND server_start = pg_postmaster_start_time()
 $$;
 
--- These are the pair's last indexes that were answered after a survey, and after a check of the pair. The next of each
--- kind begins there.
-CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, surveyed bigint NOT NULL, checked bigint NOT NULL)
-WITH (fillfactor = 20);
+-- This is the pair's last index that was answered after a survey. The next survey begins there.
+CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, index bigint NOT NULL) WITH (fillfactor = 20);
 
 CREATE INDEX strays_drawn ON ferry.strays (pair, index) WHERE ferry.is_drawn(key);
 
@@ -80,7 +74,10 @@ CREATE FUNCTION ferry.blame(suspect text) RETURNS text LANGUAGE sql IMMUTABLE AS
 $$;
 
 -- This says why a copy may make no new call with a drawn key, or gives NULL. It is empty while a survey is only young.
+-- Another service must have been clear since the copy began. It may have worked on another database before that.
 CREATE FUNCTION ferry.doubt(copy text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  began timestamptz := (SELECT began_at FROM ferry.copies WHERE id = copy);
 BEGIN
   PERFORM ferry.fence(copy);
   RETURN coalesce(
@@ -94,7 +91,7 @@ BEGIN
       ORDER BY d.source, d.lost LIMIT 1),
     (SELECT max(CASE
         WHEN c.suspect IS NOT NULL THEN ferry.blame(c.suspect)
-        WHEN coalesce(c.surveying_since, pg_postmaster_start_time()) > now() - interval '15 seconds' THEN ''
+        WHEN coalesce(c.surveying_since, began) > now() - interval '15 seconds' THEN ''
         WHEN c.id IS NULL OR c.seen_at < now() - interval '15 seconds' THEN format('the connector of %s is not '
           || 'connected, and has not checked its open calls for lost rows: start it or read its log, or delete that '
           || 'service from ferry.services if it is no longer used', s.name)
@@ -104,14 +101,6 @@ BEGIN
           || 'must be in reach and making blocks, with gateways and nodes as new as the connector', s.name) END)
       FROM ferry.services s LEFT JOIN LATERAL (
         SELECT * FROM ferry.copies k WHERE k.service = s.name AND k.server_start = pg_postmaster_start_time()
-          AND k.database = ferry.this_database()
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
-      WHERE (c.id IS NULL OR c.surveying_since IS NOT NULL)
-        AND (c.id = copy OR ferry.cleared_at(s.name) <= (SELECT began_at FROM ferry.copies WHERE id = copy))));
+      WHERE CASE WHEN c.id = copy THEN c.surveying_since IS NOT NULL ELSE ferry.cleared_at(s.name) <= began END));
 END $$;
-
--- This is ferry.doubt for a pair's first new call with a drawn key. It needs of that pair what a survey needs of all.
-CREATE FUNCTION ferry.check_pair(copy text, line text, open text[]) RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT coalesce(ferry.doubt(copy), ferry.blame((ferry.suspects(split_part(line, ' ', 1),
-    open || ARRAY(SELECT key FROM ferry.inbox WHERE pair = line AND NOT late), 'infinity'))[1]))
-$$;
