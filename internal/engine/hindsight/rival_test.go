@@ -69,7 +69,8 @@ func TestAGatewaysLaterBlockCountsThoughTheFirstAfterALossCannotBeRead(t *testin
 			return nil, errors.New("the archive is away")
 		}}
 		own.Generation.LostFrom = 2
-		if proof, _ := search.Compare(m.t.Context(), own, sighting.Gateway, m.block(9, ago(time.Second))); proof == nil {
+		later := m.block(9, ago(time.Second))
+		if proof, _ := search.Compare(m.t.Context(), own, sighting.Gateway, later); proof == nil {
 			m.t.Error("it is passed over")
 		}
 	})
