@@ -235,6 +235,25 @@ func TestNoCallIsSavedWhileTheArchiveIsDown(t *testing.T) {
 	w.Eventually("doctor", "Found 0 problems")
 }
 
+// A node that starts with an unattested block answers nothing, so it has only its refusal in which to say why.
+func TestNodesThatStartWhileABlockWaitsForTheArchiveSaySo(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	nodes := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Until("every node waits for the archive", func() bool {
+		w.Try("call", "port/echo", "bank/echo", "--detach", "--key", "held", "--wait", "1s")
+		said, _, _ := w.Try("doctor")
+		return strings.Count(said, "to copy block") == len(nodes)
+	})
+	w.Stop(nodes...)
+	w.Start(nodes...)
+	w.Eventually("doctor", "does not answer: it has waited since", "to copy block", "the archive's object")
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("call port/echo bank/echo --key held", "executed")
+}
+
 func TestABackupIsRefusedIfOnlyTheArchiveHasSeenALaterCall(t *testing.T) {
 	t.Parallel()
 	w, _ := inDirectory(t, true)

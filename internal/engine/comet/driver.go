@@ -119,6 +119,7 @@ func (n *node) facts() decide.Facts {
 	facts.Base, facts.Held = int64(n.cfg.generation.Height), n.greetings.held
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested, facts.Disputed = n.chain.unattested[0].since, n.dispute()
+		facts.Uncopied = n.offSite.holdsUp(n.chain.unattested[0])
 	}
 	if b := n.ballot; b != nil {
 		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()

@@ -28,6 +28,14 @@ type offSite struct {
 	stop context.CancelFunc
 }
 
+// holdsUp says why a block has waited long for its copy, or "".
+func (o *offSite) holdsUp(block *unattested) string {
+	if o.keeper == nil || !block.withheld {
+		return ""
+	}
+	return o.keeper.Waiting()
+}
+
 // Site is the ledger's place in its archive, which it must have.
 func (c *Config) Site() offsite.Site {
 	return offsite.Site{

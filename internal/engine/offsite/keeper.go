@@ -151,6 +151,13 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 	return false
 }
 
+// Waiting says which copy is overdue and why, or "".
+func (k *Keeper) Waiting() string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.waiting
+}
+
 // put gives a generation's first block the attestations of those before its base. The base and the block before it may
 // have been stored before there were any, so no other copy need have them.
 func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {

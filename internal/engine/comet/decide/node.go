@@ -45,6 +45,8 @@ type Facts struct {
 	Held string
 	// Disputed, if set, says that too many validators contradict its result of a block. It neither signs nor answers.
 	Disputed string
+	// Uncopied, if set, says that the archive does not take the block that it is to sign next.
+	Uncopied string
 	// Work says that the ledger needs a block at its next slot. It is read only while the ballot is Idle.
 	Work bool
 	// Chore says that the ledger's state needs blocks to go on. Wanted is a height that this node needs it to reach.

@@ -156,6 +156,8 @@ func (n *Node) obstacle() string {
 	case len(absent) > 0 && !n.lagging && !n.mayAnswer():
 		return "it has heard from too few validators to know that it is up to date; start or reconnect " +
 			strings.Join(absent, ", ")
+	case n.facts.Uncopied != "" && n.ballot != nil:
+		return n.facts.Uncopied
 	}
 	return fmt.Sprint("it is catching up, and has block ", stored)
 }
