@@ -142,8 +142,11 @@ func TestAReseatFromAMachineThatGetsNoSeatStarts(t *testing.T) {
 	for _, seats := range []int{1, 2} {
 		t.Run(fmt.Sprint(seats), func(t *testing.T) {
 			e := newEstate(t)
+			began := time.Now()
 			e.reseatFromSeatless(seats)
-			e.Eventually("call port/echo bank/echo --detach --key k", "index 2")
+			// The first call must be saved. It gets more time only on a machine on which the reseat took that long.
+			wait := max(15*time.Second, time.Since(began))
+			e.Expect("call port/echo bank/echo --detach --key k --wait "+wait.String(), 0, "index 2")
 			e.machines = e.machines[1:]
 			e.reconnect()
 			e.Eventually("call port/echo bank/echo --key k", "executed")
