@@ -23,7 +23,7 @@ func TestWorkerResumesWithNothingLostOrRepeated(t *testing.T) {
 	bank := n.Client("bank")
 	errCrash, errDone := errors.New("crash"), errors.New("done")
 	var committed, offered [lanes]uint64
-	total, commits := 0, 0
+	total, commits, crashes := 0, 0, 0
 	worker := client.Worker{Service: "clerk"}
 	worker.Vote = func(_ context.Context, run *ferryv1.Run) (votes []client.Vote, err error) {
 		lane := run.Pair.Lane
@@ -39,7 +39,9 @@ func TestWorkerResumesWithNothingLostOrRepeated(t *testing.T) {
 		return votes, nil
 	}
 	worker.Commit = func(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
-		if commits++; commits%3 == 0 {
+		// Each new life begins with short runs. So on a slow machine, crashes without end would leave it no other kind.
+		if commits++; commits%3 == 0 && crashes < 30+total/200 {
+			crashes++
 			return errCrash
 		}
 		for _, d := range decisions {
