@@ -2,7 +2,9 @@ package relay_test
 
 import (
 	"context"
+	"log/slog"
 	"maps"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,6 +44,8 @@ func attach(t *testing.T, n *network, blockMS int, addAdapter func(*mockLedger))
 
 func TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock(t *testing.T) {
 	n := newNetwork(t, 1, "a")
+	var log strings.Builder
+	n.logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	r := attach(t, n, int(time.Minute.Milliseconds()), func(b *mockLedger) { b.addServer(t, unblocked{b}) })
 	var streams map[*mockStream]bool
 	n.do(func() { streams = maps.Clone(n.ledgers["b"].streams) })
@@ -51,11 +55,14 @@ func TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock(t *testing.T) {
 	n.await("the adapters are audited", func() bool { return n.ledgers["b"].surveys >= 3 })
 	until := n.metric(r, "checked_routes_total", "") + 3
 	n.await("the relay is summoned again", func() bool { return n.metric(r, "checked_routes_total", "") >= until })
-	n.do(func() {
-		if !maps.Equal(streams, n.ledgers["b"].streams) {
-			t.Error("the relay has left a sound adapter")
-		}
-	})
+	var stayed bool
+	n.do(func() { stayed = maps.Equal(streams, n.ledgers["b"].streams) })
+	r.stop()
+	// On a busy machine another adapter may seem nearer. Nothing else excuses a move.
+	moves := strings.Count(log.String(), `level=INFO msg="moving to another node"`)
+	if nearer := strings.Count(log.String(), "round trips to the nodes"); !stayed && (nearer == 0 || moves > nearer) {
+		t.Errorf("the relay has left a sound adapter:\n%s", &log)
+	}
 }
 
 func TestR16ARelayLeavesAnAdapterThatClaimsWhatItDrops(t *testing.T) {

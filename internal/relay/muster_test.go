@@ -251,13 +251,11 @@ func TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce(t *testing.T) {
 			a.respond(s, &ledgerv1.CarryResponse{Announcement: announcement})
 		}
 	})
-	began := time.Now()
-	for name, l := range n.ledgers {
-		n.await(name+" has the key", func() bool { return l == a || l.announcements > 0 })
-	}
-	if took := time.Since(began); took > 2*time.Second {
-		t.Errorf("nine ledgers had it after %v", took)
-	}
+	// announce_test.go checks the pace, on a clock that no busy machine slows.
+	lacksKey := func(l *mockLedger) bool { return l != a && l.announcements == 0 }
+	n.await("all have the key", func() bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(n.ledgers)), lacksKey)
+	})
 }
 
 // The faulty relays answer every roll call, and the sound one's own ledgers have no calls for which to summon it.

@@ -45,10 +45,14 @@ type runningRelay struct {
 	metrics *prometheus.Registry
 }
 
+func testLogger(t *testing.T) *slog.Logger {
+	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+}
+
 func newNetwork(t *testing.T, relays int, ledgers ...string) *network {
 	t.Parallel()
 	n := &network{
-		t: t, nodes: 1, logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})),
+		t: t, nodes: 1, logger: testLogger(t),
 		verifiers: route.NewVerifiers(map[string]route.Verifier{quorum.Kind: quorum.Verifier{}}),
 		ledgers:   map[string]*mockLedger{}, relays: map[identity.PublicKey]string{},
 	}

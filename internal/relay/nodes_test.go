@@ -75,7 +75,7 @@ func (l *mockLedger) addServer(t *testing.T, handler ledgerv1connect.LedgerServi
 	ctx := context.WithValue(t.Context(), nodeKey{}, node)
 	l.net.running.Go(func() {
 		if err := rpcserver.Serve(ctx, listener, server,
-			rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: l.net.logger}); err != nil {
+			rpcserver.ServerConfig{Key: key, Host: "127.0.0.1", Logger: testLogger(t)}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -8,4 +8,4 @@ The journal admitted it, and a model that listed the known bugs raised it again.
 
 **Cost.** A relay that comes on duty for such a ledger opens a link to every other ledger, for 30 s.
 
-**Test.** `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce`.
+**Tests.** `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce`, and for the pace `TestR19AKeyThatHasReplacedAnotherIsOfferedToEachLedgerAtTheQuickPace`.
