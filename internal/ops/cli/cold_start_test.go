@@ -68,8 +68,7 @@ func TestAColdStartWaitsForItsOneWitnessBesideAPeerThatAnswers(t *testing.T) {
 		putBack()
 		reboot(o, "port")
 		forgetSightings(o, slices.Concat(customs, bank)...)
-		o.Stop("port.gateway0")
-		o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+		loseGateway(o)
 		o.Start("port.gateway0")
 		o.Start(slices.Concat(port, bank)...)
 		o.Eventually("doctor", awaitsPeer, "no answer from customs (", "ferry proceed port --without")
@@ -115,6 +114,7 @@ func TestAColdStartHearsOfACallThatWasNeverRelayed(t *testing.T) {
 		})
 		o.Stop(port...)
 
+		silenceGateway(o)
 		putBack()
 		reboot(o, "port")
 		if engine == "sim" {
@@ -144,9 +144,7 @@ func TestARestoredLedgerStartsCold(t *testing.T) {
 		keepOnlyKeys(o, node)
 	}
 	reboot(o, "port")
-	// The gateway's machine is lost too, or its proof might come first.
-	o.Stop("port.gateway0")
-	o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+	loseGateway(o)
 	o.Start("port.gateway0")
 	o.Expect("restore port "+backup, 0, "Restored port")
 	o.Start(port...)

@@ -54,7 +54,7 @@ func TestEmptyNodesFollowTheTrueHistoryBesideAFalseNode(t *testing.T) {
 			trueData := snapshot(o, sound...)
 
 			backup()
-			o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+			loseGateway(o)
 			reboot(o, "port")
 			o.Start(port...)
 			o.Eventually("proceed port --without customs", "Told port.node0, port.node1, port.node2, port.node3")

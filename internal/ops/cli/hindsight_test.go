@@ -51,6 +51,12 @@ const awaitsPeer = "its start is cold, so it waits for every member to say that 
 // silenceGateway is for a test of another witness. After some seconds with no ledger, a gateway shows its own proof.
 func silenceGateway(o *testnet.Operator) { o.Stop("port.gateway0") }
 
+// loseGateway is silenceGateway for a test that starts the gateway again, or runs a command that reads its file.
+func loseGateway(o *testnet.Operator) {
+	silenceGateway(o)
+	o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+}
+
 // Promises 1 and 6: the only witness is away when the ledger starts.
 func TestALedgerThatWasPutBackWaitsForItsOnlyPeer(t *testing.T) {
 	for _, engine := range []string{"sim", "comet"} {

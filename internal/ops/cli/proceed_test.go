@@ -52,7 +52,7 @@ func TestALateWitnessStopsALedgerThatHasPassedItsBlock(t *testing.T) {
 		o.Stop(slices.Concat([]string{"port.gateway0"}, port, peers)...)
 
 		putBack()
-		o.Must(os.Remove(o.Layout.SeenFile("port.gateway0")))
+		loseGateway(o)
 		reboot(o, "port")
 		o.Start(port...)
 		o.OK("proceed", "port", "--without", "customs,bank")

@@ -57,6 +57,7 @@ func TestALedgerComesBackFromOneNodesDataAndFromNoOlder(t *testing.T) {
 	}
 	o.Expect("restore port "+old, 1, "node customs.node", "holds an attestation of block")
 
+	silenceGateway(o)
 	o.Start(nodes...)
 	o.Eventually("doctor", "holds an attestation of block", "this data is empty", "ferry restore")
 	o.Expect("restore port "+latest, 1, "stop port.node0")

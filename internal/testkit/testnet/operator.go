@@ -249,6 +249,10 @@ func (o *Operator) LogOnFailure() {
 	}
 	for _, p := range o.Group.Processes() {
 		log, _ := os.ReadFile(p.Log)
-		o.Logf("%s:\n%s", p.Name, log[max(0, len(log)-2000):])
+		heading := p.Name
+		if ended := p.State(); ended != nil {
+			heading += ", which has ended with " + ended.String()
+		}
+		o.Logf("%s:\n%s", heading, log[max(0, len(log)-2000):])
 	}
 }
