@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/wake"
 )
 
@@ -76,32 +76,26 @@ func TestACallThatHangsInARunTakesNoOtherWithItW6(t *testing.T) {
 	}
 }
 
-// Every vote is cast before the block with the first is final.
+// Every vote is cast before the block with the first is final. The ledger is halted, so that no machine is too slow.
 func TestSlowFinalityKeepsNoHandlerIdle(t *testing.T) {
 	const calls = 300
 	t.Parallel()
-	n, port := start(t, func(l *netfile.LedgerPlan) {
-		if l.Name == "bank" {
-			l.FinalityMS = 8000
+	n, port := start(t)
+	last := order(n, port, quickLane, calls)
+	halt := func(halted bool) {
+		_, err := n.Control("bank").Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
+		n.Must(err)
+	}
+	halt(true)
+	var voted atomic.Uint64
+	serve(t, n, client.Worker{MaxRun: 1, Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+		if count := voted.Add(1); count <= calls && run.Offers[0].Index != count {
+			t.Errorf("vote %d is on call %d", count, run.Offers[0].Index)
 		}
-	})
-	order(n, port, quickLane, calls)
-	var voted, early atomic.Int64
-	serve(t, n, client.Worker{
-		MaxRun: 1,
-		Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
-			voted.Add(1)
-			return accept(run)
-		},
-		Commit: func(_ context.Context, decisions []*ferryv1.Decision, _ *ferryv1.Cursor) error {
-			if len(decisions) > 0 {
-				early.CompareAndSwap(0, voted.Load())
-			}
-			return nil
-		},
-	})
-	n.Until("a verdict is final", func() bool { return early.Load() > 0 })
-	if early.Load() < calls {
-		t.Errorf("by the first verdict, the handler had voted on %d calls of %d", early.Load(), calls)
+		return accept(run)
+	}})
+	n.Until("the handler has voted on every call", func() bool { return voted.Load() >= calls })
+	if halt(false); !executed(n, port, last) {
+		t.Errorf("the last call ends as %v", reasonOf(n, port, last))
 	}
 }
