@@ -96,9 +96,9 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 	n, port := start(t)
 	hanging, finish := context.WithCancel(n.Ctx)
 	defer finish()
-	var begun atomic.Int32
+	var had atomic.Int32
 	crewOf(t, n, port, 3, func(run *ferryv1.Run) {
-		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 && begun.Add(1) <= 2 {
+		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 && had.Add(1) < 3 {
 			<-hanging.Done()
 		}
 	})
@@ -112,10 +112,12 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 			t.Errorf("a sound call ends as %v", reasonOf(n, port, call))
 		}
 	}
-	// On a machine that pauses, the heir is rightly taken out for its silence.
-	log, err := os.ReadFile(n.Process("bank.gateway0").Log)
-	if n.Must(err); begun.Load() > 2 && !bytes.Contains(log, []byte("it is silent")) {
-		t.Error("the call has moved on from its heir")
+	// A pause of this process makes the heir silent, and the call then rightly moves again.
+	if had.Load() >= 3 && !slices.ContainsFunc([]string{"bank.gateway0", "bank.gateway1"}, func(name string) bool {
+		log, _ := os.ReadFile(n.Layout.Log(name))
+		return bytes.Contains(log, []byte("it is silent"))
+	}) {
+		t.Error("the call has hung every copy, though none was silent")
 	}
 }
 
