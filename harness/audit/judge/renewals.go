@@ -62,7 +62,8 @@ func (j *court) checkRenewals() {
 			if r.from == 0 || cameAfter[s] < r.from || seen.Height > r.to {
 				continue
 			}
-			if j.Seen["stalls under one shift"]++; seen.Renewals > began.Renewals+r.causes(s, cameAfter[s], seen.Height) {
+			j.Seen["stalls under one shift"]++
+			if seen.Renewals > began.Renewals+r.causes(s, cameAfter[s], seen.Height) {
 				j.broken("R5", "the stall limit of %+v began again by block %d, with no cause", s, seen.Height)
 			}
 		}
