@@ -15,7 +15,8 @@ func (v *View) Spares(call skip.Call, clockMs int64) bool {
 	p, err := v.find(&ferryv1.Pair{
 		From: call.Pair.From.String(), To: call.Pair.To.String(), Lane: uint32(call.Pair.Lane),
 	})
-	if err != nil || call.Index > p.received {
+	// A deal can end at its source before its first leg has a receipt.
+	if err != nil || call.Index > max(p.received, p.outbound) {
 		return false
 	}
 	switch call.Handler {
@@ -29,6 +30,17 @@ func (v *View) Spares(call skip.Call, clockMs int64) bool {
 	case "Abandon", "Commit", "Abort":
 		d, pending := v.deferred(p, call.Index)
 		return call.Index <= p.done && (!pending || d.isLeg() && v.leg(d.deal).waived)
+	}
+	return false
+}
+
+// SkippedSince reports whether a block from some height on has obeyed an order against a call.
+func (v *View) SkippedSince(call skip.Call, height uint64) bool {
+	for number := v.logLength(); number > 0; number-- {
+		// An entry's height only rises, so none is below that of a skip before it.
+		if entry := v.logEntry(number); entry.Height < height || entry.Skip == call.String() {
+			return entry.Height >= height
+		}
 	}
 	return false
 }

@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
@@ -59,4 +60,27 @@ func TestR23ACommitIsSparedOnceItIsWaived(t *testing.T) {
 	f.spares(leg, commit, false)
 	f.admin(leg, waiverOfFirst(true))
 	f.spares(leg, commit, true)
+}
+
+func TestR23TheRollbackOfADealIsSparedThoughItsFirstLegHasNoReceipt(t *testing.T) {
+	f := newDealing(t, brokertest.Terms(), 2)
+	away := f.legs[0]
+	f.source.Do(f.deal("x", "x"))
+	rollback := skip.Call{Handler: "Rollback", Index: 1, Pair: contract.Pair{From: appOf("s"), To: appOf(away.Name)}}
+	f.spares(f.source, rollback, false)
+	f.wait(2 * time.Minute)
+	f.rounds(4, f.without(away)...)
+	f.spares(f.source, rollback, true)
+}
+
+func TestR23ASkipIsKnownFromTheStateAndOnlySinceItsBlock(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	order := orderFor("Send", 0, "k1")
+	f.a.Env.Orders = signed(order, "a", "admin")
+	f.a.Do(f.calls(0, "ok")...)
+	height := f.a.Env.Height
+	f.suspendPeer(f.a, "b")
+	skipped := f.a.View().SkippedSince
+	f.equal([]bool{skipped(order.Call, height), skipped(order.Call, height+1)}, []bool{true, false})
+	f.equal(skipped(orderFor("Send", 0, "k2").Call, 1), false)
 }

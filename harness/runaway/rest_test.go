@@ -2,6 +2,8 @@ package runaway_test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/openbug"
@@ -79,6 +81,27 @@ func TestTheAdminEndsTheRestOfASendThatNobodyRepeats(t *testing.T) {
 		o.Expect("call customs/desk port/echo hang-first --key k", 1, "skipped")
 		o.Expect(command, 0, "skipped", "in block")
 	})
+}
+
+// R23
+func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
+	o := running(t, "comet")
+	const call = "call customs/desk port/echo hang-first --key k"
+	for _, node := range nodes(o) {
+		until(o, "its log", func() string {
+			o.Try(strings.Fields(call + " --wait 1s")...)
+			return logOf(o, node)
+		}, rests)
+	}
+	command := printedOrder.FindStringSubmatch(awaitStuck(o, "Send customs/desk port/echo k`"))[1]
+	absent := nodes(o)[3]
+	absent.Kill()
+	o.Expect(command, 0, "recorded by")
+	o.Expect(call, 1, "skipped")
+	o.Expect("call customs/echo port/echo x", 0, "executed")
+	o.Must(os.RemoveAll(o.Layout.NodeData(absent.Name)))
+	o.Start(absent.Name)
+	until(o, "its log", func() string { return logOf(o, absent) }, "no longer rests")
 }
 
 func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {

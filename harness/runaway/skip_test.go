@@ -315,3 +315,12 @@ func TestASkipOfOneHandlerIsNotReportedOfAnother(t *testing.T) {
 	o.Eventually("trace failed", "stage settled", "will not")
 	o.Expect(strings.Replace(command, "desk 2", "desk 1", 1), 1, "not skipped")
 }
+
+// R23
+func TestASkipOfADealThatHasGotPastItsHandlerSaysSo(t *testing.T) {
+	o := testnet.Running(t, "--block-ms", "200", "--ledgers", "port,customs,bank", "--service", "customs/desk=unruly")
+	o.Try(strings.Fields("deal port/echo customs/desk x bank/echo x --key k")...)
+	o.Eventually("calls customs/desk --incoming", "rolled back")
+	o.Expect("admin skip 1 Prepare port/echo customs/desk 1", 1, "not skipped", "the result stands")
+	o.Expect("admin skip 1 Propose port/echo customs/desk k", 1, "not skipped", "the result stands")
+}

@@ -58,17 +58,19 @@ func (h *Host) Attempting(attempt *Attempt) { h.handlers.Attempting(attempt) }
 // Orders is [handlers.Watcher.Orders].
 func (h *Host) Orders(height uint64) []byte { return h.handlers.Orders(height) }
 
-// endRests forgets the suspects that a block has skipped, and those whose handlers can no longer run.
+// endRests forgets the suspects that a block has skipped, and those whose handlers can no longer run. The state
+// also tells of blocks that the node has copied, for which there is no record.
 func (h *Host) endRests(record *ledgerv1.Block) {
-	h.handlers.Acquit(func(call skip.Call) (spared bool) {
+	h.handlers.Acquit(func(suspect skip.Order) (spared bool) {
 		for notice, err := range event.Notices(record.GetNotices()) {
-			if err == nil && notice.Kind == event.Waived && notice.Text == call.String() {
+			if err == nil && notice.Kind == event.Waived && notice.Text == suspect.String() {
 				return true
 			}
 		}
 		if latest := h.chain.latest.Load(); latest != nil {
 			h.intake.with(func(*mempool.Pool) {
-				spared = h.config.Broker.View(h.intake.tip).Spares(call, latest.clockMs)
+				tip := h.config.Broker.View(h.intake.tip)
+				spared = tip.Spares(suspect.Call, latest.clockMs) || tip.SkippedSince(suspect.Call, suspect.Height)
 			})
 		}
 		return spared

@@ -246,6 +246,7 @@ func (h *Host) Start(final Final, tip State) {
 	first.heads = headsIn(h.config.Broker.View(final.State))
 	h.chain.prepared = first
 	h.Publish(first)
+	h.endRests(nil)
 	h.setKey(key)
 	h.intake.alarm.set(alarmMs, h.intake.arrived)
 }

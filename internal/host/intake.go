@@ -96,7 +96,10 @@ func Into(block *broker.Block, applied func(*txn.Tx)) func(*txn.Tx) Fate {
 }
 
 // Executed reports the state after one more block, final or not.
-func (h *Host) Executed(tip State) { h.moveTip(tip, (*mempool.Pool).Advance) }
+func (h *Host) Executed(tip State) {
+	h.moveTip(tip, (*mempool.Pool).Advance)
+	h.endRests(nil)
+}
 
 // Reorg reports that the last blocks are lost and tip is the state before them. The orphans, those of
 // their transactions that survive, in their old order, wait for a block again.

@@ -35,7 +35,7 @@ func (h *Watcher) recallSuspects() {
 	switch noted := read(longRunFile); {
 	case h.process.Crash == "":
 		h.reprieved = slices.Clone(h.suspects)
-		h.acquit(func(skip.Call) bool { return true })
+		h.acquit(func(skip.Order) bool { return true })
 	case !strings.Contains(h.process.Crash, BlockFrame):
 	case len(noted) != 1:
 		h.waryUntil = waryFor
@@ -62,10 +62,10 @@ func names(orders []skip.Order, call skip.Call) bool {
 }
 
 // acquit needs the lock.
-func (h *Watcher) acquit(harmless func(skip.Call) bool) {
+func (h *Watcher) acquit(harmless func(skip.Order) bool) {
 	before := len(h.suspects)
 	h.suspects = slices.DeleteFunc(h.suspects, func(suspect skip.Order) bool {
-		if !harmless(suspect.Call) {
+		if !harmless(suspect) {
 			return false
 		}
 		h.logger.Info("the node no longer rests a service on this call's account", "handler", suspect.String())
@@ -76,8 +76,8 @@ func (h *Watcher) acquit(harmless func(skip.Call) bool) {
 	}
 }
 
-// Acquit forgets the suspects that the ledger has got past.
-func (h *Watcher) Acquit(past func(skip.Call) bool) {
+// Acquit forgets the suspects that the ledger has got past. Each has the height of the block in which it hung.
+func (h *Watcher) Acquit(past func(skip.Order) bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.acquit(past)
@@ -85,7 +85,7 @@ func (h *Watcher) Acquit(past func(skip.Call) bool) {
 
 // acquitOrdered lets the block at a height reach the suspects that it will skip.
 func (h *Watcher) acquitOrdered(height uint64) {
-	h.Acquit(func(call skip.Call) bool { return h.orders.against(call, height) })
+	h.Acquit(func(suspect skip.Order) bool { return h.orders.against(suspect.Call, height) })
 }
 
 // Released reports whether the next block would skip a call, and nothing here holds up its kind of work.

@@ -162,7 +162,7 @@ func (h *Watcher) Ended() {
 	}
 	if !h.optional() {
 		h.orders.returned(&h.run)
-		h.acquit(func(call skip.Call) bool { return call == h.run.Call() })
+		h.acquit(func(suspect skip.Order) bool { return suspect.Call == h.run.Call() })
 	}
 	took := t.waits.own(min(lasted, h.share), min(computed, h.share))
 	if h.seenLong() {

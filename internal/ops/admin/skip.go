@@ -195,7 +195,7 @@ func (w *skipWatch) look(ctx context.Context) error {
 	if inBlocks {
 		from, to = max(1, w.next), min(highest, w.order.Height+skip.Reach)
 	}
-	if w.order.Handler == "Execute" {
+	if w.order.Handler == "Execute" || w.order.Handler == "Prepare" {
 		sections = append(sections, ledgerv1.Section_SECTION_VERDICTS)
 	}
 	if from <= to {
@@ -205,13 +205,16 @@ func (w *skipWatch) look(ctx context.Context) error {
 			return err
 		}
 	}
-	if w.order.Handler == "Send" || !inBlocks {
+	if w.saves() || !inBlocks {
 		if err := w.lookUp(ctx); !inBlocks || w.passedIn > 0 || err != nil {
 			return err
 		}
 	}
 	return w.lookEarly(ctx, highest)
 }
+
+// saves reports whether the call has got past the handler once it is saved.
+func (w *skipWatch) saves() bool { return w.order.Handler == "Send" || w.order.Handler == "Propose" }
 
 // lookEarly finds a skip by an order whose height is too high.
 func (w *skipWatch) lookEarly(ctx context.Context, highest uint64) error {
@@ -292,14 +295,14 @@ func (w *skipWatch) read(ctx context.Context, block *ledgerv1.Block) error {
 func (w *skipWatch) lookUp(ctx context.Context) error {
 	pair := w.order.Pair
 	ref := &ledgerv1.CallRef{Service: pair.From.Service, Key: w.order.Key}
-	if w.order.Handler != "Send" {
+	if !w.saves() {
 		named := &ferryv1.Pair{From: pair.From.String(), To: pair.To.String(), Lane: uint32(pair.Lane)}
 		ref = &ledgerv1.CallRef{Pair: named, Index: w.order.Index}
 	}
 	found, err := w.Lookup(ctx, &ledgerv1.LookupRequest{Calls: []*ledgerv1.CallRef{ref}})
 	for _, call := range found.GetCalls() {
 		switch executed := call.GetVerdict() == ferryv1.Verdict_VERDICT_EXECUTED; {
-		case w.order.Handler == "Send":
+		case w.saves():
 			w.passedIn = call.GetSavedHeight()
 		case call.GetWaived() && executed == (w.order.Handler == "Callback"):
 			w.skippedIn = call.GetSettledHeight()
