@@ -55,6 +55,9 @@ func (s *source) handover(ctx context.Context, last *tip, height uint64) (kept *
 
 // attest gives a record its attestation, if it is in an anchor's log.
 func (s *source) attest(ctx context.Context, kept *modulev1.Block, anchor link.Anchor) (*chain.Block, error) {
+	if err := link.CheckRecord(kept.GetRecord()); err != nil {
+		return nil, err
+	}
 	block := new(chain.Block)
 	if err := proto.Unmarshal(kept.GetRecord(), block); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"crypto/sha256"
 	"net/http"
 
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
@@ -19,8 +20,9 @@ const (
 	grpcAnswerBytes = 4 << 20
 	// proofBytes holds two leaves of 32 MiB, since a proof of absence has both neighbours.
 	proofBytes = 65 << 20
-	// proofFields is far more than the deepest tree needs. A field of two bytes can take a hundred once it is decoded.
-	proofFields = 1 << 14
+	// proofFields is far more than the deepest tree needs, and twice the values that the module gives in one answer.
+	// A field of two bytes can take a hundred once it is decoded.
+	proofFields = 1 << 15
 )
 
 // boundedTransport fails the read of an answer that is too long.
@@ -57,6 +59,8 @@ type shape map[protowire.Number]shape
 var (
 	// queryShape is that of an ABCIQueryResponse.
 	queryShape = shape{8: {}}
+	// statusShape is that of the module's StatusResponse.
+	statusShape = shape{1: {}}
 	// proofShape is that of an ICS-23 CommitmentProof: existence, absence, and two kinds of batch.
 	proofShape   = shape{1: {}, 2: absenceShape, 3: batchShape, 4: batchShape}
 	absenceShape = shape{2: {}, 3: {}}
@@ -65,6 +69,15 @@ var (
 
 // admits reports whether a message has few enough fields to be decoded.
 func (s shape) admits(untrusted []byte) bool { return s.spend(untrusted, proofFields) >= 0 }
+
+// CheckRecord refuses a block's record that has far more fields than its size explains. It may have any number of
+// statements, but each holds a hash.
+func CheckRecord(untrusted []byte) error {
+	if shape(nil).spend(untrusted, proofFields+len(untrusted)/sha256.Size) < 0 {
+		return errMalformed
+	}
+	return nil
+}
 
 // spend takes a message's fields off an allowance. What is left is negative if they exceed it, or are malformed.
 func (s shape) spend(untrusted []byte, left int) int {

@@ -103,3 +103,25 @@ func TestOnlyAProofThatASoundNodeCouldGiveIsDecoded(t *testing.T) {
 		t.Errorf("countless empty steps give %v", err)
 	}
 }
+
+func TestNoAnswerOfCountlessEmptyFieldsIsDecoded(t *testing.T) {
+	for count, sound := range map[int]bool{1<<14 + 2: true, 2 * proofFields: false} {
+		for i, answer := range []any{
+			&modulev1.StatusResponse{Unkept: slices.Repeat([]*modulev1.Handover{{}}, count)},
+			&modulev1.StatusResponse{Params: &modulev1.Params{Adapters: make([]string, count)}},
+			&modulev1.PathResponse{Path: make([][]byte, count)},
+			&modulev1.ValueResponse{MoreValues: make([][]byte, count)},
+		} {
+			encoded, err := gogoCodec{}.Marshal(answer)
+			if err := errors.Join(err, gogoCodec{}.Unmarshal(encoded, answer)); (err == nil) != sound {
+				t.Errorf("answer %d with %d fields gives %v", i, count, err)
+			}
+		}
+	}
+	for size, sound := range map[byte]bool{0: false, 32: true} {
+		statement := append([]byte{10<<3 | 2, size}, make([]byte, size)...)
+		if err := CheckRecord(bytes.Repeat(statement, 2*proofFields)); (err == nil) != sound {
+			t.Errorf("a record whose statements have %d bytes gives %v", size, err)
+		}
+	}
+}

@@ -109,7 +109,14 @@ func (gogoCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(mes
 
 func (gogoCodec) Unmarshal(data []byte, message any) (err error) {
 	defer withstand(&err)
-	if _, isProof := message.(*cmtservice.ABCIQueryResponse); isProof && !queryShape.admits(data) {
+	var expected shape
+	switch message.(type) {
+	case *cmtservice.ABCIQueryResponse:
+		expected = queryShape
+	case *modulev1.StatusResponse:
+		expected = statusShape
+	}
+	if !expected.admits(data) {
 		return errMalformed
 	}
 	return proto.Unmarshal(data, message.(proto.Message))
