@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func (w *world) editSettlement(from, to string, edit func(*admin.Settlement)) {
@@ -26,6 +27,27 @@ func (w *world) editSettlement(from, to string, edit func(*admin.Settlement)) {
 	content, err = json.Marshal(s)
 	w.Must(err)
 	w.Must(os.WriteFile(to, content, 0o600))
+}
+
+func TestASettlementWhoseFirstPartHasOnlyEndedDealsCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.Succeeds("call bank/echo port/echo x", "executed")
+	w.Stop("relay-0", "relay-1")
+	w.destroy(false)
+	w.Expect("admin peer suspend bank port", 0)
+	w.Expect("admin settlement draft bank port "+file, 0)
+	var committed []string
+	w.editSettlement(file, file, func(s *admin.Settlement) {
+		for i := range registry.MostCommitted + 1 {
+			id := registry.Key{1, byte(i), byte(i >> 8)}
+			s.Locked, committed = append(s.Locked, id), append(committed, fmt.Sprintf("--committed=%x", id[:]))
+		}
+	})
+	w.OK(append([]string{"admin", "settlement", "sign", "port", file}, committed...)...)
+	w.Expect("admin settlement apply bank "+file, 0, "final at height")
+	w.Expect("admin settlement apply bank "+file, 0, "already so")
 }
 
 func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {

@@ -96,7 +96,8 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 	}
 	current, errCurrent := a.Current(ctx)
 	status, errRoute := a.routeWith(ctx, s.Gone)
-	if err := errors.Join(errCurrent, errRoute); err != nil {
+	made, errMade := a.madeWith(ctx, s.Gone)
+	if err := errors.Join(errCurrent, errRoute, errMade); err != nil {
 		return 0, err
 	}
 	for _, part := range parts {
@@ -115,11 +116,14 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 		return 0, err
 	}
 	closed := status.GetGone()
-	if err := a.checkInTime(ctx, s, now, closed); err != nil {
+	if err := a.checkInTime(ctx, s, now, &made, closed); err != nil {
 		return 0, err
 	}
+	told := setOf(made.Committed)
 	for _, part := range parts {
-		if closes := !closed && !part.IsPreface(); closes || now.needs(part) {
+		// Even deals that have ended are logged before the closing, or a repeat would take them for ones it had lacked.
+		untold := !closed && slices.ContainsFunc(part.Committed, func(id registry.Key) bool { return !told[id] })
+		if closes := !closed && !part.IsPreface(); closes || untold || now.needs(part) {
 			if height, err = a.Admin(ctx, registry.Change{Settle: part}); err != nil {
 				return 0, err
 			}

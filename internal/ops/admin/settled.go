@@ -25,22 +25,26 @@ func (a *Admin) Gone(ctx context.Context) (peers []string, _ error) {
 	return peers, err
 }
 
+// madeWith joins the parts that the ledger has taken of any settlement with a peer.
+func (a *Admin) madeWith(ctx context.Context, gone string) (made registry.Settlement, _ error) {
+	acts, err := a.acts(ctx)
+	if err != nil {
+		return made, err
+	}
+	slices.SortStableFunc(acts, func(a, b act) int { return cmp.Compare(a.Height, b.Height) })
+	for _, act := range acts {
+		if part := act.change.Settle; act.Standing == registry.Made && part != nil && part.Peer == gone {
+			made.Calls, made.Committed = append(made.Calls, part.Calls...), append(made.Committed, part.Committed...)
+		}
+	}
+	return made, nil
+}
+
 // checkInTime refuses a settlement with any word that the ledger has not taken and would now pass over. draft is fresh.
-func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, closed bool) error {
+func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, made *registry.Settlement, closed bool) error {
 	if s.Heard != draft.Heard {
 		return hint.Next(fmt.Errorf("%s has been heard from since the settlement was drafted", s.Gone),
 			"draft another, and have that signed")
-	}
-	acts, err := a.acts(ctx)
-	if err != nil {
-		return err
-	}
-	slices.SortStableFunc(acts, func(a, b act) int { return cmp.Compare(a.Height, b.Height) })
-	var made registry.Settlement
-	for _, act := range acts {
-		if part := act.change.Settle; act.Standing == registry.Made && part != nil && part.Peer == s.Gone {
-			made.Calls, made.Committed = append(made.Calls, part.Calls...), append(made.Committed, part.Committed...)
-		}
 	}
 	differs, ended := s.checkDeals(made.Committed, draft, closed), s.notOpen(made.Calls, draft)
 	refs, calls := make([]*ledgerv1.CallRef, len(ended)), map[*ledgerv1.CallRef]*endedCall{}
