@@ -98,7 +98,9 @@ func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
 	absent.Kill()
 	o.Expect(command, 0, "recorded by")
 	o.Expect(call, 1, "skipped")
-	o.Expect("call customs/echo port/echo x", 0, "executed")
+	for range 20 { // A node that is only a few blocks behind would run them.
+		o.Expect("call customs/echo port/echo x", 0, "executed")
+	}
 	o.Must(os.RemoveAll(o.Layout.NodeData(absent.Name)))
 	o.Start(absent.Name)
 	until(o, "its log", func() string { return logOf(o, absent) }, "no longer rests")
