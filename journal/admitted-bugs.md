@@ -40,7 +40,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N27 | An adapter follows a rehearsal | Fixed | [Entry](bugs/adapter-follows-a-rehearsal-with-real-keys.md), `TestANewChainIDIsFollowedOnlyOnceItIsTrusted` |
 | N28 | One full node counts twice for a root | Fixed | [Entry](bugs/full-node-with-two-names-counts-twice.md), `TestOnlyARootThatFollowsIsPrinted`. Nothing proves a root after an expired one (N145) |
 | N29 | The connector takes any `INVALID` for a result that is too large | Fixed | [Entry](bugs/any-invalid-completion-refuses-its-call.md), `TestACompletionThatIsInvalidForAnotherReasonDoesNotBecomeARefusal` |
-| N30 | A slow full node's queries are blamed on the contract | Partly fixed | [Entry](bugs/reads-of-a-millisecond-blame-the-contract.md), `TestReadsOfAMillisecondAreNotBlamedOnTheQueryHandler`. Not reached: the words for a query that was never run |
+| N30 | A slow full node's queries are blamed on the contract | Fixed | [Entry](bugs/reads-of-a-millisecond-blame-the-contract.md), `TestReadsOfAMillisecondAreNotBlamedOnTheQueryHandler`. For a query that was never run: [entry](bugs/queued-query-blames-the-network.md) |
 | N31 | A waived `Commit` does not show | Fixed | Rules 6, in the leg's verdict. [Entry](bugs/waived-commit-is-proved-as-executed.md), the golden story "commits given up" |
 | N32 | An early member has other fingerprints | Not reached | The changelog has the step that ends it, `member publish` |
 | N33 | `doctor` misses a dead worker and a new chain ID; a borrowed key | Fixed | `TestADeadWorkerIsNamedAfterItsFewCallsHaveExpired`, `TestEachMembersDoctorSaysHowAChainIsTrustedAgain`, `TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` |

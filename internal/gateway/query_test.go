@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,6 +122,8 @@ func TestOneServicesQueriesLeaveTheLinkToTheLedgerFreeForOthers(t *testing.T) {
 			_, err := g.Query(ctx, &ferryv1.QueryRequest{Service: "report"})
 			if connect.CodeOf(err) == connect.CodeResourceExhausted {
 				refused.Add(1)
+			} else if !strings.Contains(fmt.Sprint(err), "has not answered the query") {
+				t.Errorf("a query that waited at the node fails with %v", err)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -144,6 +145,10 @@ func (g *gateway) Query(ctx context.Context, req *ferryv1.QueryRequest) (*ferryv
 	answer, failure := read(ctx, g, 0, g.query,
 		&ledgerv1.QueryRequest{Service: service.Name, Inputs: [][]byte{input}})
 	if failure != nil {
+		if failure.Message == g.cannotReach() && g.outage.Load() == nil {
+			failure.Message = fmt.Sprintf("ledger %s has not answered the query in %v: it may be slow, or wait behind "+
+				"others of %s", g.name, readWait, service.Name)
+		}
 		return nil, cause.Error(failure)
 	}
 	if len(answer.Outputs) != 1 {

@@ -13,7 +13,7 @@ after 2.75 s, at the last run's speed, goes behind the others.
 | 100 callers, one input of 20 ms | 75 of 470 | 0 of 439 |
 | 100 callers, inputs of 100 ms, which is too many | 136 of 345 | 35 of 275 |
 
-A query that an overloaded node never reaches still fails with those words.
+A query that an overloaded node never reaches [has since got other words](queued-query-blames-the-network.md).
 
 **Cost:** nothing.
 
