@@ -32,6 +32,16 @@ The client does not say when a stream has caught up. So a term lists the service
 
 A vote that the old primary gave can still be on its way when the new one begins to reserve. Its verdict then starts a replay of its own, and a problem shows if the money is gone.
 
+A lost reservation is not the only sign that order matters. So is a deferred call's end with no completion, and an outcome with a drawn key and no row.
+
+| Option | Judgement |
+|---|---|
+| Order every catch-up | A plain restart would then apply its backlog one event at a time, and take no calls meanwhile. |
+| Hold a verdict until its call is completed again | The app may never do that, and lost reservations behind it would stop the whole service. |
+| **Begin a replay on any of the three signs, and report what it cannot mend** | Chosen. |
+
+A replay waits a block's finality for each row that it must send again before it can go on. Services that only call now pay that too, so their catch-up from an old backup is slower. That was not measured.
+
 ## Keys
 
 A default key from the event and a count makes code that runs again repeat its calls under the same keys. Skipping keys that already have a row was rejected: an operator who had entered the stray by hand would then pay twice.
@@ -60,8 +70,8 @@ The rule now holds for the whole database, and only the operator's word ends the
 | List the waiting rows in triggers, as before | A row that is entered and one that is drawn at the same moment miss each other. |
 | Look for open calls only on pairs that the database knows | A restore may lose a pair's first call. So the gateway now lists a service's open pairs. |
 
-The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and after a restart of the server for every service's connector.
-A survey first outwaits two final blocks. It [cannot see a call that is held up for longer](bugs/failover-with-a-call-in-flight-pays-twice.md).
+The cost is that all calls with drawn keys wait for the operator if such a row is lost for good. After each start they wait for a look-up of the service's open calls, and for every service's connector.
+A survey first [bars the calls that are still on their way](connector-fence.md).
 
 ## Cost
 
