@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -157,4 +158,26 @@ func TestDoctorNamesARetiredKeyThatItsNodeCannotDelete(t *testing.T) {
 	elsewhere.Eventually("doctor", "retired key: port.node0", filepath.Base(retired))
 	port.Must(os.RemoveAll(retired))
 	elsewhere.Eventually("doctor", "Found 0 problems")
+}
+
+func TestNoSettlementIsSignedWhileANodeRunsWhereOnlyTheSurvivorKnows(t *testing.T) {
+	port, bank := twoMembers(t)
+	safe, address := colleague(port, "second", "admin"), spareAddress(port)
+	shareRecordKey(port, safe)
+	port.Expect("admin node move port port.node0 "+address, 0)
+	port.Stop("port.node0")
+	port.Start("port.node0")
+	waitUntil(bank, "bank has the record", func() bool {
+		return directory.Latest(t.Context(), safe.Network()).Ledger("port").Nodes[0].Address == address
+	})
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	bank.Expect("admin peer suspend bank port", 0)
+	bank.Expect("admin settlement draft bank port "+file, 0)
+	sign := "admin settlement sign port " + file + " --no-archive"
+	safe.Expect(sign, 1, "still runs on port.node0")
+	port.Stop("port.node0")
+	safe.Expect(sign, 0)
+	bank.Stop("bank.node0")
+	safe.Expect(sign, 1, "--without bank")
+	safe.Expect(sign+" --without bank", 0)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/mux"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -42,7 +44,8 @@ This takes the member's record key, or in a network without records the ledger's
 	rest := cmd.Flags().Bool("roll-back-rest", false,
 		"give your word that the calls left open, and the deals that no copy shows as committed, were never executed")
 	committed := cmd.Flags().StringSlice("committed", nil, "your records show that these locked `deals` committed")
-	reused := cmd.Flags().StringSlice("without", nil, "these `nodes` are gone, though their addresses take connections")
+	reused := cmd.Flags().StringSlice("without", nil,
+		"these `nodes` are gone, though their addresses take connections; or the survivor, if it is out of reach")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		gone, s, err := readSettlement(network, args, func(s *admin.Settlement) string { return s.Gone })
 		if err != nil {
@@ -56,7 +59,7 @@ This takes the member's record key, or in a network without records the ledger's
 		if err != nil {
 			return hint.Next(err, "put that key there from its backup, or name its directory with --keys")
 		}
-		if err := checkGone(cmd.Context(), network, gone, *reused); err != nil {
+		if err := checkGone(cmd.Context(), network, gone, s.Ledger, *reused); err != nil {
 			return err
 		}
 		if gone.Archive == "" && len(*from) == 0 && !*lost {
@@ -137,9 +140,44 @@ func checkNoGuess(s *admin.Settlement, doubt error) error {
 		"records show as \"executed\" in the file, name each such deal with --committed, and add --roll-back-rest")
 }
 
-// checkGone refuses a ledger of which any node may still run, since the others may come back. A node that is paused,
-// or has another key by now, answers nothing, but its machine still takes a connection.
-func checkGone(ctx context.Context, network *netfile.Network, l *netfile.Ledger, reused []string) error {
+// checkGone refuses a ledger of which any node may still run, since the others may come back. This machine's files may
+// be from a backup, so it also looks where the other members have the nodes.
+func checkGone(
+	ctx context.Context, network *netfile.Network, l *netfile.Ledger, survivor string, without []string,
+) error {
+	if err := checkSilent(ctx, network, l, without); err != nil || network.Member(l.Name) == nil {
+		return err
+	}
+	latest := directory.Latest(ctx, network)
+	if !slices.Contains(without, survivor) {
+		later, err := laterRecords(ctx, latest, survivor)
+		if err != nil {
+			return hint.Next(fmt.Errorf("%s does not say which nodes %s has now: %w", survivor, l.Name, err),
+				"nothing is signed: try again, or if you know that no node of %s runs anywhere, add --without %s",
+				l.Name, hint.Quote(survivor))
+		}
+		latest = latest.With(later...)
+	}
+	if now := latest.Ledger(l.Name); now != nil && !reflect.DeepEqual(now.Nodes, l.Nodes) {
+		return checkSilent(ctx, latest, now, without)
+	}
+	return nil
+}
+
+// laterRecords fails unless so many of a ledger's nodes answer that one is sound.
+func laterRecords(ctx context.Context, network *netfile.Network, ledger string) ([]*member.Record, error) {
+	l := network.Ledger(ledger)
+	if l == nil {
+		return nil, errors.New("this machine's files lack it")
+	}
+	answers, err := directory.Exchange(ctx, directory.Ledger{Nodes: l.Nodes}, nil,
+		&memberv1.ExchangeRequest{Held: directory.Held(network)})
+	return answers.Later(network), err
+}
+
+// checkSilent tries the nodes that one record lists. A node that is paused, or has another key by now, answers
+// nothing, but its machine still takes a connection.
+func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledger, reused []string) error {
 	ctx, cancel := context.WithTimeout(ctx, stillRunsWithin)
 	defer cancel()
 	listens := make([]bool, len(l.Nodes))
