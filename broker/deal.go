@@ -212,6 +212,9 @@ func (b *Block) endDeal(d *deal, reason contract.Reason, result []byte) {
 	if d.appointment != (slot{}) {
 		b.unappoint(b.calendarOf(d.Source.Service), d.appointment)
 	}
+	for _, key := range b.signedAsExecuted(d) {
+		b.store.Delete(key)
+	}
 	d.ended, d.appointment = true, slot{}
 	b.setDeal(d)
 	for i, leg := range d.Legs {

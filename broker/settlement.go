@@ -132,6 +132,9 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
 	} else if d := b.deal(c.deal); d.committing && !d.ended && !b.isNews(d, p, outcome) {
 		committing, message.reason, message.body = d, contract.Pending, nil
+		if b.settings.mended() && outcome.Reason == contract.Executed {
+			b.store.Set(b.agreedKey(p, index), []byte{1})
+		}
 	} else if !d.committing && message.reason == contract.Executed {
 		message.reason, message.body = contract.Failed, nil
 	}
@@ -201,9 +204,12 @@ func (b *Block) convince(d *deal, alike route.LegSet) bool {
 }
 
 // endWithoutGoneLegs ends a committing deal if it has heard all that it still can. If every leg is gone and has said
-// nothing, the admins' outcome is the deal's.
+// nothing, the admins' outcome is the deal's. One leg that was executed shows that all were to be, so the order of
+// their settlements does not matter.
 func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
 	switch {
+	case b.witnessesOf(d) == 0 && len(b.signedAsExecuted(d)) > 0:
+		b.endDeal(d, contract.Executed, nil)
 	case b.witnessesOf(d) == 0:
 		b.endDeal(d, agreed.Reason, nil)
 	case b.convince(d, d.Committed):
@@ -211,6 +217,18 @@ func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
 	case b.convince(d, d.RolledBack):
 		b.endDeal(d, contract.Failed, []byte(codeDisowned))
 	}
+}
+
+// signedAsExecuted returns the key in the state for each leg that a settlement has as executed, with no attestation.
+func (b *Block) signedAsExecuted(d *deal) (keys [][]byte) {
+	for i, leg := range d.Legs {
+		if b.settings.mended() && b.routesWith(leg.To.Ledger).gone() {
+			if key := slices.Clone(b.agreedKey(b.legPair(d, i), leg.Index)); b.store.Get(key) != nil {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
 }
 
 // hearTheGone has a leg that is past its deadline take a source that is gone to have aborted, and each such leg to have

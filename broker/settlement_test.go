@@ -227,3 +227,29 @@ func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
 	}
 	return ends[0] == "done"
 }
+
+func TestR29ADealWhoseLegsAreAllGoneIsExecutedIfAnySettlementSaysSo(t *testing.T) {
+	const legs = 3
+	for executed := range legs + 1 {
+		f := newDealing(t, brokertest.Terms(), legs)
+		f.codes(f.source.Do(f.deal("ok", "ok", "ok")), event.Saved)
+		for _, leg := range f.without(f.source) {
+			leg.Receive(f.source)
+		}
+		for _, leg := range f.without(f.source) {
+			f.source.Receive(leg)
+		}
+		want := contract.Cancelled
+		for i, leg := range f.without(f.source) {
+			signed := contract.Cancelled
+			if i == executed {
+				signed, want = contract.Executed, contract.Executed
+			}
+			f.equal(len(f.source.Outcomes()), 0)
+			f.settle(f.source, leg.Name, agreed(1, 1, signed))
+		}
+		f.rounds(3, f.source)
+		f.equal(f.source.Outcomes()[0].Reason, want)
+		f.tidy(f.source)
+	}
+}
