@@ -136,7 +136,7 @@ func (f *dealing) tidy(ledgers ...*brokertest.Ledger) {
 	f.Helper()
 	for _, l := range ledgers {
 		for key := range l.State {
-			f.equal([]any{l.Name, key, strings.ContainsAny(key[:1], "456BJU")}, []any{l.Name, key, false})
+			f.equal([]any{l.Name, key, strings.ContainsAny(key[:1], "4567BJU")}, []any{l.Name, key, false})
 		}
 		for _, r := range l.View().Routes() {
 			f.equal([]any{r.Frozen, r.LongCalls + r.Pending + r.Deferred + r.Overdue + r.InDoubt}, []any{"", uint64(0)})

@@ -38,8 +38,9 @@ type handlerContext struct {
 	// stepping is the pair whose head the queued work is for, and running the name of its handler.
 	stepping *pair
 	running  string
-	// index is that of the call which the queued work is for.
+	// index and mark are those of the call which the queued work is for.
 	index uint64
+	mark  mark
 	// aside names a run that is for no pair's head and no app's call. Its calls have asideParent.
 	aside       Run
 	asideParent []byte
@@ -81,7 +82,7 @@ type failure struct {
 // open starts a run, which ends with commit or discard.
 func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
-	h.service, h.queued = service, queued
+	h.service, h.queued, h.mark = service, queued, mark{}
 	h.aside.Handler, h.mayDefer, h.defers = "", false, false
 	h.begin()
 	return h

@@ -14,7 +14,6 @@ import (
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
-	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -242,13 +241,11 @@ func TestL6TimersFireOnceAndInOrder(t *testing.T) {
 func TestL6ATimerThatIsNotReadyWaitsUnlessItIsSkipped(t *testing.T) {
 	f := deferring(t, brokertest.Terms())
 	f.stalling = true
+	seen := watch(f.a)
 	f.a.Do(f.invocation("after 0"), f.invocation("after 1"))
 	f.a.Step()
 	f.runs(f.a, "")
-	own := contract.Pair{From: appToApp.From, To: appToApp.From}
-	order := skip.Order{Height: f.a.Env.Height, Call: skip.Call{Handler: "Timer", Pair: own, Index: 1}}
-	target := txn.Target{Network: brokertest.Network, Ledger: "a"}
-	f.a.Env.Orders = skip.Encode(order.Sign(target, brokertest.Key("admin")))
+	f.a.Env.Orders = signed(seen.order("Timer", 1), "a", "admin")
 	f.stalling = false
 	f.a.Step()
 	f.a.Step()

@@ -39,7 +39,7 @@ func (b *Block) apply(p *pair, receipt *route.Message, record *callRecord, waive
 	}
 	if handler != nil && !waived {
 		h := b.open(p.name.From, true)
-		h.running, h.index = name, receipt.Index
+		h.running, h.index, h.mark = name, receipt.Index, b.markOf(record.savedMs, record.key, record.digest)
 		outcome := contract.Outcome{
 			Pair: b.addresses(p), Index: receipt.Index, Key: record.key, Reason: receipt.Reason, Agreed: agreed,
 		}

@@ -1,8 +1,11 @@
 package broker_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/event"
@@ -21,6 +24,72 @@ func signed(order skip.Order, ledger, signer string) []byte {
 	return skip.Encode(order.Sign(txn.Target{Network: brokertest.Network, Ledger: ledger}, brokertest.Key(signer)))
 }
 
+// seenRuns is a watcher that keeps the name of each run.
+type seenRuns []broker.Run
+
+func (s *seenRuns) Started(run broker.Run) { *s = append(*s, run) }
+func (*seenRuns) Panicked(any)             {}
+func (*seenRuns) Reading()                 {}
+func (*seenRuns) Ended()                   {}
+
+func watch(l *brokertest.Ledger) *seenRuns {
+	seen := new(seenRuns)
+	l.Broker.Watch(seen)
+	return seen
+}
+
+// order is zero if there was no such run.
+func (s *seenRuns) order(handler string, index uint64) skip.Order {
+	if at := slices.IndexFunc(*s, func(r broker.Run) bool { return r.Handler == handler && r.Index == index }); at >= 0 {
+		return (*s)[at].Order()
+	}
+	return skip.Order{}
+}
+
+// Each fixture is a history that the ledger may have after it has lost its blocks.
+func TestR23AnOrderSparesAnotherCallThatGetsItsNumber(t *testing.T) {
+	for handler, payload := range map[string]string{"Callback": "ok", "Rollback": "refuse", "Timer": "after 1"} {
+		t.Run(handler, func(t *testing.T) {
+			ran := func(orders []byte, vary func(*fixture, *txn.Op)) skip.Order {
+				f, op := newFixture(t, brokertest.Terms()), txn.Op{}
+				if op = f.calls(0, payload)[0]; handler == "Timer" {
+					f = deferring(t, brokertest.Terms())
+					op = f.invocation(payload)
+				}
+				seen := watch(f.a)
+				f.a.Env.Orders = orders
+				vary(f, &op)
+				f.a.Do(op)
+				f.advance(time.Second)
+				f.roundTrip()
+				return seen.order(handler, 1)
+			}
+			same := func(*fixture, *txn.Op) {}
+			later := func(f *fixture, _ *txn.Op) { f.advance(time.Second) }
+			other := func(f *fixture, op *txn.Op) {
+				if op.Key = "other"; handler == "Timer" {
+					f.advance(time.Second) // It is due at the same time.
+					op.Body = []byte("after 0")
+				}
+			}
+			orders := signed(ran(nil, same), "a", "admin")
+			got := []string{ran(orders, same).Handler, ran(orders, later).Handler, ran(orders, other).Handler}
+			if !slices.Equal(got, []string{"", handler, handler}) {
+				t.Errorf("for the same call, a later one and another, these ran: %q", got)
+			}
+		})
+	}
+}
+
+// rehearsed returns the order against a handler of a that a fixture has yet to run, from a twin that runs it.
+func rehearsed(t *testing.T, handler string, index uint64, story func(*fixture)) skip.Order {
+	f := newFixture(t, brokertest.Terms())
+	seen := watch(f.a)
+	story(f)
+	f.roundTrip()
+	return seen.order(handler, index)
+}
+
 func TestR23ASkippedExecuteFailsAndItsServiceRestsForTheBlock(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.calls(0, "ok", "ok", "ok")...)
@@ -37,8 +106,9 @@ func TestR23ASkippedExecuteFailsAndItsServiceRestsForTheBlock(t *testing.T) {
 func TestR23ASkippedCallbackOrRollbackIsWaived(t *testing.T) {
 	for handler, payload := range map[string]string{"Callback": "ok", "Rollback": "refuse"} {
 		f := newFixture(t, brokertest.Terms())
-		f.a.Do(f.calls(0, payload, "ok")...)
-		f.a.Env.Orders = signed(orderFor(handler, 1, ""), "a", "admin")
+		send := func(f *fixture) { f.a.Do(f.calls(0, payload, "ok")...) }
+		send(f)
+		f.a.Env.Orders = signed(rehearsed(t, handler, 1, send), "a", "admin")
 		f.roundTrip()
 		f.a.Step()
 		f.runs(f.a, "lock1 lock2 pay2")
@@ -52,10 +122,13 @@ func TestR23ASkippedCallbackOrRollbackIsWaived(t *testing.T) {
 func TestR23AnOrderThatALiarKeptWaivesNothing(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.failing = true
+	seen := watch(f.a)
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
 	f.equal(len(f.a.Outcomes()), 0)
-	kept, other := orderFor("Callback", 1, ""), orderFor("Callback", 2, "")
+	kept := seen.order("Callback", 1)
+	other := kept
+	other.Height++
 	f.equal(f.a.Admin(registry.Change{VoidOrder: new(kept.ID())}).Code, event.Done)
 	f.equal(f.a.Admin(registry.Change{VoidOrder: new(other.ID())}).Code, event.Done)
 	f.failing, f.a.Env.Orders = false, signed(kept, "a", "admin")
@@ -66,10 +139,16 @@ func TestR23AnOrderThatALiarKeptWaivesNothing(t *testing.T) {
 	f.runs(f.a, "lock1 pay1")
 
 	// A later order for the same call is another order.
-	other.Height++
-	f.a.Env.Orders = signed(other, "a", "admin")
+	f.failing = true
 	f.a.Do(f.calls(0, "ok")...)
 	f.roundTrip()
+	other = seen.order("Callback", 2)
+	f.equal(f.a.Admin(registry.Change{VoidOrder: new(other.ID())}).Code, event.Done)
+	other.Height++
+	f.a.Env.Orders = signed(other, "a", "admin")
+	for range 30 {
+		f.a.Step()
+	}
 	f.equal(f.a.Outcomes()[1].Waived, true)
 }
 

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"time"
@@ -74,7 +75,10 @@ func (b *Block) runTimer(c *calendar, t *timer) *failure {
 	if service == nil || service.handlers.Timer == nil {
 		return missing
 	}
-	h := b.openAside(Run{Service: c.name, Handler: "Timer", Pair: b.ownPair(c.name), Index: t.number}, true)
+	h := b.openAside(Run{
+		Service: c.name, Handler: "Timer", Pair: b.ownPair(c.name), Index: t.number,
+		mark: b.markOf(t.dueMs, "", sha256.Sum256(t.payload)),
+	}, true)
 	return h.run(func() error {
 		return service.handlers.Timer(h, contract.Timer{Due: time.UnixMilli(t.dueMs).UTC(), Payload: h.lend(t.payload)})
 	})

@@ -1,9 +1,13 @@
 package broker
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
@@ -17,7 +21,21 @@ type Run struct {
 	Pair    contract.Pair
 	Index   uint64
 	// Key is set for a Send, a Propose or an Invoke.
-	Key string
+	Key  string
+	mark mark
+}
+
+// mark tells a timer or a saved call from any other that gets its number once its block is lost (R23). It is zero
+// under rules 5, and for a call whose index is final on another ledger.
+type mark [skip.MarkBytes]byte
+
+func (b *Block) markOf(ms int64, key string, content route.Hash) mark {
+	if !b.settings.mended() {
+		return mark{}
+	}
+	var room [128]byte
+	sum := sha256.Sum256(append(codec.AppendUints(append(room[:0], content[:]...), uint64(ms)), key...))
+	return mark(sum[:])
 }
 
 // Call names the run in any block.
@@ -25,7 +43,11 @@ func (r Run) Call() skip.Call {
 	if r.forApp() {
 		return skip.Call{Handler: r.Handler, Pair: r.Pair, Key: r.Key}
 	}
-	return skip.Call{Handler: r.Handler, Pair: r.Pair, Index: r.Index}
+	call := skip.Call{Handler: r.Handler, Pair: r.Pair, Index: r.Index}
+	if r.mark != (mark{}) {
+		call.Key = hex.EncodeToString(r.mark[:])
+	}
+	return call
 }
 
 // Order is the one that would skip the run, unsigned.
@@ -86,6 +108,6 @@ func (h *handlerContext) named() Run {
 		}
 		return run
 	}
-	run.Handler, run.Pair, run.Index = h.running, b.addresses(h.stepping), h.index
+	run.Handler, run.Pair, run.Index, run.mark = h.running, b.addresses(h.stepping), h.index, h.mark
 	return run
 }

@@ -209,3 +209,11 @@ func commitsGivenUp(w *world) {
 		s.mends(string(verdict.Result), "", mark)
 	}
 }
+
+func orderWithNoMark(w *world) {
+	s := w.stage("ab", clerk())
+	orderSkip(s.a, "Timer")
+	s.do(s.a, s.op(txn.Invoke, ""))
+	s.rounds(6)
+	s.mends(s.ran(s.a, "Timer"), 0, 1)
+}

@@ -16,6 +16,8 @@ var faults = map[string]story{
 	"waitlist at a suspension": {waitlistAtASuspension, smallWindows},
 
 	"committed deal in a later part": {play: committedDealInALaterPart},
+	"all legs are gone":              {play: allLegsAreGone},
+	"order with no mark":             {play: orderWithNoMark},
 
 	"effects with no handler":     {play: effectsWithNoHandler},
 	"no effects and no handler":   {play: noEffectsAndNoHandler},

@@ -32,3 +32,28 @@ func committedDealInALaterPart(w *world) {
 	}
 	s.mends(s.ran(s.b, "Commit"), 0, 1)
 }
+
+// The first of two settlements has its leg as executed.
+func allLegsAreGone(w *world) {
+	s := w.stage("abc", clerk()).acquainted()
+	s.do(s.a, s.deal("", time.Minute, "b/app", "c/app"))
+	for _, leg := range s.all[1:] {
+		leg.Receive(s.a)
+	}
+	for _, leg := range s.all[1:] {
+		s.a.Receive(leg)
+	}
+	for i, reason := range []contract.Reason{contract.Executed, contract.Cancelled} {
+		peer := *s.a.View().Registry().Peer(s.all[i+1].Name)
+		peer.Suspended = true
+		s.change(s.a, registry.Change{SetPeer: &peer})
+		heard, _, _ := s.a.View().Receiver(peer.Name)
+		signed := registry.Settlement{Peer: peer.Name, Heard: heard.Cursor.Link, Calls: []registry.Agreed{
+			{From: "app", To: "app", First: 1, Count: 1, Reason: reason},
+		}}
+		signed.Sign(brokertest.Network, "a", brokertest.Key("the admin of "+peer.Name))
+		s.change(s.a, registry.Change{Settle: &signed})
+	}
+	s.rounds(2, s.a)
+	s.mends(reasons(s.a), []contract.Reason{contract.Cancelled}, []contract.Reason{contract.Executed})
+}

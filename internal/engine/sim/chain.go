@@ -97,6 +97,7 @@ func (c *chain) open() (err error) {
 		}
 	}
 	c.began, c.refused, c.Sightings.Weigh = c.store.Height(), make(chan error, 1), c.weigh
+	c.Stuck.Volatile = true
 	c.host, err = host.New(host.Config{
 		Network: c.Network, Ledger: c.Ledger, Engine: Name, Broker: c.broker, Verifiers: c.Verifiers,
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,

@@ -28,6 +28,8 @@ type Stuck struct {
 	Crash string
 	// Signed is the engine's to set, if it signs blocks before they are published. It gives the last one's height.
 	Signed func() uint64
+	// Volatile is the engine's to set, if a restart loses the blocks that it has yet to publish.
+	Volatile bool
 }
 
 const (
@@ -95,6 +97,12 @@ func (h *Watcher) vet(run *broker.Run) (park bool) {
 
 // worthLeaving reports whether the node gains by ending its process, to be rid of the run that is stuck.
 func (h *Watcher) worthLeaving() bool {
+	// Those blocks may have given the call its name, and their finality does not wait for the run.
+	if h.process.Volatile {
+		if _, published := h.latest(); published+1 < h.run.Height {
+			return false
+		}
+	}
 	// The node cannot run the decided block before this one has ended.
 	dropped := h.attempt != nil && h.attempt.Dropped.Load()
 	ordered := h.optional() && h.orders.against(h.run.Call(), h.run.Height)

@@ -91,3 +91,14 @@ func TestR23TheOrderForALongRestStillReachesTheNextBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestR23ANodeLosesNoBlockToBeRidOfARun(t *testing.T) {
+	for published, want := range map[uint64]bool{5: false, 6: true} {
+		h := process(t, t.TempDir(), "", published)
+		h.process.Volatile = true
+		h.run, h.attempt, h.noted, h.looks = endless, new(Attempt), true, int(restAfter/lookEvery)
+		if h.worthLeaving() != want {
+			t.Errorf("with block %d final, the node would leave block 7: %v", published, !want)
+		}
+	}
+}

@@ -38,10 +38,11 @@ Where a change needs several admins, each of them runs this same command.`,
 	}
 	lane := cmd.Flags().Uint8("lane", 0, "the pair's lane")
 	inHex := cmd.Flags().Bool("hex", false, "CALL is a key in hexadecimal, for one that no command line can hold")
+	mark := cmd.Flags().BytesHex("mark", nil, "the `mark` that doctor prints for a Timer, Callback or Rollback")
 	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the ledger to skip the handler")
 	// It takes no lock, since the change that holds it may be waiting for this very ledger.
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
-		order, err := parseOrder(network, args, *lane, *inHex)
+		order, err := parseOrder(network, args, *lane, *inHex, *mark)
 		if err != nil {
 			return err
 		}
@@ -75,7 +76,9 @@ Where a change needs several admins, each of them runs this same command.`,
 	return cmd
 }
 
-func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool) (order skip.Order, err error) {
+func parseOrder(
+	network *netfile.Network, args []string, lane uint8, inHex bool, mark []byte,
+) (order skip.Order, err error) {
 	if order.Height, err = strconv.ParseUint(args[0], 10, 64); err != nil {
 		return order, usageError{fmt.Errorf("%q is not a height", args[0])}
 	}
@@ -94,7 +97,10 @@ func parseOrder(network *netfile.Network, args []string, lane uint8, inHex bool)
 		}
 		*end = contract.Address{Ledger: l.Name, Service: service}
 	}
-	switch {
+	switch order.Key = hex.EncodeToString(mark); {
+	case len(mark) > 0 && (len(mark) != skip.MarkBytes || !order.TakesMark()):
+		return order, usageError{fmt.Errorf("--mark has %d digits, and is for a Timer, Callback or Rollback",
+			2*skip.MarkBytes)}
 	case order.ByKey() && inHex:
 		key, err := hex.DecodeString(args[4])
 		if err != nil {

@@ -81,6 +81,8 @@ func skipCommand(order skip.Order) string {
 	call := strconv.FormatUint(order.Index, 10)
 	if order.ByKey() {
 		call = order.Key
+	} else if order.Key != "" {
+		words = append(words, "--mark", hint.Quote(order.Key))
 	}
 	// No argument can hold a NUL, and a backtick would seem to end the command in doctor's report.
 	if strings.ContainsAny(call, "\x00`") {

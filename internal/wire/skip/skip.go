@@ -32,6 +32,7 @@ type Call struct {
 	// Pair has its own service at both ends for an Invoke or a Timer.
 	Pair contract.Pair
 	// A handler that runs for an app has its Key, because no index is fixed before its block. Others have their Index.
+	// Under rules 6, one that TakesMark has its mark as its Key too.
 	Index uint64
 	Key   string
 }
@@ -40,6 +41,15 @@ type Call struct {
 func (c Call) ByKey() bool {
 	return c.Handler == "Send" || c.Handler == "Propose" || c.Handler == "Invoke"
 }
+
+// TakesMark reports whether the Index was given by the handler's own ledger. The block that gave it may yet be lost,
+// and the Index then goes to another call.
+func (c Call) TakesMark() bool {
+	return c.Handler == "Timer" || c.Handler == "Callback" || c.Handler == "Rollback"
+}
+
+// MarkBytes is the size of a mark, which a Key has in lower-case hexadecimal.
+const MarkBytes = 8
 
 // Ledger is the one on which the handler runs.
 func (c Call) Ledger() string { return c.end().Ledger }
@@ -58,6 +68,8 @@ func (c Call) String() string {
 	which := fmt.Sprint("index ", c.Index)
 	if c.ByKey() {
 		which = "key " + c.Key
+	} else if c.Key != "" {
+		which += ", marked " + c.Key + ","
 	}
 	return fmt.Sprintf("%s for %s of %v -> %v lane %d", c.Handler, which, c.Pair.From, c.Pair.To, c.Pair.Lane)
 }
