@@ -3,6 +3,7 @@ package golden_test
 import (
 	"time"
 
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
