@@ -32,7 +32,7 @@ func TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify(t *testing.T) {
 	file, proof := filepath.Join(t.TempDir(), "settlement.json"), filepath.Join(t.TempDir(), "proof")
 	port.OK("admin", "peer", "suspend", "port", "bank")
 	port.OK("admin", "settlement", "draft", "port", "bank", file)
-	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest")
+	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest", "--without", "port")
 	port.OK("admin", "settlement", "apply", "port", file)
 	port.Succeeds("proof port/echo payment --out " + proof)
 	bank.Expect("verify "+proof, 1, "NOT proven", "--settlement")
