@@ -40,7 +40,8 @@ func watch(l *brokertest.Ledger) *seenRuns {
 
 // order is zero if there was no such run.
 func (s *seenRuns) order(handler string, index uint64) skip.Order {
-	if at := slices.IndexFunc(*s, func(r broker.Run) bool { return r.Handler == handler && r.Index == index }); at >= 0 {
+	at := slices.IndexFunc(*s, func(r broker.Run) bool { return r.Handler == handler && r.Index == index })
+	if at >= 0 {
 		return (*s)[at].Order()
 	}
 	return skip.Order{}
@@ -51,8 +52,9 @@ func TestR23AnOrderSparesAnotherCallThatGetsItsNumber(t *testing.T) {
 	for handler, payload := range map[string]string{"Callback": "ok", "Rollback": "refuse", "Timer": "after 1"} {
 		t.Run(handler, func(t *testing.T) {
 			ran := func(orders []byte, vary func(*fixture, *txn.Op)) skip.Order {
-				f, op := newFixture(t, brokertest.Terms()), txn.Op{}
-				if op = f.calls(0, payload)[0]; handler == "Timer" {
+				f := newFixture(t, brokertest.Terms())
+				op := f.calls(0, payload)[0]
+				if handler == "Timer" {
 					f = deferring(t, brokertest.Terms())
 					op = f.invocation(payload)
 				}
