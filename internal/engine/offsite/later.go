@@ -42,9 +42,10 @@ func (r *Reader) Later(height uint64, known generation.Generation) (uint64, erro
 
 // lastInReach is lastFinding, less unproved copies that no blocks lead to. Any node can write those. True blocks are
 // copied in order and pruned from the oldest, so a folder that still proves one and has nothing of the next ends there.
+// That does not hold of a ledger that goes on through an outage of its archive.
 func (r *Reader) lastInReach(f folder, after uint64) (finding, error) {
 	last, failure := r.lastFinding(f, after)
-	if !errors.Is(last.unknown, errStrangers) {
+	if !r.site.Gapless || !errors.Is(last.unknown, errStrangers) {
 		return last, failure
 	}
 	if next, err := r.listing(f.blocksPrefix((after + 1) / folderBlocks)); err != nil || len(next[after+1]) > 0 {

@@ -182,6 +182,7 @@ func TestOneValidatorsDateMakesNoRival(t *testing.T) {
 
 func TestACopyThatNoBlocksLeadToCastsNoDoubt(t *testing.T) {
 	h := newHistory(t)
+	h.Gapless = true
 	h.addMany(3)
 	first := h.root
 	strangers, _ := newValidators()
@@ -208,8 +209,24 @@ func TestACopyThatNoBlocksLeadToCastsNoDoubt(t *testing.T) {
 	wantNoDenial(0, 1, 2, 3, 4)
 }
 
+func TestARotationDuringAnOutageHidesNoLaterBlock(t *testing.T) {
+	h := newHistory(t)
+	h.addMany(3)
+	first := h.root
+	h.rotate()
+	h.addMany(3)
+	missed, _ := filepath.Glob(filepath.Join(h.dir, "port.recovery", h.blocksPrefix(0)+"00000000000[45].*"))
+	for _, path := range missed {
+		h.must(os.Remove(path))
+	}
+	if later, err := h.read(first).Later(3, h.generation); later == 0 && err == nil {
+		t.Error("the last block before the outage passes for the ledger's last")
+	}
+}
+
 func TestOneValidatorsFalseCopyOfTheNextBlockCastsNoDoubt(t *testing.T) {
 	h := newHistory(t)
+	h.Gapless = true
 	h.addMany(3)
 	strangers, _ := newValidators()
 	h.must(h.putBlock(t.Context(), strangers[0], Block{Record: &ledgerv1.Block{Height: 4}}))

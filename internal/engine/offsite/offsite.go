@@ -56,6 +56,8 @@ type Site struct {
 	GenesisMs       int64
 	// Versioned has a reader look among the objects that have been overwritten or deleted too.
 	Versioned bool
+	// Gapless says that the ledger makes no block which it has not copied.
+	Gapless bool
 	// Rerun, if set, lets a reader prove a last block of which too few copies are left.
 	Rerun Rerun
 }

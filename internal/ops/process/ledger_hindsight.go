@@ -187,7 +187,9 @@ func (w witnesses) laterCopy(ctx context.Context, height uint64) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	reader, err := offsite.Read(ctx, cfg.Site(), w.Verifiers, roots)
+	site := cfg.Site()
+	site.Gapless = w.past.OffSite
+	reader, err := offsite.Read(ctx, site, w.Verifiers, roots)
 	if err != nil {
 		return 0, err
 	}
