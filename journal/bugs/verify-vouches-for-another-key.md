@@ -6,6 +6,6 @@ An independent tester, a model, found it. The survivor exchanged two keys in its
 
 **Fix.** `settlement sign` adds one signature, over the parts' signatures and the calls' keys. `verify` needs it, and needs the proof's key to be that of its call in the file and of no other call of that service. `apply` refuses keys that differ from those signed. No block changes.
 
-The signature is the last of `signatures`, since release 3cac4e4d passes over a spare one and refuses an unknown field. `apply` takes a file without it, so that a member on that release can be settled with. `verify` does not, since anyone can drop a signature.
+The signature is the last of `signatures`, since release 3cac4e4d passes over a spare one and refuses an unknown field. Anyone can drop a signature, so `verify` refuses a file without it. `apply` took one at first, and so ended calls the other way from what was signed. It now takes one only with `--unsigned-keys`, so that a member on that release can still be settled with.
 
 **Tests.** `TestASettlementVouchesOnlyForTheKeysThatWereSigned` and `TestASettlementBacksOnlyTheOutcomesThatWereSigned`.

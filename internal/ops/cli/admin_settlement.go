@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -106,6 +107,8 @@ func (a *app) settlementApplyCommand() *cobra.Command {
 	cmd.Flags().TextVar(&signer, "signer", signer,
 		"in a network without records, the gone ledger's admin `key`, if that is no longer the network file's")
 	cmd.Flags().Lookup("signer").DefValue = ""
+	unsignedKeys := cmd.Flags().Bool("unsigned-keys", false,
+		"take a file whose calls' keys are not signed, once you have compared it with the signer's own copy")
 	return a.changeCommand(cmd, func(ctx context.Context, session *session, args []string) error {
 		_, s, err := readSettlement(session.network, args, func(s *admin.Settlement) string { return s.Ledger })
 		if err != nil {
@@ -121,10 +124,28 @@ func (a *app) settlementApplyCommand() *cobra.Command {
 				"have its admin run `ferry admin settlement sign`")
 		}
 		if err := session.on(s.Ledger, "settle with "+s.Gone, func(client *admin.Admin) (uint64, error) {
+			if !*unsignedKeys {
+				if err := checkKeysSigned(ctx, client, s); err != nil {
+					return 0, err
+				}
+			}
 			return client.Settle(ctx, s)
 		}); err != nil {
 			return err
 		}
 		return session.withdrawOutdated(ctx, s.Ledger, s.Gone)
 	})
+}
+
+// checkKeysSigned refuses to end a call by a file that may have had other keys when its signer read it.
+func checkKeysSigned(ctx context.Context, client *admin.Admin, s *admin.Settlement) error {
+	if parts, err := s.Parts(); err != nil || len(s.Signatures) != len(parts) {
+		return err
+	}
+	if open, err := client.Draft(ctx, s.Gone); err != nil || len(open.Calls) == 0 {
+		return err
+	}
+	return hint.Next(errors.New("no signature covers the calls' keys, so they may have been changed since"),
+		"have the admin of %s sign it with this release, or compare it with that admin's own copy and add "+
+			"--unsigned-keys", s.Gone)
 }

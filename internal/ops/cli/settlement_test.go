@@ -62,7 +62,8 @@ func TestASettlementVouchesOnlyForTheKeysThatWereSigned(t *testing.T) {
 	// With its first signature alone, the file is as the last release signs it.
 	var signatures [][]byte
 	editSettlement(port, file, func(s *admin.Settlement) { signatures, s.Signatures = s.Signatures, s.Signatures[:1] })
-	port.Expect(apply, 0, "final at height")
+	port.Expect(apply, 1, "no signature covers the calls' keys")
+	port.Expect(apply+" --unsigned-keys", 0, "final at height")
 	proof := filepath.Join(t.TempDir(), "proof")
 	port.Succeeds("proof port/echo payment --out " + proof)
 	verify := "verify " + proof + " --settlement " + file
