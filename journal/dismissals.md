@@ -64,6 +64,9 @@ A remembered start within five minutes that reaches no survivor is the [same as 
 
 A block that a quorum has backed must be finished, or one silent source would halt the ledger. A node can also be paused between its last look and its signature.
 
+A signed settlement that was never applied halts its ledger if one faulty node shows it, as `TestOneNodeCannotHaltALedgerWithASettlementThatWasNeverApplied` does. That is right while the survivor can still apply it.
+It lapses once the survivor takes a later segment, but names that segment only by its link, so a node cannot tell one that has lapsed from one that is newer than its data. To wait for several of the survivor's nodes would let a ledger run on beside the one that it reaches. A halt that one command ends is the lesser harm.
+
 Holding a silent source's inbox is not built. It needs new rules, and calls that workers are serving would stall whenever their source is down for 30 s. `TestNoBlockRunsTheInboxOfASilentSource` shows the loss.
 
 Two more narrowings are not built. Third members could hold a settlement too, and validators that reach their archive could look there for a later generation before each signature.

@@ -26,3 +26,4 @@ They are now asked until it is heard, as `TestAMemberAmongManyIsHeardOnceItIsBac
 Take a ledger that crashed, and one whose machines were put back with their memory after blocks that only one member saw. If that member is silent, their nodes have the same disks, memory and messages. So any rule treats them alike.
 To wait would let one dead member halt every restart, against the promise that it stalls only its own pairs. To wait for the keepers alone does not help, since a silent keeper gets a stand-in.
 The limit on the memory's age misses a young snapshot, and one whose clock has yet to be put right. Off-site blocks do end the loss, as [no block is signed](late-archive-stops-nothing.md) before the archive has been read, though a read may be old until then.
+Without them a remembered start cannot wait for the archive either, since a dead one must stop no block. A shorter limit on the age would only move the line, and make more ordinary restarts wait for a dead member.

@@ -12,3 +12,5 @@ A restore now also [leaves the order with every member](../dismissals.md), so th
 
 Validators that were only paused make no start, and confirmed calls beside a member that held the order. A node now [asks before it takes work](../dismissals.md#nodes-that-make-no-start). `TestUnseatedValidatorsThatNeverStoppedConfirmNothing` shows that.
 Those that reach nobody [still run](../dismissals.md#what-has-no-fix), as `TestUnseatedValidatorsThatReachNobodyConfirmNothing` shows.
+
+Paused validators could also sign a block of what they already held. A node that has stood still now asks before it signs, as `TestANodeThatHasStoodStillAsksAgainBeforeItSigns` shows.

@@ -2,29 +2,46 @@ package process
 
 import (
 	"fmt"
+	"slices"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// checkNotDismissed fails if a member has shown a node what its own member has signed against its validators.
-// No member's own word counts, or any could halt another.
-func (w witnesses) checkNotDismissed(tip hindsight.Tip, member string, untrusted [][]byte) error {
-	if tip.Registry == nil || w.isOverruled(member) {
+// heed fails if a member has shown a node what its own member has signed against its validators, unless that has been
+// overruled. No member's own word counts, or any could halt another.
+func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) error {
+	if tip.Registry == nil {
 		return nil
 	}
-	for _, shown := range untrusted {
-		if change, _, err := registry.DecodeChange(shown); err == nil && w.hasSigned(tip, member, change.Settle) {
-			w.Latest.dismissed.Store(true)
-			return fmt.Errorf("%w, since their member has signed a settlement with %s", hindsight.ErrDismissed, member)
-		}
+	var reasons []string
+	if slices.ContainsFunc(untrusted, func(shown []byte) bool {
+		change, _, err := registry.DecodeChange(shown)
+		return err == nil && w.hasSigned(tip, member, change.Settle)
+	}) {
+		reasons = append(reasons, "their member has signed a settlement with "+member)
 	}
 	if in := w.unseatedIn(tip, untrusted); !in.IsZero() {
-		w.Latest.dismissed.Store(true)
-		return fmt.Errorf("%w, since their admins' order has replaced them in generation %s",
-			hindsight.ErrDismissed, in)
+		reasons = append(reasons, "their admins' order has replaced them in generation "+in.String())
+	}
+	for _, reason := range reasons {
+		if err := fmt.Errorf("%w, since %s", hindsight.ErrDismissed, reason); !w.isVoid(err.Error()) {
+			w.Latest.shown.Store(member, err.Error())
+			return err
+		}
 	}
 	return nil
+}
+
+func (p *process) isVoid(sentence string) bool {
+	_, void := p.Latest.void.Load(sentence)
+	return void
+}
+
+// isOverruled reports whether the last dismissal that a member has shown is void by now.
+func (p *process) isOverruled(member string) bool {
+	sentence, shown := p.Latest.shown.Load(member)
+	return shown && p.isVoid(sentence.(string))
 }
 
 func (w witnesses) hasSigned(tip hindsight.Tip, survivor string, s *registry.Settlement) bool {

@@ -9,6 +9,8 @@ import (
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func TestAnOperatorCanOverruleAnyNoteThatANodeHeeds(t *testing.T) {
@@ -39,10 +41,14 @@ func fourShownAnOrder(t *testing.T) (nodes []witnesses, tip hindsight.Tip, dismi
 	for i := range 4 {
 		p := &process{Network: w.Network, Latest: &latest{network: w.Network}}
 		p.Ledger, p.Name, p.PrivateKey = w.Ledger, fmt.Sprint("port.node", i), identity.NewKey()
-		p.Layout = netfile.Layout{Data: t.TempDir()}
+		p.Index, p.Layout = i, netfile.In(t.TempDir())
 		key := identity.Public(p.PrivateKey)
 		w.Ledger.Nodes = append(w.Ledger.Nodes, netfile.Node{Name: p.Name, Key: key})
-		w.Ledger.Validators = append(w.Ledger.Validators, key)
+		seat, err := p.Layout.NewValidator(w.Ledger, i)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Ledger.Validators = append(w.Ledger.Validators, seat)
 		nodes = append(nodes, witnesses{process: p})
 	}
 	w.Network.Ledgers = []netfile.Ledger{*w.Ledger}
@@ -119,4 +125,46 @@ func TestANodeSignsNoOverrulingThatWasPlantedInItsNote(t *testing.T) {
 	if overruleOn(t, nodes[3:], "another"); restartAlone(w, tip, dismissal) == nil {
 		t.Error("one sibling's word has become the node's own")
 	}
+}
+
+func TestSparesOverruleNothing(t *testing.T) {
+	nodes, tip, dismissal := fourShownAnOrder(t)
+	w := nodes[3]
+	for i := range 2 {
+		w.Ledger.Validators[i] = identity.Public(identity.NewKey())
+	}
+	sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
+	if _ = w.heedNotes(tip, overruleOn(t, nodes[:2], sentence)); restartAlone(w, tip, dismissal) == nil {
+		t.Error("two spares have overruled a dismissal")
+	}
+}
+
+// signedAway returns a settlement with bank, whose signer it makes the tip's admin.
+func signedAway(tip hindsight.Tip) []byte {
+	s := &registry.Settlement{Peer: "port"}
+	s.Sign("test", "bank", identity.NewKey())
+	tip.Registry.Admin = s.Signer
+	return registry.Change{Settle: s}.Encode()
+}
+
+func TestAnOverrulingIsNoWordOnTheMembersNextDismissal(t *testing.T) {
+	nodes, tip, order := fourShownAnOrder(t)
+	w := nodes[0]
+	_ = w.heed(tip, "bank", order.Shown)
+	if err := cmp.Or(w.proceed([]string{"bank"}), w.heed(tip, "bank", order.Shown)); err != nil {
+		t.Fatal(err)
+	}
+	if w.heed(tip, "bank", [][]byte{signedAway(tip)}) == nil || w.isOverruled("bank") {
+		t.Error("the node is deaf to a settlement")
+	}
+}
+
+func TestOneNodeCannotHaltALedgerWithASettlementThatWasNeverApplied(t *testing.T) {
+	nodes, tip, _ := fourShownAnOrder(t)
+	note, err := json.Marshal(dismissalNote{Member: "bank", Shown: [][]byte{signedAway(tip)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, "A settlement that was signed and never applied lets one faulty node halt the signer's ledger",
+		nodes[0].heedNotes(tip, [][]byte{note}))
 }

@@ -30,10 +30,6 @@ type latest struct {
 	network *netfile.Network
 	changed chan struct{}
 	heard   directory.Heard
-	// dismissed says that the process has been shown a dismissal. overruled has the members that its operator has
-	// named since.
-	dismissed atomic.Bool
-	overruled sync.Map
 	// shown has the sentence of each member's dismissal, and void has those that are overruled for good.
 	shown, void sync.Map
 	// noting is held while the node rewrites its dismissalNote.

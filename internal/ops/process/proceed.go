@@ -46,18 +46,8 @@ func (p *process) proceed(without []string) error {
 	}
 	for _, name := range append(slices.Clip(without), anyWitness) {
 		p.Latest.heard.Absent.Store(name, true)
-		if p.Latest.dismissed.Load() {
-			p.Latest.overruled.Store(name, true)
-		}
 	}
 	return p.overrule(without)
-}
-
-// isOverruled reports whether the operator would have the node run whatever a member shows. To have named it merely as
-// absent does not say so.
-func (p *process) isOverruled(member string) bool {
-	_, overruled := p.Latest.overruled.Load(member)
-	return overruled
 }
 
 func (p *process) isAbsent(witness string) bool {
