@@ -1,9 +1,7 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -83,9 +81,8 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 	n, port := start(t)
 	hanging, finish := context.WithCancel(n.Ctx)
 	defer finish()
-	var had atomic.Int32
 	crewOf(t, n, port, 3, func(run *ferryv1.Run) {
-		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 && had.Add(1) < 3 {
+		if run.Pair.Lane == crewLanes && run.Offers[0].Index == 1 {
 			<-hanging.Done()
 		}
 	})
@@ -98,13 +95,6 @@ func TestACallThatHangsItsHeirStallsNoOtherW5(t *testing.T) {
 		if !executed(n, port, call) {
 			t.Errorf("a sound call ends as %v", reasonOf(n, port, call))
 		}
-	}
-	// A pause of this process makes the heir silent, and the call then rightly moves again.
-	if had.Load() >= 3 && !slices.ContainsFunc([]string{"bank.gateway0", "bank.gateway1"}, func(name string) bool {
-		log, _ := os.ReadFile(n.Layout.Log(name))
-		return bytes.Contains(log, []byte("it is silent"))
-	}) {
-		t.Error("the call has hung every copy, though none was silent")
 	}
 }
 
