@@ -83,6 +83,37 @@ func (e *estate) killPort() {
 	e.Group.Process("port.gateway0").Kill()
 }
 
+// killPortToRestore is killPort for machines that keep their disks, and are then restored from the archive. A node may
+// have run a block that none has copied yet, and restore then rightly asks for that node's data.
+func (e *estate) killPortToRestore(restored ...*machine) {
+	e.Helper()
+	e.until("the archive has every block at a kill", func() bool {
+		if e.killPort(); !slices.ContainsFunc(restored, (*machine).isAheadOfArchive) {
+			return true
+		}
+		e.startAll()
+		e.awaitHealth()
+		return false
+	})
+}
+
+// isAheadOfArchive reads a copy of the stopped node's data, since a read completes what a kill has cut short.
+func (m *machine) isAheadOfArchive() bool {
+	data := m.TempDir()
+	m.Must(os.CopyFS(data, os.DirFS(m.Layout.NodeData(m.node))))
+	return lastBlock(m.Operator, data) > lastBlock(m.Operator, "archive")
+}
+
+// lastBlock takes a directory, or "archive".
+func lastBlock(o *testnet.Operator, from string) (height int) {
+	o.Helper()
+	_, said, _ := o.Try("calls", "port/echo", "--from", from)
+	if _, err := fmt.Sscanf(said, "This copy of port ends at block %d", &height); err != nil {
+		o.Fatalf("read %s: %s", from, said)
+	}
+	return height
+}
+
 // call settles one more, which must get the next index.
 func (e *estate) call() {
 	e.Helper()

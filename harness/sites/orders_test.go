@@ -79,7 +79,7 @@ func TestAnOrderSeatsNoFormerSetAndFitsNoStaleArchive(t *testing.T) {
 
 // leaveThreeBehind reseats the ledger on the first machine, and saves a call there. The others keep their disks.
 func (e *estate) leaveThreeBehind() (dark []*machine) {
-	e.killPort()
+	e.killPortToRestore(e.machines[0])
 	e.machines, dark = e.machines[:1], e.machines[1:]
 	e.carryOut(e.order())
 	e.startAll()
@@ -126,7 +126,7 @@ func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
 
 // reseatFromSeatless restores only the first machine, and seats some after it. It returns the rest.
 func (e *estate) reseatFromSeatless(seats int) (dark []*machine) {
-	e.killPort()
+	e.killPortToRestore(e.machines[0])
 	all := e.machines
 	e.machines = all[1 : 1+seats]
 	order := e.order()
@@ -173,7 +173,7 @@ func TestTwoMachinesWordDismissesForASetOfFour(t *testing.T) {
 	e := newEstate(t)
 	formerFile, err := os.ReadFile(e.Layout.File)
 	e.Must(err)
-	e.killPort()
+	e.killPortToRestore(e.machines[:2]...)
 	e.machines[0].newKey()
 	flags := []string{"--order", e.order()}
 	for _, m := range e.machines[:2] {
@@ -201,6 +201,7 @@ func (e *estate) pauseThreeBehind() (dark []*machine, resume func()) {
 	formerFile, err := os.ReadFile(e.Layout.File)
 	dark = e.machines[1:]
 	e.machines[0].Stop(e.machines[0].node)
+	e.until("the others have copied its last block", func() bool { return !e.machines[0].isAheadOfArchive() })
 	e.Stop("port.gateway0")
 	for _, m := range dark {
 		m.Pause(m.Group.Process(m.node))

@@ -1,8 +1,6 @@
 package sites_test
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,12 +94,8 @@ func TestTwoValidatorsAreLostWithTheirKeys(t *testing.T) {
 
 // survivors names the first two nodes, beginning with the one that has more.
 func (w *world) survivors() (latest, behind string) {
-	_, said, _ := w.Try("calls", "port/echo", "--from", w.Layout.NodeData("port.node0"))
-	_, other, _ := w.Try("calls", "port/echo", "--from", w.Layout.NodeData("port.node1"))
-	var first, second int
-	_, errFirst := fmt.Sscanf(said, "This copy of port ends at block %d", &first)
-	_, errSecond := fmt.Sscanf(other, "This copy of port ends at block %d", &second)
-	if w.Must(errors.Join(errFirst, errSecond)); second > first {
+	last := func(node string) int { return lastBlock(w.Operator, w.Layout.NodeData(node)) }
+	if last("port.node1") > last("port.node0") {
 		return "port.node1", "port.node0"
 	}
 	return "port.node0", "port.node1"

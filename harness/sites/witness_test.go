@@ -132,11 +132,9 @@ func TestARestoreFromABackupHeedsALoneCopyOfTheNextBlock(t *testing.T) {
 	w, archive := inDirectory(t, true)
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
 	w.Stop("bank.node0")
-	backup, height := filepath.Join(t.TempDir(), "backup"), 0
+	backup := filepath.Join(t.TempDir(), "backup")
 	w.OK("backup", "port", backup)
-	_, said, _ := w.Try("calls", "port/echo", "--from", backup)
-	_, err := fmt.Sscanf(said, "This copy of port ends at block %d", &height)
-	w.Must(err)
+	height := lastBlock(w.Operator, backup)
 	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
 	w.destroy(false)
 	left := 1
