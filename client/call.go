@@ -44,6 +44,12 @@ type Call struct {
 	Legs []Leg
 }
 
+// Matches reports whether a saved call has this one's destination, lane and content.
+func (c Call) Matches(saved *ferryv1.CallStatus) bool {
+	p, _ := newPending(c, true)
+	return sameContent(p.call, saved)
+}
+
 // Leg is one ledger's part of a deal. No other leg's ledger can read its payload.
 type Leg struct {
 	To      string

@@ -3,8 +3,10 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -52,12 +54,44 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 	if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
 		return nil, err
 	}
+	if suspects, err = t.unexplained(ctx, open.keys, earlier); err != nil {
+		return nil, err
+	}
 	if earlier == nil {
 		t.looks.Add(1)
 	}
-	const query = "SELECT ferry.survey($1, $2, $3, $4)"
-	err = t.work.QueryRow(ctx, query, t.id, t.Service, open.keys, earlier).Scan(&suspects)
+	_, err = t.work.Exec(ctx, "SELECT ferry.survey($1, $2, $3)", t.id, t.Service, suspects)
 	return suspects, err
+}
+
+// A suspect is a result of ferry.suspects. It has a destination if code has made a row with its key.
+type suspect struct {
+	row
+	Destination string
+	Lane        uint32
+}
+
+// unexplained returns the keys of the suspects, but for those whose rows the ledger will answer with their calls.
+func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]string, error) {
+	result, _ := t.work.Query(ctx, "SELECT * FROM ferry.suspects($1, $2, $3, $4)", t.id, t.Service, open, earlier)
+	suspects, err := pgx.CollectRows(result, pgx.RowToStructByNameLax[suspect])
+	keys := make([]string, len(suspects))
+	var asking errgroup.Group
+	asking.SetLimit(lookUpsAtOnce)
+	for i, s := range suspects {
+		if keys[i] = s.Key; s.Destination == "" {
+			continue
+		}
+		asking.Go(func() error {
+			status, err := t.client.Lookup(ctx, t.Service, s.Key)
+			if s.call(&ferryv1.Pair{From: t.Service, To: s.Destination, Lane: s.Lane}, "").Matches(status) {
+				keys[i] = ""
+			}
+			return err
+		})
+	}
+	err = cmp.Or(err, asking.Wait())
+	return slices.DeleteFunc(keys, func(key string) bool { return key == "" }), err
 }
 
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {

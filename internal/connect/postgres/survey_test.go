@@ -101,7 +101,7 @@ func TestRowsLeaveAfterAllServicesReconnectWithoutOneLedger(t *testing.T) {
 		b.keepsBack("", "the connector of north/bank waits for its ledger")
 		wrong = errors.New("south's row waits for north's ledger, though nothing was restored")
 	}
-	openbug.Shows(t, "Triggers' calls can wait for an unrelated ledger or row after their connector reconnects", wrong)
+	openbug.Shows(t, "Triggers' calls can wait for an unrelated ledger after their connector reconnects", wrong)
 }
 
 // sendALockedRow makes a call under a drawn key, whose row cannot get its index.
@@ -123,11 +123,26 @@ func TestALockedRowHoldsUpNoOtherPairAfterARestart(t *testing.T) {
 	}
 }
 
-func TestARowThatMayHaveBeenMadeAgainExplainsNoCallUntilItIsAnswered(t *testing.T) {
+func TestALockedRowHoldsUpNoOtherPairAfterItsServerHasRestarted(t *testing.T) {
 	b := south(t)
 	b.sendALockedRow()
 	b.Process("south.copy0").Kill()
-	b.exec("DELETE FROM ferry.copies; UPDATE ferry.cleared SET at = 'epoch'") // As in a backup from before the row.
+	b.exec("DELETE FROM ferry.copies; DELETE FROM ferry.cleared")
+	b.reconnect()
+	if b.exec(draw("north/echo")); !b.leaves() {
+		t.Fatal(b.show("SELECT message FROM ferry.problems"))
+	}
+}
+
+func TestARowThatWasMadeAgainWithOtherContentExplainsNoCall(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec(draw("north/bank"))
+	first := lostCall
+	first.Key, first.Payload = b.show("SELECT key"+drawn), []byte("other")
+	_, err := b.Client("south").Send(b.Ctx, first)
+	b.Must(err)
+	b.begin("SELECT FROM ferry.calls FOR UPDATE")
 	b.reconnect()
 	b.exec(draw("north/echo"))
 	b.keepsBack("", "until that key's row has its index")

@@ -17,6 +17,14 @@ BEGIN
   SELECT '', 0, NULL, pg_current_snapshot()::text;
 END $$;
 
+-- This gives what a row sends.
+CREATE FUNCTION ferry.content(payload jsonb, bytes bytea, legs jsonb)
+RETURNS TABLE (body bytea, destinations text[], lanes integer[], bodies bytea[]) LANGUAGE sql STABLE ROWS 1 AS $$
+  SELECT coalesce(convert_to(payload::text, 'UTF8'), bytes), array_agg(g.destination ORDER BY place),
+    array_agg(g.lane ORDER BY place), array_agg(g.body ORDER BY place)
+  FROM ferry.legs(legs) g WHERE legs IS NOT NULL
+$$;
+
 -- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on. A call
 -- has the verb withdraw if it is cancelled, and missing if the connector cannot see its row.
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
@@ -34,7 +42,7 @@ BEGIN
   RETURN QUERY
   SELECT o.ordinal,
     CASE WHEN o.verb <> 'call' THEN o.verb WHEN c.key IS NULL THEN 'missing' WHEN c.cancel THEN 'withdraw' ELSE 'call' END,
-    coalesce(o.key, ''), coalesce(o.index, 0), coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
+    coalesce(o.key, ''), coalesce(o.index, 0), coalesce(l.body, o.result),
     coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
     o.total, l.destinations, l.lanes, l.bodies, ferry.is_drawn(c.key) IS TRUE,
     CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.doubt(copy) IS NOT NULL) ELSE false END,
@@ -45,10 +53,7 @@ BEGIN
     WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most
   ) o LEFT JOIN LATERAL (SELECT * FROM ferry.calls k WHERE k.source = service_name AND k.key = o.key
     AND o.verb = 'call' LIMIT 1) c ON true
-  LEFT JOIN LATERAL (
-    SELECT array_agg(g.destination ORDER BY place), array_agg(g.lane ORDER BY place), array_agg(g.body ORDER BY place)
-    FROM ferry.legs(c.legs) g WHERE c.legs IS NOT NULL
-  ) l (destinations, lanes, bodies) ON true
+  LEFT JOIN ferry.content(c.payload, c.bytes, c.legs) l ON true
   WHERE o.total <= 4 << 20 ORDER BY o.ordinal;
 END $$;
 

@@ -41,31 +41,33 @@ CREATE TABLE ferry.doubts (
   PRIMARY KEY (source, lost)
 );
 
--- A suspect is a call with a drawn key that no row is known to be. A row with no answer may differ from its key's call,
--- so it counts only if code made it before a given time.
-CREATE FUNCTION ferry.suspects(service text, keys text[], trusted timestamptz) RETURNS text[] LANGUAGE sql STABLE AS $$
-  SELECT ARRAY(SELECT DISTINCT made FROM unnest(keys) made WHERE ferry.is_drawn(made) AND NOT EXISTS (
-    SELECT FROM ferry.calls c WHERE c.source = service AND c.key = made AND (c.index > 0
-      OR c.reason IS NULL AND c.made_at < trusted
-        AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key))) ORDER BY 1)
-$$;
-
--- This returns the keys of the suspects. It needs the keys of the open calls, and the outcomes of all others in the
--- inbox. Later passes give the suspects of the last.
-CREATE FUNCTION ferry.survey(copy text, service text, open text[], earlier text[]) RETURNS text[] LANGUAGE plpgsql AS $$
+-- A suspect is a call with a drawn key that no row is known to be. This needs the keys of the open calls, and the
+-- outcomes of all others in the inbox. A row that code made comes with its content, since it may be its key's call.
+CREATE FUNCTION ferry.suspects(copy text, service text, open text[], earlier text[]) RETURNS TABLE (
+  key text, destination text, lane integer, body bytea, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[]
+) LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  suspects text[];
+  keys text[] := open || ARRAY(
+    SELECT i.key FROM ferry.inbox i WHERE pair > service || ' ' AND pair < service || '!' AND NOT late);
 BEGIN
   PERFORM ferry.fence(copy);
-  suspects := ferry.suspects(service, open || ARRAY(
-    SELECT key FROM ferry.inbox WHERE pair > service || ' ' AND pair < service || '!' AND NOT late),
-    ferry.cleared_at(service));
-  suspects := ARRAY(SELECT unnest(suspects) INTERSECT SELECT unnest(coalesce(earlier, suspects)));
+  RETURN QUERY
+  SELECT made, coalesce(c.destination, ''), coalesce(c.lane, 0), x.*
+  FROM (SELECT unnest(keys) INTERSECT SELECT unnest(coalesce(earlier, keys))) m (made)
+  LEFT JOIN ferry.calls c ON c.source = service AND c.key = made AND (c.index > 0
+    OR c.reason IS NULL AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key)),
+  ferry.content(c.payload, c.bytes, c.legs) x
+  WHERE ferry.is_drawn(made) AND c.index IS NULL;
+END $$;
+
+-- This records the suspects that a pass of a copy's survey has left.
+CREATE FUNCTION ferry.survey(copy text, service text, suspects text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM ferry.fence(copy);
   UPDATE ferry.copies SET surveying_since = CASE WHEN suspects <> '{}' THEN surveying_since END, (suspect, unanswered) = (
     SELECT min(s) FILTER (WHERE c.key IS NULL), min(c.key)
     FROM unnest(suspects) s LEFT JOIN ferry.calls c ON c.source = survey.service AND c.key = s AND c.reason IS NULL)
   WHERE id = copy;
-  RETURN suspects;
 END $$;
 
 CREATE FUNCTION ferry.blame(suspect text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
