@@ -25,7 +25,8 @@ This assumes that the ledger itself has not gone back under a running copy, and 
 ## Cost
 
 - Rules 5 keep the bug. A member may stay on them for weeks, so calls there name no fence and do not wait. Each page of them first asks `Info` for the rules, so fences begin with the upgrade.
-  A gateway of the last release does not say, and the call then names one.
-- A copy's start costs each other copy one refusal and resend of its drawn keys.
+  A gateway of the last release does not say. A call then tries a fence, and a refusal of an open one counts as that answer for 10 s. Always naming one stopped the pair.
+- The check of each pair, with its mark, stays for rules 5 alone. Without it a tester, a model, got a double payment that the check had caught.
+- A copy's start costs each other copy a refusal, a withdrawal and a resend of its drawn keys.
 - A start takes two withdrawals and leaves one barred key, as before. The search adds look-ups, by the logarithm of all starts so far.
 - Each such call is 34 bytes longer.

@@ -4,7 +4,7 @@ An independent tester, a model, found it. A pair had one open long call, and the
 
 **Cause.** Each pair was checked before its first drawn key, for a lost call that was saved after the survey. That check had a mark of its own, which moved only afterwards, so it looked up every index from the first pending call on.
 
-**Fix.** [No such call can be saved after the survey](held-call-outlasts-a-failover.md) any more, so the check and its mark are gone. The survey's mark moves with every answer.
+**Fix.** [No such call can be saved after the survey](held-call-outlasts-a-failover.md) under rules 6, so no pair is checked there. Rules 5 keep the check and its wait. The survey's mark moves with every answer.
 A database's very first survey has no mark, and so still looks up all calls since an open one. It shows as a `doubt` after 15 s.
 
-**Test.** `TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls` counts the ended calls beyond the mark, and does not time them.
+**Test.** `TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls` shows that no check runs, and does not time it.

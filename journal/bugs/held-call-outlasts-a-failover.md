@@ -7,5 +7,5 @@ The trigger drew another key and paid. The gateway then went on, and the payee h
 
 **Fix.** Each call with a drawn key names a key that must be unused, and a survey withdraws that key before it looks. See [the design and its cost](../connector-fence.md).
 
-**Tests.** `TestACallThatIsHeldUpThroughAFailoverIsNeverSaved` keeps a connector's own call in a gateway. It replaces two tests whose stand-in for that call came from a plain client, and so named no fence.
+**Tests.** `TestACallThatIsHeldUpThroughAFailoverIsNeverSaved` keeps a connector's own call in a gateway. The tests of `unfenced_test.go` show what is left under rules 5.
 `TestR7AWithdrawalBarsTheCallsThatNeedItsKeyUnused` shows the ledger's part.

@@ -6,5 +6,6 @@ The call was then saved, so the survey waited for that row's answer. No trigger'
 **Cause.** A line looked its rows up only once for each doubt. For the same reason it could take a row that was entered by hand for one that had never been lost.
 
 **Fix.** Only a look-up after the survey's own look counts for good. A line that looked earlier looks again.
+A tester, a model, found that this left a doubt for a row that was entered by hand and cancelled before that look. The withdrawal of its key now ends that doubt.
 
-**Test.** `TestARowWhoseCallIsSavedAsACopyConnectsGetsItsIndex`.
+**Test.** `TestARowWhoseCallIsSavedAsACopyConnectsGetsItsIndex` and `TestARowThatIsCancelledBeforeItLeavesRaisesNoDoubt`.

@@ -22,7 +22,8 @@ const (
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
 // break the pair's order, and their outcomes may be what explains the others.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
-	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return r.InDoubt || r.ByHand }) {
+	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && l.needsCheck() }
+	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return doubtful(r) || r.ByHand }) {
 		return rows, nil
 	}
 	looks := l.looks.Load()
@@ -47,8 +48,12 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 			neverLost = append(neverLost, r.Key)
 		}
 		isNew := unsaved[i] && r.Verb == "call"
-		if isNew && r.InDoubt && l.doubted == "" {
-			l.doubted, l.doubtedAfter = r.Key, looks
+		if isNew && doubtful(r) && l.doubted == "" {
+			if l.doubted, l.doubtedAfter = r.Key, looks; !r.InDoubt {
+				if err := l.review(ctx); err != nil {
+					return nil, err
+				}
+			}
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
@@ -67,6 +72,10 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	err := l.work.QueryRow(ctx, "SELECT ferry.doubt($1)", l.id).Scan(&why)
+	if err == nil && why == nil && l.needsCheck() {
+		why, err = l.check(ctx)
+		l.checked.Store(err == nil && why == nil)
+	}
 	switch {
 	case err != nil:
 	case why == nil, l.doubtedAfter != l.looks.Load():

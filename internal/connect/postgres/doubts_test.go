@@ -96,3 +96,12 @@ func TestAnAppsOwnKeysThatLookDrawnRaiseNoDoubt(t *testing.T) {
 	}
 	b.is("TABLE ferry.doubts", "")
 }
+
+func TestARowThatIsCancelledBeforeItLeavesRaisesNoDoubt(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec(insert(strings.Repeat("a", 44)) + "UPDATE ferry.calls SET cancel = true")
+	b.connect()
+	b.becomes("SELECT outcome FROM ferry.calls", "not_saved")
+	b.is("TABLE ferry.doubts", "")
+}

@@ -18,7 +18,6 @@ import (
 	"tidewater.example/ferry/internal/connect"
 	"tidewater.example/ferry/internal/connect/postgres"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
@@ -146,16 +145,13 @@ func TestRowsKeepTheirOrderPastAFenceThatAnotherCopyHasClosed(t *testing.T) {
 	b.exec(insert(strings.Repeat("x", 128)) + draw("north/echo") + insert(strings.Repeat("y", 100)) +
 		"INSERT INTO ferry.calls (destination) VALUES ('north/echo');" + insert("last"))
 	b.becomes("SELECT length(key) FROM ferry.calls WHERE outcome = 'executed' ORDER BY index", "128, 44, 100, 44, 4")
-	if log := readFile(t, p.Log); strings.Contains(log, "as new as the connector") {
+	if log := readFile(t, p.Log); strings.Contains(log, "needs unused") {
 		t.Errorf("the closed fence was taken for a problem:\n%s", log)
 	}
 }
 
 func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
-	t.Parallel()
-	plan := ledger("south")
-	plan.Rules = 5
-	b := open(testnet.Start(t, ledger("north"), plan), "south")
+	b := southUnderRules5(t)
 	b.connect()
 	b.exec(draw("north/echo"))
 	b.becomes("SELECT outcome"+drawn, "executed")

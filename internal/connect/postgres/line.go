@@ -53,6 +53,8 @@ type line struct {
 	reviews *time.Ticker
 	// doubtedAfter is how many looks the survey had finished when that row was found to have no call.
 	doubtedAfter uint64
+	// checked says that the pair had no suspect when its first drawn key was to make a new call.
+	checked atomic.Bool
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.

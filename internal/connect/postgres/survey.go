@@ -40,21 +40,19 @@ func (t *term) survey(ctx context.Context) {
 
 // findSuspects is one pass of the survey. The first has no earlier suspects, and looks at every pair.
 func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []string, err error) {
-	var open openCalls
-	open.asking.SetLimit(lookUpsAtOnce)
-	if earlier == nil {
-		err = t.askForOpenCalls(ctx, &open)
+	keys, err := t.openKeys(ctx, func(open *openCalls) error {
+		if earlier == nil {
+			return t.askForOpenCalls(ctx, open)
+		}
+		for _, key := range earlier {
+			open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
+		}
+		return nil
+	})
+	if err == nil {
+		suspects, err = t.unexplained(ctx, keys, earlier)
 	}
-	for _, key := range earlier {
-		open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
-	}
-	if err := cmp.Or(err, open.asking.Wait()); err != nil {
-		return nil, err
-	}
-	if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
-		return nil, err
-	}
-	if suspects, err = t.unexplained(ctx, open.keys, earlier); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if earlier == nil {
@@ -94,10 +92,21 @@ func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]strin
 	return slices.DeleteFunc(keys, func(key string) bool { return key == "" }), err
 }
 
+// openKeys returns the keys of the open calls among those that are asked for, once the inbox has had the outcomes of
+// the others.
+func (t *term) openKeys(ctx context.Context, ask func(*openCalls) error) ([]string, error) {
+	var open openCalls
+	open.asking.SetLimit(lookUpsAtOnce)
+	if err := cmp.Or(ask(&open), open.asking.Wait()); err != nil {
+		return nil, err
+	}
+	return open.keys, t.awaitTaken(ctx, &t.outcomes)
+}
+
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	for p, err := range t.client.ListOpenPairs(ctx, t.Service) {
 		if err == nil {
-			err = t.askAboutPair(ctx, open, p)
+			err = t.askAboutPair(ctx, open, p, "surveyed")
 		}
 		if err != nil {
 			return err
@@ -106,10 +115,10 @@ func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	return nil
 }
 
-// askAboutPair looks up a pair's open calls beyond its mark in ferry.explained.
-func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus) error {
+// askAboutPair looks up a pair's open calls beyond a mark, which is a column of ferry.explained.
+func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus, mark string) error {
 	var explained uint64
-	const query = "SELECT coalesce(max(index), 0) FROM ferry.explained WHERE pair = $1"
+	query := "SELECT coalesce(max(" + mark + "), 0) FROM ferry.explained WHERE pair = $1"
 	if err := t.work.QueryRow(ctx, query, connect.Outgoing(p.Pair)).Scan(&explained); err != nil {
 		return err
 	}

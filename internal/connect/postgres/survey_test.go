@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/openbug"
@@ -189,21 +188,11 @@ func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
 	b.exec("INSERT INTO ferry.calls (destination, long, timeout) VALUES ('north/bank', true, '1 hour')")
 	b.exec("INSERT INTO ferry.calls (key, destination) SELECT 'k' || i, 'north/bank' FROM generate_series(1, 20) i")
 	b.becomes("SELECT count(outcome) FROM ferry.calls WHERE NOT long", "20")
-	var first uint64
-	b.Until("the long call is pending", func() bool {
-		pairs, err := b.Client("south").Pairs(b.Ctx, &ferryv1.Pair{From: "south/bank", To: "north/bank"})
-		b.Must(err)
-		first = pairs[0].FirstPending
-		return first > 0
+	// The delay itself takes 100,000 calls to show. So this takes away the statement that would follow the look-ups.
+	b.exec("DROP FUNCTION ferry.check_pair;" + draw("north/bank"))
+	const failed = "SELECT message FROM ferry.problems WHERE message ~ 'check_pair'"
+	b.Until("the row leaves, or fails", func() bool {
+		return b.show("SELECT index"+drawn) == "22" || b.show(failed) != ""
 	})
-	// The delay itself takes 100,000 calls to show, so this counts those beyond the mark at which look-ups begin.
-	const beyond = `SELECT count(outcome) FROM ferry.calls
-		WHERE index > greatest($1::bigint, (SELECT max(x.index) FROM ferry.explained x))`
-	var ended int
-	b.Must(b.db.QueryRow(b.Ctx, beyond, first).Scan(&ended))
-	if ended > 0 {
-		t.Fatalf("the pair has %d ended calls to look up", ended)
-	}
-	b.exec(draw("north/bank"))
-	b.becomes("SELECT index"+drawn, "22")
+	b.is(failed, "")
 }

@@ -54,6 +54,8 @@ type term struct {
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
+	// lackedFences is when the ledger last showed that they have none.
+	lackedFences atomic.Pointer[time.Time]
 	// looks counts the survey's finished looks at all of the service's pairs.
 	looks atomic.Uint64
 }

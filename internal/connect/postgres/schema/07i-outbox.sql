@@ -62,7 +62,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[]
+  results bytea[], line_checked boolean
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -81,6 +81,7 @@ BEGIN
       PERFORM ferry.post_cancel(line, c.key) WHERE c.cancel;
     ELSIF c.cancel AND reasons[i] = 'withdrawn' THEN
       reasons[i] := 'cancelled';
+      DELETE FROM ferry.doubts WHERE source = c.source AND lost = c.key;
     ELSE
       PERFORM ferry.report(line, 'invalid row', format('call %s is not saved: %s', c.key, details[i]));
     END IF;
@@ -94,8 +95,9 @@ BEGIN
   END LOOP;
   DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
   IF EXISTS (SELECT FROM ferry.copies WHERE id = copy AND surveying_since IS NULL) THEN
-    INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
-    ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
+    INSERT INTO ferry.explained AS x SELECT line, max(i), CASE WHEN line_checked THEN max(i) ELSE 0 END FROM unnest(indexes) i
+    ON CONFLICT (pair) DO UPDATE
+    SET surveyed = greatest(x.surveyed, excluded.surveyed), checked = greatest(x.checked, excluded.checked);
   END IF;
 END $$;
 

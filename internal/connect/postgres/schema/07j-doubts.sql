@@ -26,8 +26,10 @@ CREATE FUNCTION ferry.cleared_at(service text) RETURNS timestamptz LANGUAGE sql 
   SELECT coalesce(max(at), '-infinity') FROM ferry.cleared c WHERE c.service = $1 AND server_start = pg_postmaster_start_time()
 $$;
 
--- This is the pair's last index that was answered after a survey. The next survey begins there.
-CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, index bigint NOT NULL) WITH (fillfactor = 20);
+-- These are the pair's last indexes that were answered after a survey, and after a check of the pair, which only rules 5
+-- need. The next of each kind begins there.
+CREATE TABLE ferry.explained (pair text COLLATE "C" PRIMARY KEY, surveyed bigint NOT NULL, checked bigint NOT NULL)
+WITH (fillfactor = 20);
 
 CREATE INDEX strays_drawn ON ferry.strays (pair, index) WHERE ferry.is_drawn(key);
 
@@ -106,3 +108,9 @@ BEGIN
         ORDER BY k.id <> copy, k.surveying_since NULLS FIRST LIMIT 1) c ON true
       WHERE CASE WHEN c.id = copy THEN c.surveying_since IS NOT NULL ELSE ferry.cleared_at(s.name) <= began END));
 END $$;
+
+-- This is ferry.doubt for a pair's first new call with a drawn key. It needs of that pair what a survey needs of all.
+CREATE FUNCTION ferry.check_pair(copy text, line text, open text[]) RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT coalesce(ferry.doubt(copy), ferry.blame(min(key)))
+  FROM ferry.suspects(copy, split_part(line, ' ', 1), open, NULL) WHERE destination = ''
+$$;
