@@ -20,7 +20,8 @@ The new copy closes that one, or finds it closed. It begins by withdrawing fence
 
 A sound copy whose fence another has closed is refused as out of order, which bars no key. It finds the next fence, flushes again and resends.
 
-This assumes that the ledger itself has not gone back under a running copy, and that no two primaries are open at once.
+A restored ledger may have a fence open again, as a tester, a model, pointed out. So each page looks up the fence before its own.
+This assumes that no one call is held up through restores of both the ledger and the database, and that no two primaries are open at once.
 
 ## Cost
 
@@ -29,4 +30,4 @@ This assumes that the ledger itself has not gone back under a running copy, and 
 - The check of each pair, with its mark, stays for rules 5 alone. Without it a tester, a model, got a double payment that the check had caught.
 - A copy's start costs each other copy a refusal, a withdrawal and a resend of its drawn keys.
 - A start takes two withdrawals and leaves one barred key, as before. The search adds look-ups, by the logarithm of all starts so far.
-- Each such call is 34 bytes longer.
+- Each such call is 34 bytes longer, and each page of them waits for one look-up.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -29,11 +30,12 @@ func drawAKeyBesideIt(t *testing.T, released string) {
 	db, err := pgx.Connect(n.ctx, database)
 	o.Must(err)
 	defer db.Close(n.ctx)
-	n.until("a row is entered as a trigger would", func() bool {
-		_, err := db.Exec(n.ctx, `SET LOCAL ferry.event = 'any'; SET LOCAL ferry.keys = 0;
+	draw := func(event string) error {
+		_, err := db.Exec(n.ctx, `SET LOCAL ferry.event = '`+event+`'; SET LOCAL ferry.keys = 0;
 			INSERT INTO ferry.calls (destination) VALUES ('customs/echo')`)
-		return err == nil
-	})
+		return err
+	}
+	n.until("a row is entered as a trigger would", func() bool { return draw("first") == nil })
 	var end string
 	n.until("the row is executed, or in doubt", func() bool {
 		return db.QueryRow(n.ctx, `SELECT outcome FROM ferry.calls WHERE outcome IS NOT NULL
@@ -46,4 +48,16 @@ func drawAKeyBesideIt(t *testing.T, released string) {
 		t.Fatal(end)
 	}
 	openbug.Shows(t, "A new connector sends no trigger's call through the last release's gateways or nodes", wrong)
+
+	executed := func() (all bool) {
+		const query = "SELECT count(*) = 0 FROM ferry.calls WHERE outcome IS DISTINCT FROM 'executed'"
+		return db.QueryRow(n.ctx, query).Scan(&all) == nil && all
+	}
+	n.restart(o, crash, "port.node0", "port.gateway0")
+	n.until("the row is executed through new programs", executed)
+	n.restart(old, crash, "port.gateway0")
+	// The copy goes by the new gateway's word for 10 s, and must then learn the rules from a refusal.
+	time.Sleep(11 * time.Second)
+	o.Must(draw("second"))
+	n.until("another is executed through a gateway that names no rules", executed)
 }

@@ -54,6 +54,24 @@ func (t *term) findFence(ctx context.Context) error {
 	return nil
 }
 
+// pickFence returns the key that drawn keys' calls are to name, or nothing if the ledger has no fences.
+func (t *term) pickFence(ctx context.Context) (string, error) {
+	if err := t.askRules(ctx); err != nil || t.lacksFences() {
+		return "", err
+	}
+	first := t.fence.Load()
+	if first == 0 {
+		return fenceKey(first), nil
+	}
+	// A ledger that was restored may have lost its last withdrawals.
+	before, err := t.client.Lookup(ctx, t.Service, fenceKey(first-1))
+	if before.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND {
+		t.fence.Store(0)
+		err = t.findFence(ctx)
+	}
+	return fenceKey(t.fence.Load()), err
+}
+
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since,
 // or if the ledger has refused an open fence because its rules have none.
 func (l *line) passFence(ctx context.Context, began uint64, failure error) error {

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/connect"
 	"tidewater.example/ferry/internal/connect/postgres"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/testnet"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
@@ -168,5 +169,14 @@ func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
 	b.becomes(surveyed, "true")
 	if fate := release(); fate != ferryv1.Fate_FATE_REFUSED {
 		t.Fatalf("the lost call is %v after the survey", fate)
+	}
+}
+
+func TestACopyGoesBackToAFenceThatARestoredLedgerHasOpen(t *testing.T) {
+	t.Parallel()
+	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
+	b.closeFences(3)
+	if fence, err := postgres.PickFence(b.Ctx, b.Client("south"), "south/bank", 5); fence != "ferry.fence.3" {
+		t.Errorf("its calls name %q, with the error %v", fence, err)
 	}
 }

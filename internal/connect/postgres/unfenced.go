@@ -34,13 +34,9 @@ func (t *term) askRules(ctx context.Context) error {
 	return err
 }
 
-// pickFence returns the key that drawn keys' calls are to name. It is empty if the ledger has just shown to have none.
-func (t *term) pickFence(ctx context.Context) (string, error) {
-	err := t.askRules(ctx)
-	if at := t.lackedFences.Load(); !t.hasFences.Load() && at != nil && time.Since(*at) < retryFenceAfter {
-		return "", err
-	}
-	return fenceKey(t.fence.Load()), err
+func (t *term) lacksFences() bool {
+	at := t.lackedFences.Load()
+	return !t.hasFences.Load() && at != nil && time.Since(*at) < retryFenceAfter
 }
 
 func (l *line) needsCheck() bool { return !l.hasFences.Load() && !l.checked.Load() }
