@@ -40,7 +40,13 @@ A lost reservation is not the only sign that order matters. So is a deferred cal
 | Hold a verdict until its call is completed again | The app may never do that, and lost reservations behind it would stop the whole service. |
 | **Begin a replay on any of the three signs, and report what it cannot mend** | Chosen. |
 
-A replay waits a block's finality for each row that it must send again before it can go on. Services that only call now pay that too, so their catch-up from an old backup is slower. That was not measured.
+A tester, a model, found three faults in the first form of that. `causes_test.go` has a test for each.
+
+- A failing pair's lost row kept the replay going for ever. Such a pair now gives up the turns of all but its lost reservations.
+- Each remade row waited a block for its resend, and the service took no calls meanwhile. A look-up now answers such a row, and only a lost reservation stops new ones.
+- The standby kept an old problem, so its pair was passed over. A service's first copy now deletes those.
+
+A lost row with the app's own key looks the same whether code or the app made it, so it begins no replay. That is open, and no fix was tried.
 
 ## Keys
 

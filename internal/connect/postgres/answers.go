@@ -91,6 +91,8 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 				ask(func() { a.err = l.order(ctx, f.row) })
 			}
 			continue
+		case f.found != nil:
+			saved = *f.found
 		case f.err == nil:
 			saved, f.err = f.pending.Wait(ctx)
 		}

@@ -48,11 +48,11 @@ func TestACommitWhoseCompletionIsLostForGoodIsAMismatch(t *testing.T) {
 }
 
 // loseTwoPayments has a trigger pay north/echo on the outcomes of a and then of b, and loses all four outcomes. After
-// that, the trigger runs the given statement for a.
-func (b *bank) loseTwoPayments(obstacle string) {
+// that, the trigger runs the given statement for a. The payments take their keys from an expression.
+func (b *bank) loseTwoPayments(key, obstacle string) {
 	b.exec("CREATE TABLE steps (n serial, index bigint); CREATE TABLE restored ()")
 	b.prefix("settle", `IF NEW.key = 'a' AND EXISTS (TABLE restored) THEN `+obstacle+`; END IF;
-		IF NEW.lane > 0 THEN INSERT INTO ferry.calls (destination) VALUES ('north/echo');
+		IF NEW.lane > 0 THEN INSERT INTO ferry.calls (key, destination) VALUES (`+key+`, 'north/echo');
 		ELSE INSERT INTO steps (index) VALUES (NEW.index); END IF;`)
 	b.connect()
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1), ('b', 'north/bank', 2)")
@@ -71,7 +71,7 @@ const written = "SELECT index FROM steps ORDER BY n"
 
 func TestOutcomesOfRowsThatAreMadeAgainKeepTheirPairsOrder(t *testing.T) {
 	b := south(t)
-	b.loseTwoPayments("PERFORM pg_sleep(1)")
+	b.loseTwoPayments("DEFAULT", "PERFORM pg_sleep(1)")
 	b.becomes("SELECT count(*) FROM steps", "2")
 	b.is(written, "1, 2")
 	b.becomes(problems, "")
@@ -79,7 +79,7 @@ func TestOutcomesOfRowsThatAreMadeAgainKeepTheirPairsOrder(t *testing.T) {
 
 func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
 	b := south(t)
-	b.loseTwoPayments("RAISE 'not yet'")
+	b.loseTwoPayments("DEFAULT", "RAISE 'not yet'")
 	b.becomes(written, "2")
 	b.exec("DELETE FROM restored")
 	b.becomes("SELECT count(*) FROM steps", "2")
@@ -89,4 +89,51 @@ func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
 		wrong = errors.New("the outcomes were written as " + got)
 	}
 	openbug.Shows(t, "After a restore, an outcome can come out of turn if code makes its row again late", wrong)
+}
+
+func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments("'for ' || NEW.key", "WHILE NOT EXISTS (TABLE steps) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.becomes("SELECT count(*) FROM steps", "2")
+	var wrong error
+	if got := b.show(written); got != "1, 2" {
+		wrong = errors.New("the outcomes were written as " + got)
+	}
+	openbug.Shows(t, "After a restore, rows that code makes under your own keys can get their outcomes in any order",
+		wrong)
+}
+
+func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
+	b := south(t)
+	b.prefix("settle", "IF NEW.key = 'bad' THEN RAISE 'never'; END IF;")
+	b.connect()
+	b.exec(insert("bad"))
+	b.becomes(problems, "south/bank to north/echo lane 0 applying")
+	backup := b.server.Backup()
+	b.exec(draw("north/echo"))
+	b.becomes("SELECT count(*) FROM ferry.inbox", "2")
+	b.fallBack(backup)
+	b.connect()
+	b.becomes("SELECT count(*) FROM ferry.inbox", "2")
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('other', 'north/echo', 1)")
+	b.becomes("SELECT key FROM ferry.calls WHERE outcome = 'executed'", "other")
+	b.send(payment(0, "bob", 1))("executed")
+}
+
+func TestAReplayOfLostRowsWaitsForNoBlock(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments("DEFAULT", "WHILE EXISTS (TABLE restored) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.becomes("SELECT suspect IS NOT NULL FROM ferry.copies", "true")
+	b.send(payment(0, "bob", 1))("executed")
+	b.halt("south", true)
+	b.exec("DELETE FROM restored")
+	b.becomes("SELECT count(*) FROM steps", "2")
+}
+
+func TestAFirstCopyBelievesNoOldFailure(t *testing.T) {
+	b := south(t)
+	b.exec("SELECT ferry.report('south/bank to north/echo lane 0', 'applying', 'long over')")
+	b.connect()
+	b.becomes(surveyed, "true")
+	b.is(problems, "")
 }

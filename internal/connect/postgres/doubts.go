@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/client"
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
@@ -34,7 +36,9 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		if r.Verb == "call" || r.ByHand {
 			asking.Go(func() error {
 				status, err := l.client.Lookup(ctx, l.Service, r.Key)
-				unsaved[i] = status.GetIndex() == 0
+				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
+					rows[i].found = &client.Saved{Index: status.Index, Height: status.SavedHeight, Duplicate: true}
+				}
 				return err
 			})
 		}

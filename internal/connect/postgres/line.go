@@ -85,6 +85,8 @@ type row struct {
 	Drawn           bool
 	// These are set only for a drawn key. InDoubt says that it may make no new call, and ByHand that no code drew it.
 	InDoubt, ByHand bool
+	// found is set if a look-up has shown the row's call, which then need not be sent.
+	found *client.Saved
 }
 
 func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
@@ -239,7 +241,7 @@ func (l *line) next(ctx context.Context, sender *client.Sender, most int) (page 
 	defer cancel()
 	for patience := ctx; len(l.unsent) > 0; patience = brief {
 		f := flight{row: l.unsent[0]}
-		if f.Verb == "call" {
+		if f.Verb == "call" && f.found == nil {
 			f.pending, f.err = sender.Send(patience, f.call(l.pair, l.unless))
 			if f.err != nil && patience.Err() != nil {
 				return page, ctx.Err()

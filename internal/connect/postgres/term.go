@@ -49,8 +49,9 @@ type term struct {
 	// heard is a block before which all outcomes have come to the inbox.
 	heard          atomic.Uint64
 	inbox, notices connect.Drains
-	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
-	replaying atomic.Bool
+	// replaying says that, at the last heartbeat, an event waited whose cause was lost, and reservingAgain that this
+	// was a reservation.
+	replaying, reservingAgain atomic.Bool
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
@@ -142,12 +143,18 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 	if err == nil {
 		_, err = conn.Exec(ctx, "SELECT ferry.enlist($1, $2, $3), ferry.commit_durably()", t.id, t.Service, t.Serve)
 	}
+	if err == nil {
+		// A replay would pass over these pairs. Any failure that is not over is soon reported again.
+		const forget = `DELETE FROM ferry.problems WHERE starts_with(pair, $1 || ' ')
+			AND kind IN ('applying', 'sending') AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1)`
+		_, err = conn.Exec(ctx, forget, t.Service)
+	}
 	return err
 }
 
 // beat keeps the copy enlisted, follows its share of the pairs, and passes the database's problems on.
 func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
-	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ARRAY(
+	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ferry.is_reserving_again($2), ARRAY(
 			SELECT format('%s: %s: %s', pair, kind, message) FROM ferry.problems
 			WHERE starts_with(pair, $2 || ' ') AND since < now() - interval '1 second' ORDER BY since LIMIT 1000)
 		FROM ferry.beat($1, $2)`
@@ -156,10 +163,10 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 	for ok := true; ok; ok = connect.Sleep(ctx, beatEvery) {
 		var now share
 		var waiting, problems []string
-		var replaying bool
+		var replaying, reservingAgain bool
 		patient, cancel := context.WithTimeout(ctx, silence)
 		err := conn.QueryRow(patient, query, t.id, t.Service).
-			Scan(&now.place, &now.places, &waiting, &replaying, &problems)
+			Scan(&now.place, &now.places, &waiting, &replaying, &reservingAgain, &problems)
 		if cancel(); err != nil {
 			return err
 		}
@@ -167,8 +174,9 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		if t.replaying.Store(replaying); replaying {
-			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
+		t.replaying.Store(replaying)
+		if t.reservingAgain.Store(reservingAgain); reservingAgain {
+			problems = append([]string{"no new call is reserved until lost reservations are made again"}, problems...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

@@ -18,7 +18,7 @@ const behindPause = 20 * time.Millisecond
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	for ctx.Err() == nil {
 		// The database would reserve nothing, and needs its connections for the replay.
-		if t.replaying.Load() {
+		if t.reservingAgain.Load() {
 			connect.Sleep(ctx, behindPause)
 			continue
 		}

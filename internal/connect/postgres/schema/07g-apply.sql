@@ -71,6 +71,12 @@ DECLARE
 BEGIN
   PERFORM ferry.fence(copy);
   SELECT applied, queued INTO reached, last FROM ferry.pairs WHERE pair = line;
+  -- Of a failing pair's events, only a lost reservation may keep other pairs waiting.
+  IF ferry.is_failing(line) AND ferry.is_replaying(split_part(line, ' ', 1)) THEN
+    UPDATE ferry.inbox i SET lost = false WHERE pair = line AND ordinal > reached AND lost
+      AND (key IS NOT NULL OR late AND NOT ferry.lacks_reservation(i));
+    COMMIT;
+  END IF;
   state := 'done';
   WHILE reached < last LOOP
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true);
