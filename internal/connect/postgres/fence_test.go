@@ -146,16 +146,13 @@ func TestRowsKeepTheirOrderPastAFenceThatAnotherCopyHasClosed(t *testing.T) {
 	b.exec(insert(strings.Repeat("x", 128)) + draw("north/echo") + insert(strings.Repeat("y", 100)) +
 		"INSERT INTO ferry.calls (destination) VALUES ('north/echo');" + insert("last"))
 	b.becomes("SELECT length(key) FROM ferry.calls WHERE outcome = 'executed' ORDER BY index", "128, 44, 100, 44, 4")
-	if log := readFile(t, p.Log); strings.Contains(log, "as new as the connector") {
+	if log := readFile(t, p.Log); strings.Contains(log, "needs unused") {
 		t.Errorf("the closed fence was taken for a problem:\n%s", log)
 	}
 }
 
 func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
-	t.Parallel()
-	plan := ledger("south")
-	plan.Rules = 5
-	b := open(testnet.Start(t, ledger("north"), plan), "south")
+	b := southUnderRules5(t)
 	b.connect()
 	b.exec(draw("north/echo"))
 	b.becomes("SELECT outcome"+drawn, "executed")
@@ -172,5 +169,14 @@ func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
 	b.becomes(surveyed, "true")
 	if fate := release(); fate != ferryv1.Fate_FATE_REFUSED {
 		t.Fatalf("the lost call is %v after the survey", fate)
+	}
+}
+
+func TestACopyGoesBackToAFenceThatARestoredLedgerHasOpen(t *testing.T) {
+	t.Parallel()
+	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
+	b.closeFences(3)
+	if fence, err := postgres.PickFence(b.Ctx, b.Client("south"), "south/bank", 5); fence != "ferry.fence.3" {
+		t.Errorf("its calls name %q, with the error %v", fence, err)
 	}
 }

@@ -3,8 +3,10 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -38,32 +40,73 @@ func (t *term) survey(ctx context.Context) {
 
 // findSuspects is one pass of the survey. The first has no earlier suspects, and looks at every pair.
 func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []string, err error) {
-	var open openCalls
-	open.asking.SetLimit(lookUpsAtOnce)
-	if earlier == nil {
-		err = t.askForOpenCalls(ctx, &open)
+	keys, err := t.openKeys(ctx, func(open *openCalls) error {
+		if earlier == nil {
+			return t.askForOpenCalls(ctx, open)
+		}
+		for _, key := range earlier {
+			open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
+		}
+		return nil
+	})
+	if err == nil {
+		suspects, err = t.unexplained(ctx, keys, earlier)
 	}
-	for _, key := range earlier {
-		open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
-	}
-	if err := cmp.Or(err, open.asking.Wait()); err != nil {
-		return nil, err
-	}
-	if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if earlier == nil {
 		t.looks.Add(1)
 	}
-	const query = "SELECT ferry.survey($1, $2, $3, $4)"
-	err = t.work.QueryRow(ctx, query, t.id, t.Service, open.keys, earlier).Scan(&suspects)
+	_, err = t.work.Exec(ctx, "SELECT ferry.survey($1, $2, $3)", t.id, t.Service, suspects)
 	return suspects, err
+}
+
+// A suspect is a result of ferry.suspects. It has a destination if code has made a row with its key.
+type suspect struct {
+	row
+	Destination string
+	Lane        uint32
+}
+
+// unexplained returns the keys of the suspects, but for those whose rows the ledger will answer with their calls.
+func (t *term) unexplained(ctx context.Context, open, earlier []string) ([]string, error) {
+	result, _ := t.work.Query(ctx, "SELECT * FROM ferry.suspects($1, $2, $3, $4)", t.id, t.Service, open, earlier)
+	suspects, err := pgx.CollectRows(result, pgx.RowToStructByNameLax[suspect])
+	keys := make([]string, len(suspects))
+	var asking errgroup.Group
+	asking.SetLimit(lookUpsAtOnce)
+	for i, s := range suspects {
+		if keys[i] = s.Key; s.Destination == "" {
+			continue
+		}
+		asking.Go(func() error {
+			status, err := t.client.Lookup(ctx, t.Service, s.Key)
+			if s.call(&ferryv1.Pair{From: t.Service, To: s.Destination, Lane: s.Lane}, "").Matches(status) {
+				keys[i] = ""
+			}
+			return err
+		})
+	}
+	err = cmp.Or(err, asking.Wait())
+	return slices.DeleteFunc(keys, func(key string) bool { return key == "" }), err
+}
+
+// openKeys returns the keys of the open calls among those that are asked for, once the inbox has had the outcomes of
+// the others.
+func (t *term) openKeys(ctx context.Context, ask func(*openCalls) error) ([]string, error) {
+	var open openCalls
+	open.asking.SetLimit(lookUpsAtOnce)
+	if err := cmp.Or(ask(&open), open.asking.Wait()); err != nil {
+		return nil, err
+	}
+	return open.keys, t.awaitTaken(ctx, &t.outcomes)
 }
 
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	for p, err := range t.client.ListOpenPairs(ctx, t.Service) {
 		if err == nil {
-			err = t.askAboutPair(ctx, open, p)
+			err = t.askAboutPair(ctx, open, p, "surveyed")
 		}
 		if err != nil {
 			return err
@@ -72,10 +115,10 @@ func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	return nil
 }
 
-// askAboutPair looks up a pair's open calls beyond its mark in ferry.explained.
-func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus) error {
+// askAboutPair looks up a pair's open calls beyond a mark, which is a column of ferry.explained.
+func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus, mark string) error {
 	var explained uint64
-	const query = "SELECT coalesce(max(index), 0) FROM ferry.explained WHERE pair = $1"
+	query := "SELECT coalesce(max(" + mark + "), 0) FROM ferry.explained WHERE pair = $1"
 	if err := t.work.QueryRow(ctx, query, connect.Outgoing(p.Pair)).Scan(&explained); err != nil {
 		return err
 	}

@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	simv1 "tidewater.example/ferry/api/ferry/sim/v1"
-	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/openbug"
@@ -101,7 +100,7 @@ func TestRowsLeaveAfterAllServicesReconnectWithoutOneLedger(t *testing.T) {
 		b.keepsBack("", "the connector of north/bank waits for its ledger")
 		wrong = errors.New("south's row waits for north's ledger, though nothing was restored")
 	}
-	openbug.Shows(t, "Triggers' calls can wait for an unrelated ledger or row after their connector reconnects", wrong)
+	openbug.Shows(t, "Triggers' calls can wait for an unrelated ledger after their connector reconnects", wrong)
 }
 
 // sendALockedRow makes a call under a drawn key, whose row cannot get its index.
@@ -123,11 +122,26 @@ func TestALockedRowHoldsUpNoOtherPairAfterARestart(t *testing.T) {
 	}
 }
 
-func TestARowThatMayHaveBeenMadeAgainExplainsNoCallUntilItIsAnswered(t *testing.T) {
+func TestALockedRowHoldsUpNoOtherPairAfterItsServerHasRestarted(t *testing.T) {
 	b := south(t)
 	b.sendALockedRow()
 	b.Process("south.copy0").Kill()
-	b.exec("DELETE FROM ferry.copies; UPDATE ferry.cleared SET at = 'epoch'") // As in a backup from before the row.
+	b.exec("DELETE FROM ferry.copies; DELETE FROM ferry.cleared")
+	b.reconnect()
+	if b.exec(draw("north/echo")); !b.leaves() {
+		t.Fatal(b.show("SELECT message FROM ferry.problems"))
+	}
+}
+
+func TestARowThatWasMadeAgainWithOtherContentExplainsNoCall(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec(draw("north/bank"))
+	first := lostCall
+	first.Key, first.Payload = b.show("SELECT key"+drawn), []byte("other")
+	_, err := b.Client("south").Send(b.Ctx, first)
+	b.Must(err)
+	b.begin("SELECT FROM ferry.calls FOR UPDATE")
 	b.reconnect()
 	b.exec(draw("north/echo"))
 	b.keepsBack("", "until that key's row has its index")
@@ -174,21 +188,11 @@ func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
 	b.exec("INSERT INTO ferry.calls (destination, long, timeout) VALUES ('north/bank', true, '1 hour')")
 	b.exec("INSERT INTO ferry.calls (key, destination) SELECT 'k' || i, 'north/bank' FROM generate_series(1, 20) i")
 	b.becomes("SELECT count(outcome) FROM ferry.calls WHERE NOT long", "20")
-	var first uint64
-	b.Until("the long call is pending", func() bool {
-		pairs, err := b.Client("south").Pairs(b.Ctx, &ferryv1.Pair{From: "south/bank", To: "north/bank"})
-		b.Must(err)
-		first = pairs[0].FirstPending
-		return first > 0
+	// The delay itself takes 100,000 calls to show. So this takes away the statement that would follow the look-ups.
+	b.exec("DROP FUNCTION ferry.check_pair;" + draw("north/bank"))
+	const failed = "SELECT message FROM ferry.problems WHERE message ~ 'check_pair'"
+	b.Until("the row leaves, or fails", func() bool {
+		return b.show("SELECT index"+drawn) == "22" || b.show(failed) != ""
 	})
-	// The delay itself takes 100,000 calls to show, so this counts those beyond the mark at which look-ups begin.
-	const beyond = `SELECT count(outcome) FROM ferry.calls
-		WHERE index > greatest($1::bigint, (SELECT max(x.index) FROM ferry.explained x))`
-	var ended int
-	b.Must(b.db.QueryRow(b.Ctx, beyond, first).Scan(&ended))
-	if ended > 0 {
-		t.Fatalf("the pair has %d ended calls to look up", ended)
-	}
-	b.exec(draw("north/bank"))
-	b.becomes("SELECT index"+drawn, "22")
+	b.is(failed, "")
 }
