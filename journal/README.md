@@ -153,6 +153,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [operators-view](operators-view.md): what nodes tell doctor, when it warns, and why the console polls.
 - [membership](membership.md): members' records, with no central party.
 - [hostile-records](hostile-records.md): reading other members' records.
+- [hung-mounts](hung-mounts.md): nodes beside an archive whose mount hangs.
 - [admin-changes](admin-changes.md): an admin's changes, beside a liar.
 - [caveats](caveats.md): warnings in the manual that became fixes, and those that stay.
 - [read-only-keys](read-only-keys.md): where a node writes when its keys are read-only.

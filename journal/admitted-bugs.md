@@ -23,7 +23,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N10 | A ledger that was put back denies what its gateway confirmed | Fixed | [Entry](bugs/put-back-ledger-denies-what-its-gateway-confirmed.md), `TestAGatewayHoldsItsLedgerToWhatItHasConfirmed`, `TestWhomALedgerWaitsFor` |
 | N11 | The default archive cannot bring back a lost site | Partly fixed | For new ledgers with an archive: [entry](bugs/default-archive-cannot-bring-back-a-lost-site.md), `TestAnArchiveMeansOffSiteBlocksUnlessTheyAreDeclined`. Not reached: an idle ledger's late mending of its archive |
 | N12 | A lone node deletes the second copy | Fixed | [Entry](bugs/lone-node-deletes-the-second-copy.md), `TestALoneNodeKeepsEveryBlockWithoutTheOperatorsWord` |
-| N13 | `verify` accepts an abandoned history | Partly fixed | [Entry](bugs/verify-accepts-an-abandoned-history.md), `TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused`. Not reached: `--trust-retired` still takes what retired keys forge |
+| N13 | `verify` accepts an abandoned history | Partly fixed | [Entry](bugs/verify-accepts-an-abandoned-history.md), `TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused`. A ledger in reach also [disowns what retired keys forge](bugs/trust-retired-takes-a-forgery.md). `--trust-retired` still takes their word for a true block's time, and that of a set which a reseat replaced |
 | N14 | An old gateway saves a long call as an ordinary one | Not a bug | It takes a gateway of the fourth release, [which no longer runs beside this one](fourth-release-code.md) |
 | N15 | A new binary stops archiving under rules 4 | Fixed | Rules 4 are lifted: `TestR17TheNextBlockLiftsALedgerUnderOlderRules` |
 | N16 | A revoked token saves a call under rules 4 | Fixed | As N15 |
@@ -44,7 +44,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N31 | A waived `Commit` does not show | Fixed | Rules 6, in the leg's verdict. [Entry](bugs/waived-commit-is-proved-as-executed.md), the golden story "commits given up" |
 | N32 | An early member has other fingerprints | Not reached | The changelog has the step that ends it, `member publish` |
 | N33 | `doctor` misses a dead worker and a new chain ID; a borrowed key | Fixed | `TestADeadWorkerIsNamedAfterItsFewCallsHaveExpired`, `TestEachMembersDoctorSaysHowAChainIsTrustedAgain`, `TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` |
-| N34 | Retired keys mislead a machine with no anchor after 14 days | Not reached | [The manual](../docs/trust.md#what-no-reader-can-tell) counts them as faults of their set |
+| N34 | Retired keys mislead a machine with no anchor after 14 days | Known issue | "A network file's validators never expire", `TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod`. No fix was built: released files have no date, and one that expired would stop every relay at its next start |
 | N35 | A node poses as the fourth release | Fixed | [That code is deleted](fourth-release-code.md), `TestANodeThatProvesNothingHasNoSeat` |
 | N36 | `--replace` seats a retired key | Fixed | [Entry](bugs/replace-seats-a-retired-key.md), `TestAMachineThatMissedEveryChangeOfNodesFindsItsLedgerAndSeatsNoRetiredKey` |
 | N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |
@@ -68,7 +68,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N55 | A third ledger holds up a pair's outcomes | Partly fixed | Rules 6. [Entry](bugs/third-ledger-holds-up-outcomes.md), `broker/insist_test.go`. Open: "A third ledger that has left", `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome` |
 | N56 | A thawed peer is frozen again | Partly fixed | Rules 6. [Entry](bugs/thaw-needs-the-archive.md), `TestR15AThawAllowsForTheEvidencesClockThoughItsAdminCouldNot`. Open: "A false history whose clock jumped ahead", `TestR15NoSealFromBeforeAThawFreezesAgain` |
 | N57 | Forty slow `Send` handlers delay all others | Fixed | [Entry](bugs/many-slow-sends-begin-together.md), `TestManySendsThatProveSlowAtOnceCostAFewBlocks` |
-| N58 | A hung validator or archive costs a returning node 30 s | Not reached | Not reproduced |
+| N58 | A hung validator or archive costs a returning node 30 s | Partly tried | Beside a [hung archive](hung-mounts.md) a returning node was ready within 1 s, with or without its data. Not reached: a hung validator |
 | N59 | Two adapters are less available than one | Not reached | It is [the price of believing neither alone](bugs/attached-ledger-believes-one-adapter.md), and waits for N26 |
 | N60 | A faulty one of two adapters keeps replacing the key | Not reached | The fifth release [shares out the time](bugs/adapter-keeps-its-key-in-force.md) |
 | N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. Not reached: a newcomer's early rotation, and a lost block, for which the manual has the commands |
@@ -93,7 +93,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N80 | A second copy stalls a slow first one's calls | Fixed | Rules 6. [Entry](bugs/second-copy-stalls-calls-near-the-limit.md), `TestASecondCopyLosesNoCallOfAFirstThatGivesNoSignsW2` |
 | N81 | Calls behind an expired one stall unoffered | Known issue | "After an expiry, a worker's calls", `TestACallThatNoWorkerWasOfferedDoesNotStallAfterAnExpiryW4` |
 | N82 | A call that is never handed over holds its pair | Not a bug | The wait is [bounded in turns](bugs/call-waits-its-turn-until-its-deadline.md), and no bound in time can hold: `TestEachPairHasItsTurnWithinALapHoweverBusyTheOthersAreW6` |
-| N83 | Cancelled calls are read in every block; a restored caller's call stalls | Partly fixed | The first went with rules 4 (N15). Not reached: the second |
+| N83 | Cancelled calls are read in every block; a restored caller's call stalls | Fixed | The first went with rules 4 (N15). The fifth release had already fixed the second, since a node says that the caller is barred: `TestHiddenCallsAreReadAgainOnlyIfTheirCallerIsBarred` |
 | N84 | Stalls and uneven cuts under rules 4 | Fixed | As N15 |
 | N85 | Held pairs pass for an overload | Speed | |
 | N86 | Standbys fill a slow link | Known issue | "Standbys repeat large deliveries", `TestAStandbyAddsNoCopyToASlowLink` |
@@ -112,7 +112,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | | What it is | State | Evidence |
 |---|---|---|---|
 | N96 | Silences in the audit, which leaves much out | Not reached | |
-| N97 | A node did not exit on a full disk | Not reached | |
+| N97 | A node did not exit on a full disk | Did not reproduce | A validator under load had its disk filled twelve times, with 0 to 88 KiB left. It exited within 0.6 s each time. The machine was not starved, as the first was |
 | N98 | A validator that was put back caught up slowly | Not reached | A like fault is fixed: [entry](bugs/put-back-validator-never-catches-up.md), `TestAValidatorThatIsBehindUpholdsTheSetInOffice` |
 | N99 | 2,543 calls stalled in a partition | Not reached | A like fault is fixed under rules 6: [entry](bugs/outage-stalls-a-call-that-was-answered.md), the golden story "outages" |
 | N100 | The hot stall refused 212,887 calls | Speed | |
@@ -120,7 +120,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N102 | One run of `trade` refused, expired or stalled 6,782 calls | Speed | |
 | N103 | Three stalls with no grounds | Not reached | As N99 |
 | N104 | A few refusals with no overload | Speed | |
-| N105 | A node ignored `SIGTERM` beside a hung archive | Not reached | |
+| N105 | A node ignored `SIGTERM` beside a hung archive | No fault of Ferry's | [Traced](hung-mounts.md): the node has stopped, and the kernel keeps one thread, even after `SIGKILL` |
 | N106 | Silence and an exit on a starved network | Not reached | |
 | N107 | Two scenarios became bound by the disk | Speed | |
 | N108 | The test of power cuts failed once, and a woken gateway answered too soon | Not reached | |

@@ -53,7 +53,7 @@ func (s memberService) Exchange(
 			s.describeRoots(r, request, response)
 		}
 		if attestation := request.GetAttestation(); len(attestation) > 0 {
-			response.Block = s.acknowledge(ctx, r, attestation)
+			response.Block = s.acknowledge(ctx, r, attestation, request.GetSigners())
 		}
 		if name := request.GetRetiring(); name != "" {
 			caller, _ := rpcserver.Caller(ctx)

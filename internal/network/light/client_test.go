@@ -14,6 +14,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -164,6 +165,20 @@ func TestTrustExpiresUnlessItIsUsed(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = expect(t, running, s[1], s.nodes(0, 1, 2))
+	})
+}
+
+func TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := successionOf(4, 4)
+		origin := s.origin(t)
+		time.Sleep(2 * TrustingPeriod)
+		var wrong error
+		if !errors.Is(readerOf(origin).Level(s[0].root()), ErrExpired) {
+			_ = expect(t, readerOf(origin), s[0], s[:1].nodes(0, 1, 2))
+			wrong = errors.New("a reader with only an old network file takes the retired set for the one in office")
+		}
+		openbug.Shows(t, "A network file's validators never expire", wrong)
 	})
 }
 

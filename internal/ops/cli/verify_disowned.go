@@ -18,7 +18,7 @@ import (
 // Some validators may be a moment behind a fresh proof's block.
 const acknowledgeWithin = 5 * time.Second
 
-// checkOwned asks the validators in office whether a block that they signed is in the history that they have kept.
+// checkOwned asks the validators in office whether a block is in the history that they have kept.
 // A user who vouches for the signers needs no yes, and so can work offline. No flag overrides a no.
 func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Block, statement []byte) error {
 	ctx, l := cmd.Context(), known.ledger
@@ -29,12 +29,13 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 	asked := directory.Of(known.network, l).KeptIn(a.layout())
 	request := &memberv1.ExchangeRequest{
 		DigestOnly: true, Attestation: route.ReadProof(new(codec.NewReader(statement))).Attestation,
+		Signers: block.Root.Encode(),
 	}
 	for began := time.Now(); ; {
 		answers, _ := directory.Exchange(ctx, asked, nil, request) // Too few answers agree on nothing.
 		switch {
 		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_DISOWNED }):
-			return hint.Next(fmt.Errorf("NOT proven: %w: the validators of %s signed it, and have since left block %d",
+			return hint.Next(fmt.Errorf("NOT proven: %w: keys of %s signed it, but its validators disown that block %d",
 				proof.ErrDisowned, l.Name, block.Height), disownedAdvice)
 		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_OWN }):
 			return nil

@@ -37,5 +37,6 @@ func TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms(t *testing.T) {
 	o.Expect("verify "+genuine, 0, `result "tea"`)
 	keyless := " --keys " + t.TempDir()
 	o.Expect("verify "+genuine+keyless, 1, "who have retired", "--trust-retired")
+	o.Expect("verify "+forged+keyless+" --trust-retired", 1, "NOT proven", "the ledger made no such block")
 	o.Expect("verify "+genuine+keyless+" --trust-retired", 0, `result "tea"`)
 }

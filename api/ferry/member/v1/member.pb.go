@@ -102,7 +102,9 @@ type ExchangeRequest struct {
 	// Also say whether the ledger has the block of this attestation, which its present validators have signed.
 	Attestation []byte `protobuf:"bytes,18,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	// With `roots`, also answer with the former ones.
-	FormerRoots   bool `protobuf:"varint,19,opt,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
+	FormerRoots bool `protobuf:"varint,19,opt,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
+	// The encoded trust root that made `attestation`. If they are former validators, the answer can only be a no.
+	Signers       []byte `protobuf:"bytes,24,opt,name=signers,proto3" json:"signers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *ExchangeRequest) GetFormerRoots() bool {
 		return x.FormerRoots
 	}
 	return false
+}
+
+func (x *ExchangeRequest) GetSigners() []byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
 }
 
 type ExchangeResponse struct {
@@ -754,7 +763,7 @@ var File_ferry_member_v1_member_proto protoreflect.FileDescriptor
 
 const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xa8\x02\n" +
+	"\x1cferry/member/v1/member.proto\x12\x0fferry.member.v1\x1a\x15ferry/v1/status.proto\"\xc2\x02\n" +
 	"\x0fExchangeRequest\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x06R\x04held\x12\x16\n" +
 	"\x06offers\x18\x02 \x03(\fR\x06offers\x12\x14\n" +
@@ -766,7 +775,8 @@ const file_ferry_member_v1_member_proto_rawDesc = "" +
 	"\x06stored\x18\x10 \x01(\bR\x06stored\x12!\n" +
 	"\fafter_digest\x18\x11 \x01(\fR\vafterDigest\x12 \n" +
 	"\vattestation\x18\x12 \x01(\fR\vattestation\x12!\n" +
-	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\"\xca\x04\n" +
+	"\fformer_roots\x18\x13 \x01(\bR\vformerRoots\x12\x18\n" +
+	"\asigners\x18\x18 \x01(\fR\asigners\"\xca\x04\n" +
 	"\x10ExchangeResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12B\n" +
