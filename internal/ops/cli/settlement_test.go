@@ -32,7 +32,7 @@ func TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify(t *testing.T) {
 	file, proof := filepath.Join(t.TempDir(), "settlement.json"), filepath.Join(t.TempDir(), "proof")
 	port.OK("admin", "peer", "suspend", "port", "bank")
 	port.OK("admin", "settlement", "draft", "port", "bank", file)
-	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest")
+	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest", "--without", "port")
 	port.OK("admin", "settlement", "apply", "port", file)
 	port.Succeeds("proof port/echo payment --out " + proof)
 	bank.Expect("verify "+proof, 1, "NOT proven", "--settlement")
@@ -62,7 +62,8 @@ func TestASettlementVouchesOnlyForTheKeysThatWereSigned(t *testing.T) {
 	// With its first signature alone, the file is as the last release signs it.
 	var signatures [][]byte
 	editSettlement(port, file, func(s *admin.Settlement) { signatures, s.Signatures = s.Signatures, s.Signatures[:1] })
-	port.Expect(apply, 0, "final at height")
+	port.Expect(apply, 1, "no signature covers the calls' keys")
+	port.Expect(apply+" --unsigned-keys", 0, "final at height")
 	proof := filepath.Join(t.TempDir(), "proof")
 	port.Succeeds("proof port/echo payment --out " + proof)
 	verify := "verify " + proof + " --settlement " + file
