@@ -83,8 +83,8 @@ func (e *estate) killPort() {
 	e.Group.Process("port.gateway0").Kill()
 }
 
-// killPortToRestore is killPort for machines that keep their disks, and are then restored from the archive. A node may
-// have run a block that none has copied yet, and restore then rightly asks for that node's data.
+// killPortToRestore is killPort for machines that keep their disks, and go on from the archive. A node may have run a
+// block that none has copied yet. It then takes no such restore, and follows none, until its operator has chosen.
 func (e *estate) killPortToRestore(restored ...*machine) {
 	e.Helper()
 	e.until("the archive has every block at a kill", func() bool {

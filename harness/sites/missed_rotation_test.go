@@ -14,7 +14,7 @@ func TestAnAdminThatMissedARotationReseatsItsLedger(t *testing.T) {
 	e.Must(err)
 	e.rotate()
 	e.awaitHealth()
-	e.killPortToRestore(e.machines[0])
+	e.killPortToRestore(e.machines[:2]...)
 	e.Must(errors.Join(os.WriteFile(e.Layout.File, before, 0o600), os.Remove(e.Layout.AnchorFile("port"))))
 	e.machines = e.machines[:2]
 	restored, follower := e.machines[0], e.machines[1]

@@ -126,7 +126,7 @@ func TestAMemberTellsUnseatedValidatorsOfTheOrder(t *testing.T) {
 
 // reseatFromSeatless restores only the first machine, and seats some after it. It returns the rest.
 func (e *estate) reseatFromSeatless(seats int) (dark []*machine) {
-	e.killPortToRestore(e.machines[0])
+	e.killPortToRestore(e.machines[:1+seats]...)
 	all := e.machines
 	e.machines = all[1 : 1+seats]
 	order := e.order()
