@@ -17,6 +17,14 @@ BEGIN
   SELECT '', 0, NULL, pg_current_snapshot()::text;
 END $$;
 
+-- This gives what a row sends.
+CREATE FUNCTION ferry.content(payload jsonb, bytes bytea, legs jsonb)
+RETURNS TABLE (body bytea, destinations text[], lanes integer[], bodies bytea[]) LANGUAGE sql STABLE ROWS 1 AS $$
+  SELECT coalesce(convert_to(payload::text, 'UTF8'), bytes), array_agg(g.destination ORDER BY place),
+    array_agg(g.lane ORDER BY place), array_agg(g.body ORDER BY place)
+  FROM ferry.legs(legs) g WHERE legs IS NOT NULL
+$$;
+
 -- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on. A call
 -- has the verb withdraw if it is cancelled, and missing if the connector cannot see its row.
 CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
@@ -34,7 +42,7 @@ BEGIN
   RETURN QUERY
   SELECT o.ordinal,
     CASE WHEN o.verb <> 'call' THEN o.verb WHEN c.key IS NULL THEN 'missing' WHEN c.cancel THEN 'withdraw' ELSE 'call' END,
-    coalesce(o.key, ''), coalesce(o.index, 0), coalesce(convert_to(c.payload::text, 'UTF8'), c.bytes, o.result),
+    coalesce(o.key, ''), coalesce(o.index, 0), coalesce(l.body, o.result),
     coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
     o.total, l.destinations, l.lanes, l.bodies, ferry.is_drawn(c.key) IS TRUE,
     CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.doubt(copy) IS NOT NULL) ELSE false END,
@@ -45,10 +53,7 @@ BEGIN
     WHERE b.pair = line AND b.ordinal >= first AND pg_visible_in_snapshot(b.xid, seen) ORDER BY b.ordinal LIMIT most
   ) o LEFT JOIN LATERAL (SELECT * FROM ferry.calls k WHERE k.source = service_name AND k.key = o.key
     AND o.verb = 'call' LIMIT 1) c ON true
-  LEFT JOIN LATERAL (
-    SELECT array_agg(g.destination ORDER BY place), array_agg(g.lane ORDER BY place), array_agg(g.body ORDER BY place)
-    FROM ferry.legs(c.legs) g WHERE c.legs IS NOT NULL
-  ) l (destinations, lanes, bodies) ON true
+  LEFT JOIN ferry.content(c.payload, c.bytes, c.legs) l ON true
   WHERE o.total <= 4 << 20 ORDER BY o.ordinal;
 END $$;
 
@@ -57,7 +62,7 @@ END $$;
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
   copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[]
+  results bytea[], line_checked boolean
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -76,6 +81,7 @@ BEGIN
       PERFORM ferry.post_cancel(line, c.key) WHERE c.cancel;
     ELSIF c.cancel AND reasons[i] = 'withdrawn' THEN
       reasons[i] := 'cancelled';
+      DELETE FROM ferry.doubts WHERE source = c.source AND lost = c.key;
     ELSE
       PERFORM ferry.report(line, 'invalid row', format('call %s is not saved: %s', c.key, details[i]));
     END IF;
@@ -89,8 +95,9 @@ BEGIN
   END LOOP;
   DELETE FROM ferry.problems WHERE pair = line AND kind IN ('sending', 'doubt');
   IF EXISTS (SELECT FROM ferry.copies WHERE id = copy AND surveying_since IS NULL) THEN
-    INSERT INTO ferry.explained AS x SELECT line, max(i) FROM unnest(indexes) i
-    ON CONFLICT (pair) DO UPDATE SET index = greatest(x.index, excluded.index);
+    INSERT INTO ferry.explained AS x SELECT line, max(i), CASE WHEN line_checked THEN max(i) ELSE 0 END FROM unnest(indexes) i
+    ON CONFLICT (pair) DO UPDATE
+    SET surveyed = greatest(x.surveyed, excluded.surveyed), checked = greatest(x.checked, excluded.checked);
   END IF;
 END $$;
 
