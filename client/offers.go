@@ -37,9 +37,16 @@ type job struct {
 
 // catchesUpFirst reports whether the next stream waits for Commit. Other copies would otherwise give up pairs that this
 // one cannot serve yet. But a run of several calls may hold Commit up for over the stall limit, and only a stream shows
-// the ledger that this copy is at work.
+// the ledger that this copy is at work. Once that run is overtaken, another copy is likely to show as much.
 func (w *work) catchesUpFirst() bool {
-	return w.Shared && !slices.ContainsFunc(w.unfinished(), func(r *ferryv1.UnfinishedRun) bool { return r.Index == 0 })
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for pair, j := range w.inHand {
+		if j.first < j.last && w.MaxRun == 0 && w.decided[pair].index < j.first {
+			return false
+		}
+	}
+	return w.Shared
 }
 
 func (w *work) followOffers(ctx context.Context, a *attempt) error {

@@ -136,4 +136,8 @@ func TestASharedCopyInALongRunOpensItsNextStreamAtOnceW6(t *testing.T) {
 			t.Errorf("with a run of %d calls in hand, it waits for Commit: %t", last, !want)
 		}
 	}
+	w.inHand[pairName{}].last, w.decided[pairName{}] = 2, decision{index: 1}
+	if !w.catchesUpFirst() {
+		t.Error("it does not wait for Commit, though another copy has decided the call")
+	}
 }

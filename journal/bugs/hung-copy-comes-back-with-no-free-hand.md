@@ -2,10 +2,10 @@
 
 An independent tester, a model, hung one of two shared Go copies in a run of several calls. Two stall limits later it had half of the pairs again, and 272 of 784 calls with short timeouts expired.
 
-[A fix](reset-stalls-the-first-call-of-a-run.md) had let such a copy open its next stream at once, and every stream joined the crew. A gateway now refuses a copy with no free hand while another is in the crew.
+[A fix](reset-stalls-the-first-call-of-a-run.md) had let such a copy open its next stream at once, and every stream joined the crew. A gateway now refuses a copy with no free hand while another is in the crew. The Go client also waits for `Commit` again once the run's first call is decided, since an older gateway refuses nothing.
 
 The copy then stayed, because its wait was timed from its oldest run, and those kept expiring. That also held for a copy with several hands. A wait for an unfinished run is now timed from the stream's start.
 
-**Cost:** such a copy asks again each second, which takes one read of the ledger.
+**Cost:** such a copy asks again each second, which takes one read of the ledger. If the others are dead, nothing shows the ledger that it is at work. That is open, and `TestACopyWithNoFreeHandIsHeardBesideTheDeadW6` shows it.
 
 `TestACopyWithNoFreeHandTakesNoPairFromAnotherW5` and `TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5` fail without the fixes.

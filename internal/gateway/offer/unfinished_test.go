@@ -2,6 +2,7 @@ package offer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -100,4 +102,15 @@ func TestACopyWithNoFreeHandTakesNoPairFromAnotherW5(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyWithNoFreeHandIsHeardBesideTheDeadW6(t *testing.T) {
+	s, _ := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Unfinished: []*ferryv1.UnfinishedRun{{}}}, 1)
+	submitted := make(chan []txn.Op, 10)
+	s.gateway = crewed{recording{submitted: submitted}, txn.Baton{}.Joined(otherCopy)}
+	var wrong error
+	if err := s.join(t.Context()); len(submitted) == 0 {
+		wrong = errors.Join(errors.New("the copy neither joins, nor has the other summoned"), err)
+	}
+	openbug.Shows(t, "Calls can stall while the only live shared copy finishes a long run", wrong)
 }
