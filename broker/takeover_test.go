@@ -1,9 +1,11 @@
 package broker_test
 
 import (
+	"errors"
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -135,6 +137,26 @@ func TestACallThatEndsEveryStreamStallsW6(t *testing.T) {
 		name := uint32(block)
 		return []txn.Op{handedOver(f.yeses(f.newShift(name), 0, 0)[0], 0), crewOp(txn.Leave, name)}
 	}), 4+stallBlocks)
+}
+
+// Each stream has the call for one block, and the last is at work on another run for a whole limit.
+func TestASoundCallOutlastsSeveralBrokenConnectionsW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(f.jobs(0, 1, 0)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	busy := handedOver(f.yeses(f.newShift(9), 0, 0)[0], 0)
+	for name := uint32(1); name <= 4; name++ {
+		f.b.Do(handedOver(f.yeses(f.newShift(name), 0, 0)[0], 0), crewOp(txn.Leave, name))
+	}
+	busy.Index = 0
+	for range stallBlocks {
+		f.b.Do(busy)
+	}
+	var wrong error
+	if f.jobsOn(0).Rollback > 0 {
+		wrong = errors.New("the call has stalled while it waited for a hand")
+	}
+	openbug.Shows(t, "Several broken connections can stall a slow call", wrong)
 }
 
 func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
