@@ -212,8 +212,10 @@ func (b *Block) endDeal(d *deal, reason contract.Reason, result []byte) {
 	if d.appointment != (slot{}) {
 		b.unappoint(b.calendarOf(d.Source.Service), d.appointment)
 	}
-	for _, key := range b.signedAsExecuted(d) {
-		b.store.Delete(key)
+	for i, leg := range d.Legs {
+		if b.signedNote(d, i) != "" {
+			b.store.Delete(b.agreedKey(b.legPair(d, i), leg.Index))
+		}
 	}
 	d.ended, d.appointment = true, slot{}
 	b.setDeal(d)

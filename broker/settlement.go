@@ -132,8 +132,8 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
 	} else if d := b.deal(c.deal); d.committing && !d.ended && !b.isNews(d, p, outcome) {
 		committing, message.reason, message.body = d, contract.Pending, nil
-		if b.settings.mended() && outcome.Reason == contract.Executed {
-			b.store.Set(b.agreedKey(p, index), []byte{1})
+		if b.settings.mended() {
+			b.noteSigned(p, index, outcome.Reason)
 		}
 	} else if !d.committing && message.reason == contract.Executed {
 		message.reason, message.body = contract.Failed, nil
@@ -181,10 +181,12 @@ func (b *Block) agreedKey(p *pair, index uint64) []byte {
 	return b.keys.numbered(tagAgreed, p.id, index)
 }
 
-// witnessesOf is how many of a committing deal's legs must end alike. Those that are gone will say no more.
+// witnessesOf is how many of a committing deal's legs must end alike. One that is gone will say no more once a
+// settlement has named it, which may be in a later part than that which closed its routes.
 func (b *Block) witnessesOf(d *deal) (count int) {
 	for i, leg := range d.Legs {
-		if (d.Committed | d.RolledBack).Has(i) || !b.routesWith(leg.To.Ledger).gone() {
+		unnamed := b.settings.mended() && b.signedNote(d, i) == ""
+		if unnamed || (d.Committed | d.RolledBack).Has(i) || !b.routesWith(leg.To.Ledger).gone() {
 			count++
 		}
 	}
@@ -208,7 +210,7 @@ func (b *Block) convince(d *deal, alike route.LegSet) bool {
 // their settlements does not matter.
 func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
 	switch {
-	case b.witnessesOf(d) == 0 && len(b.signedAsExecuted(d)) > 0:
+	case b.witnessesOf(d) == 0 && b.signedAsExecuted(d):
 		b.endDeal(d, contract.Executed, nil)
 	case b.witnessesOf(d) == 0:
 		b.endDeal(d, agreed.Reason, nil)
@@ -219,16 +221,35 @@ func (b *Block) endWithoutGoneLegs(d *deal, agreed *registry.Agreed) {
 	}
 }
 
-// signedAsExecuted returns the key in the state for each leg that a settlement has as executed, with no attestation.
-func (b *Block) signedAsExecuted(d *deal) (keys [][]byte) {
-	for i, leg := range d.Legs {
-		if b.settings.mended() && b.routesWith(leg.To.Ledger).gone() {
-			if key := slices.Clone(b.agreedKey(b.legPair(d, i), leg.Index)); b.store.Get(key) != nil {
-				keys = append(keys, key)
-			}
+// A committing deal keeps one of these for each leg that a settlement has named, until it ends.
+const signedExecuted, signedRolledBack = "\x01", "\x02"
+
+// noteSigned never takes back that a leg was executed.
+func (b *Block) noteSigned(p *pair, index uint64, reason contract.Reason) {
+	if reason == contract.Executed {
+		b.store.Set(b.agreedKey(p, index), []byte(signedExecuted))
+	} else if b.store.Get(b.agreedKey(p, index)) == nil {
+		b.store.Set(b.agreedKey(p, index), []byte(signedRolledBack))
+	}
+}
+
+// signedNote returns what settlements have said of a leg, if anything.
+func (b *Block) signedNote(d *deal, position int) string {
+	leg := d.Legs[position]
+	if !b.settings.mended() || !b.routesWith(leg.To.Ledger).gone() {
+		return ""
+	}
+	return string(b.store.Get(b.agreedKey(b.legPair(d, position), leg.Index)))
+}
+
+// signedAsExecuted reports whether a settlement has any leg as executed, with no attestation.
+func (b *Block) signedAsExecuted(d *deal) bool {
+	for i := range d.Legs {
+		if b.signedNote(d, i) == signedExecuted {
+			return true
 		}
 	}
-	return keys
+	return false
 }
 
 // hearTheGone has a leg that is past its deadline take a source that is gone to have aborted, and each such leg to have

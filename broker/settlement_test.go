@@ -229,6 +229,17 @@ func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
 }
 
 func TestR29ADealWhoseLegsAreAllGoneIsExecutedIfAnySettlementSaysSo(t *testing.T) {
+	settleEveryLeg(t, 0)
+}
+
+func TestR29ADealWaitsForThePartOfASettlementThatNamesItsLeg(t *testing.T) {
+	for cutShort := 1; cutShort <= 3; cutShort++ {
+		settleEveryLeg(t, cutShort)
+	}
+}
+
+// settleEveryLeg first closes the routes of a deal's last cutShort legs, with a part that names no call.
+func settleEveryLeg(t *testing.T, cutShort int) {
 	const legs = 3
 	for executed := range legs + 1 {
 		f := newDealing(t, brokertest.Terms(), legs)
@@ -238,6 +249,9 @@ func TestR29ADealWhoseLegsAreAllGoneIsExecutedIfAnySettlementSaysSo(t *testing.T
 		}
 		for _, leg := range f.without(f.source) {
 			f.source.Receive(leg)
+		}
+		for _, leg := range f.without(f.source)[legs-cutShort:] {
+			f.settle(f.source, leg.Name)
 		}
 		want := contract.Cancelled
 		for i, leg := range f.without(f.source) {
