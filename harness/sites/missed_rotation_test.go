@@ -7,8 +7,16 @@ import (
 	"testing"
 )
 
-// The admin's files are from before a rotation, as a second admin's may be. Only one node is left to ask.
 func TestAnAdminThatMissedARotationReseatsItsLedger(t *testing.T) {
+	reseatAfterAMissedRotation(t, true)
+}
+
+func TestAnAdminThatMissedARotationReseatsWithNoNodeToAsk(t *testing.T) {
+	reseatAfterAMissedRotation(t, false)
+}
+
+// The admin's files are from before a rotation, as a second admin's may be. At most one node is left to ask.
+func reseatAfterAMissedRotation(t *testing.T, aNodeRuns bool) {
 	e := newEstate(t)
 	before, err := os.ReadFile(e.Layout.File)
 	e.Must(err)
@@ -24,9 +32,18 @@ func TestAnAdminThatMissedARotationReseatsItsLedger(t *testing.T) {
 	if advice == nil {
 		t.Fatalf("an order that names the former set gets %q", refusal)
 	}
-	follower.Start()
-	e.Succeeds(advice[1])
-	follower.Stop(follower.node)
+	if aNodeRuns {
+		follower.Start()
+		e.Succeeds(advice[1])
+		follower.Stop(follower.node)
+	} else {
+		keys := regexp.MustCompile("`(--validators \\w+)([\\w,]+)`").FindStringSubmatch(refusal)
+		if keys == nil {
+			t.Fatalf("the refusal names no keys: %q", refusal)
+		}
+		e.Expect(advice[1]+" "+keys[1], 1, "nothing has changed")
+		e.Expect(advice[1]+" "+keys[1]+keys[2], 0)
+	}
 
 	restored.OK("restore", "port", "--order", e.order())
 	e.startAll()

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater.example/ferry/broker"
@@ -19,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/storage/files"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -136,9 +138,14 @@ func checkOrder(cfg *Config, order *generation.Reseating, root route.TrustRoot, 
 	case root.Equal(current.Root):
 		return errors.New("its validators are in office already")
 	case !order.Replaces(current.Root):
+		var keys []string
+		for _, key := range quorum.Validators(current.Root.Data) {
+			keys = append(keys, identity.PublicKey(key).String())
+		}
 		return fmt.Errorf("it replaces the validators %.80q, and those of this data are %s: if those are the "+
-			"latest, run `ferry trust %s --fingerprint %[2]s` on the admin's machine while a node runs, and write "+
-			"another order", order.From, light.Fingerprint(current.Root), cfg.Ledger)
+			"latest, run `ferry trust %s --fingerprint %[2]s` on the admin's machine, with `--validators %[4]s` if "+
+			"no node with data runs, and write another order",
+			order.From, light.Fingerprint(current.Root), cfg.Ledger, strings.Join(keys, ","))
 	case !enough:
 		return fmt.Errorf("%d of the ledger's admins have signed it, and %d must", len(signers), current.Need())
 	}

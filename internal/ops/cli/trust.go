@@ -33,6 +33,8 @@ func (a *app) trustCommand() *cobra.Command {
 	}
 	fingerprint := cmd.Flags().String("fingerprint", "",
 		"trust the validators with this `fingerprint`, as a machine that is in touch with them prints it")
+	texts := cmd.Flags().StringSlice("validators", nil,
+		"the public `keys` that have the --fingerprint, if no node can name them")
 	cmd.RunE = a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
 		l, err := findLedger(network, args[0])
 		if err != nil {
@@ -44,8 +46,18 @@ func (a *app) trustCommand() *cobra.Command {
 		}
 		asked := directory.Of(network, l).KeptIn(a.layout())
 		var root route.TrustRoot
+		var given []route.TrustRoot
+		if cmd.Flags().Changed("validators") {
+			keys, err := parseKeys(*texts)
+			if err != nil {
+				return err
+			} else if !cmd.Flags().Changed("fingerprint") {
+				return usageError{errors.New("--validators needs their --fingerprint")}
+			}
+			given = append(given, network.TrustRoot(l, keys))
+		}
 		if cmd.Flags().Changed("fingerprint") {
-			root, err = trustByFingerprint(cmd.Context(), asked, *fingerprint)
+			root, err = trustByFingerprint(cmd.Context(), asked, *fingerprint, given)
 		} else {
 			root, err = rootInOffice(cmd.Context(), network, asked)
 		}
@@ -79,10 +91,12 @@ func rootInOffice(ctx context.Context, network *netfile.Network, asked directory
 }
 
 // trustByFingerprint takes the keys from anywhere, since the fingerprint proves them.
-func trustByFingerprint(ctx context.Context, asked directory.Ledger, fingerprint string) (route.TrustRoot, error) {
+func trustByFingerprint(
+	ctx context.Context, asked directory.Ledger, fingerprint string, given []route.TrustRoot,
+) (route.TrustRoot, error) {
 	anchor, _ := asked.Origin.Anchor() // One that cannot be read is replaced.
 	matches := func(root route.TrustRoot) bool { return light.Fingerprint(root) == fingerprint }
-	roots := append(slices.Clone(asked.Origin.Roots), anchor.Root)
+	roots := append(slices.Concat(given, asked.Origin.Roots), anchor.Root)
 	if !slices.ContainsFunc(roots, matches) {
 		roots = directory.RootsNamed(ctx, asked.Nodes)
 	}
@@ -90,7 +104,8 @@ func trustByFingerprint(ctx context.Context, asked directory.Ledger, fingerprint
 	if at < 0 {
 		return route.TrustRoot{}, hint.Next(
 			fmt.Errorf("no known validators of %s have that fingerprint", asked.Origin.Ledger),
-			"nothing has changed: check the fingerprint, and that the network file lists a node that runs")
+			"nothing has changed: check the fingerprint, and that the network file lists a node that runs, or "+
+				"give the whole set as --validators")
 	}
 	return roots[at], asked.Origin.Trust(roots[at])
 }
