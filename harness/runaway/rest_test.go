@@ -93,10 +93,25 @@ func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
 			return logOf(o, node)
 		}, rests)
 	}
+	// With no gateway, and once the mempools have drained, nothing brings the call again.
+	o.Stop("customs.gateway0")
+	for range 4 {
+		o.Expect("call port/echo customs/echo x --wait 80s --timeout 10m", 0, "executed")
+	}
 	command := printedOrder.FindStringSubmatch(awaitStuck(o, "Send customs/desk port/echo k`"))[1]
 	absent := nodes(o)[3]
 	absent.Kill()
 	o.Expect(command, 0, "recorded by")
+	o.Start(absent.Name)
+	o.Expect("call port/echo customs/echo x", 0, "executed")
+	var wrong error
+	if !strings.Contains(logOf(o, absent), "no longer rests") {
+		wrong = fmt.Errorf("%s still rests the service", absent.Name)
+	}
+	openbug.Shows(t, "A node that missed an order goes on resting a service", wrong)
+
+	nodes(o)[3].Kill()
+	o.Start("customs.gateway0")
 	o.Expect(call, 1, "skipped")
 	for range 20 { // A node that is only a few blocks behind would run them.
 		o.Expect("call customs/echo port/echo x", 0, "executed")

@@ -304,6 +304,7 @@ func TestASkipOfOneHandlerIsNotReportedOfAnother(t *testing.T) {
 	o.Expect("call customs/desk port/echo hang-after --detach", 0, "saved")
 	command := obey(o, "Callback customs/desk port/echo 1")
 	o.Expect(strings.Replace(command, "Callback", "Rollback", 1), 1, "not skipped")
+	o.Expect(regexp.MustCompile("[0-9a-f]{16}").ReplaceAllString(command, "0123456789abcdef"), 1, "not skipped")
 	o.Expect(command, 0, "skipped")
 
 	// Both calls come in one delivery.

@@ -250,19 +250,28 @@ func (w *skipWatch) skippedBy(ctx context.Context, block *ledgerv1.Block) (bool,
 		}
 		skips = skips || notice.Kind == event.Waived && notice.Peer == ""
 	}
-	for skips {
+	if skips {
+		if err := w.readLog(ctx); err != nil {
+			return false, err
+		}
+	}
+	return slices.Contains(w.skips, block.GetHeight()), nil
+}
+
+func (w *skipWatch) readLog(ctx context.Context) error {
+	for more := true; more; {
 		entries, last, err := w.AdminLog(ctx, w.logged+1, 0)
 		if err != nil {
-			return false, err
+			return err
 		}
 		for _, entry := range entries {
 			if w.logged = entry.Number; entry.Skip == w.order.String() {
 				w.skips = append(w.skips, entry.Height)
 			}
 		}
-		skips = w.logged < last
+		more = w.logged < last
 	}
-	return slices.Contains(w.skips, block.GetHeight()), nil
+	return nil
 }
 
 func (w *skipWatch) read(ctx context.Context, block *ledgerv1.Block) error {
@@ -305,7 +314,13 @@ func (w *skipWatch) lookUp(ctx context.Context) error {
 		case w.saves():
 			w.passedIn = call.GetSavedHeight()
 		case call.GetWaived() && executed == (w.order.Handler == "Callback"):
-			w.skippedIn = call.GetSettledHeight()
+			if err := w.readLog(ctx); err != nil {
+				return err
+			} else if w.order.Key != "" && len(w.skips) == 0 {
+				w.passedIn = call.GetSettledHeight() // The mark may be that of another call, which had this index.
+			} else {
+				w.skippedIn = call.GetSettledHeight()
+			}
 		default:
 			w.passedIn = call.GetSettledHeight()
 		}
