@@ -91,6 +91,8 @@ func (l *line) gather(ctx context.Context, page []flight) (_ []answer, broken er
 				ask(func() { a.err = l.order(ctx, f.row) })
 			}
 			continue
+		case f.found != nil:
+			saved = *f.found
 		case f.err == nil:
 			saved, f.err = f.pending.Wait(ctx)
 		}
@@ -182,8 +184,8 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	if len(ordinals) == 0 {
 		return nil
 	}
-	_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8)",
-		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results)
+	_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results, l.checked.Load())
 	if ended {
 		l.wake(l.name)
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/client"
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
@@ -22,7 +24,8 @@ const (
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
 // break the pair's order, and their outcomes may be what explains the others.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
-	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return r.InDoubt || r.ByHand }) {
+	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && l.needsCheck() }
+	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return doubtful(r) || r.ByHand }) {
 		return rows, nil
 	}
 	looks := l.looks.Load()
@@ -33,7 +36,9 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		if r.Verb == "call" || r.ByHand {
 			asking.Go(func() error {
 				status, err := l.client.Lookup(ctx, l.Service, r.Key)
-				unsaved[i] = status.GetIndex() == 0
+				if unsaved[i] = status.GetIndex() == 0; !unsaved[i] && r.call(l.pair, "").Matches(status) {
+					rows[i].found = &client.Saved{Index: status.Index, Height: status.SavedHeight, Duplicate: true}
+				}
 				return err
 			})
 		}
@@ -47,8 +52,12 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 			neverLost = append(neverLost, r.Key)
 		}
 		isNew := unsaved[i] && r.Verb == "call"
-		if isNew && r.InDoubt && l.doubted == "" {
-			l.doubted, l.doubtedAfter = r.Key, looks
+		if isNew && doubtful(r) && l.doubted == "" {
+			if l.doubted, l.doubtedAfter = r.Key, looks; !r.InDoubt {
+				if err := l.review(ctx); err != nil {
+					return nil, err
+				}
+			}
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
@@ -67,6 +76,10 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 func (l *line) review(ctx context.Context) error {
 	var why *string
 	err := l.work.QueryRow(ctx, "SELECT ferry.doubt($1)", l.id).Scan(&why)
+	if err == nil && why == nil && l.needsCheck() {
+		why, err = l.check(ctx)
+		l.checked.Store(err == nil && why == nil)
+	}
 	switch {
 	case err != nil:
 	case why == nil, l.doubtedAfter != l.looks.Load():
