@@ -47,6 +47,7 @@ func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, made *reg
 			"draft another, and have that signed")
 	}
 	differs, ended := s.checkDeals(made.Committed, draft, closed), s.notOpen(made.Calls, draft)
+	differs = cmp.Or(differs, s.checkOpen(made.Calls, draft))
 	refs, calls := make([]*ledgerv1.CallRef, len(ended)), map[*ledgerv1.CallRef]*endedCall{}
 	for i, call := range ended {
 		pair := &ferryv1.Pair{From: s.Ledger + "/" + call.From, To: s.Gone + "/" + call.To, Lane: uint32(call.Lane)}
@@ -62,6 +63,20 @@ func (a *Admin) checkInTime(ctx context.Context, s, draft *Settlement, made *reg
 	return hint.Next(differs,
 		"nothing was changed, and an outcome cannot be undone: put the difference right in your own accounts, and "+
 			"draft another for whatever is still open")
+}
+
+// checkOpen is for the legs that a fresh draft lists though an earlier settlement has named them, since their deals
+// wait for other legs. The ledger keeps the first word.
+func (s *Settlement) checkOpen(made []registry.Agreed, draft *Settlement) error {
+	for _, call := range s.notOpen(made, new(Settlement)) {
+		_, open := slices.BinarySearchFunc(draft.Calls, call.SettledCall, byPlace)
+		reason, _ := call.reason() // Parts has checked it.
+		if open && call.earlier != nil && (reason == contract.Executed) != (call.earlier.Reason == contract.Executed) {
+			return fmt.Errorf("the file has %v as %s, and an earlier settlement has it as %s", &call.SettledCall,
+				call.Outcome, call.earlier.Reason)
+		}
+	}
+	return nil
 }
 
 // An endedCall is in a settlement, and not open. So the ledger would pass over it.

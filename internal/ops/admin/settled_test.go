@@ -38,3 +38,14 @@ func TestARefundOfWhatWasExecutedStandsOnlyIfTheLedgerTookItForALeg(t *testing.T
 		}
 	}
 }
+
+func TestAnOpenLegKeepsTheOutcomeThatAnEarlierSettlementGaveIt(t *testing.T) {
+	s := openCalls(1)
+	made := []registry.Agreed{{From: "a", To: "b", First: 1, Count: 1, Reason: contract.Executed}}
+	for outcome, stands := range map[string]bool{"executed": true, outcomeRolledBack: false} {
+		s.Calls[0].Outcome = outcome
+		if err := s.checkOpen(made, openCalls(1)); (err == nil) != stands || s.checkOpen(nil, openCalls(1)) != nil {
+			t.Errorf("%s: %v", outcome, err)
+		}
+	}
+}

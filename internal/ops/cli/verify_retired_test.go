@@ -1,10 +1,12 @@
 package cli_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -29,6 +31,10 @@ func TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms(t *testing.T) {
 		return file
 	}
 	forged := prove(forger, "rum")
+	rotated := filepath.Join(t.TempDir(), "rotated")
+	forger.Expect("admin rotate port --replace 4", 0)
+	forger.Expect("call port/echo customs/echo gin --key later", 0, "executed")
+	forger.Expect("proof port/echo later --out "+rotated, 0)
 	forger.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0", "relay-0")
 	genuine := prove(o, "tea")
 	o.Expect("admin rotate port --replace 4", 0)
@@ -39,4 +45,10 @@ func TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms(t *testing.T) {
 	o.Expect("verify "+genuine+keyless, 1, "who have retired", "--trust-retired")
 	o.Expect("verify "+forged+keyless+" --trust-retired", 1, "NOT proven", "the ledger made no such block")
 	o.Expect("verify "+genuine+keyless+" --trust-retired", 0, `result "tea"`)
+
+	var wrong error
+	if _, _, code := o.Try("verify", rotated, "--keys", t.TempDir(), "--trust-retired"); code == 0 {
+		wrong = errors.New("an outcome that follows a forged rotation is proven")
+	}
+	openbug.Shows(t, "Retired keys can forge a proof by forging a rotation first", wrong)
 }
