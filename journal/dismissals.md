@@ -51,8 +51,8 @@ Silence is no such word. Only that peer's route waits, so no pair depends on a t
 `settlement sign` waits 3 s for a paused node, and a pause of 3 s voids every word. So however quick the admins are, no paused node goes by an earlier one.
 
 It costs availability. A call that a relay has read waits while its source has no quorum, if it is 30 s old or older than the node's start, and so do the receipts behind it.
-A node asks such a source's nodes every few seconds. After 30 s without a block, the first waits up to 1 s for a distant or hung peer that has open calls here.
-A node cannot tell a peer's spares from its validators, so it counts as many nodes as the validators' quorum. A fuller count would halt a route whose spares are off.
+A node asks such a source's nodes every few seconds. After 30 s without a block, the first waits up to 1 s for a distant peer that has open calls here, and once for a hung one.
+A node cannot tell a peer's spares from its validators, so if there are any it counts as many nodes as the validators' quorum. A fuller count would halt a route whose spares are off.
 
 ## What has no fix
 

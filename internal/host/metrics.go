@@ -73,7 +73,7 @@ func (c collector) collectTraffic(emit emitter) {
 	}
 
 	var transactions, size int
-	c.intake.with(func(pool *mempool.Pool) { transactions, size = pool.Size() })
+	c.intake.with(func(pool *mempool.Pool) { transactions, size = pool.Due() })
 	emit("mempool_transactions", "Transactions that wait for a block.", float64(transactions), nil)
 	emit("mempool_bytes", "Bytes that wait for a block.", float64(size), nil)
 

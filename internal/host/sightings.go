@@ -47,6 +47,7 @@ func (h *Host) sightingConfig() sighting.Config {
 		err = h.readStored(func(view *broker.View) { own = view.Registry() })
 		return own, err
 	}
+	config.Serves = func() bool { return !h.streams.paused.Load() }
 	config.Released = h.intake.arrived
 	config.PermitRelay = func(ctx context.Context) error { return h.Authorize(ctx, Relay) }
 	config.IsOwn = func(key identity.PublicKey) (is bool) {

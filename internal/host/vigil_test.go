@@ -10,6 +10,8 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/mempool"
+	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -73,7 +75,7 @@ func TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse(t *testing.T) {
 	for range mempool.LapseBlocks + 1 {
 		f.Step()
 	}
-	if f.Host.Backlogged() {
+	if f.Host.Backlogged() || f.metric("mempool_transactions") > 0 {
 		t.Error("it calls for blocks that cannot take it")
 	}
 	f.submit(1, 1)
@@ -86,7 +88,7 @@ func TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse(t *testing.T) {
 
 func TestAFreshSealSpeaksForTheOldCallsBeforeIt(t *testing.T) {
 	f, _ := besideSource(t)
-	for i, age := range []time.Duration{time.Minute, -time.Minute, 0} {
+	for i, age := range []time.Duration{2 * time.Minute, time.Minute, 0} {
 		f.peer.Age = age
 		time.Sleep(2 * time.Millisecond) // A seal's time is rounded down, and must be after the node's start.
 		f.Host.Offer(f.peer.Call("echo", age.String()), "")
@@ -134,4 +136,19 @@ func TestNoBlockRunsTheInboxOfASilentSource(t *testing.T) {
 	f.waitFor(func() bool { return f.Host.MaySign(block) })
 	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
 		errors.New("it signs a block that may run the survivor's call"))
+}
+
+func TestANodeThatIsCutOffDeniesNoSettlement(t *testing.T) {
+	f := newFixture(t)
+	f.Configure = func(config *host.Config) {
+		config.Sightings.LedgersOf = func(identity.PublicKey) []string { return []string{peerName} }
+	}
+	f.Stop()
+	f.Start()
+	for serves, want := range map[bool]error{true: nil, false: sighting.ErrUnsure} {
+		f.Host.SetServing(serves)
+		if _, err := sighting.Dismissals(f.ctx, f.Node, identity.NewKey(), peerName); !errors.Is(err, want) {
+			t.Errorf("while serving is %v, it answers %v", serves, err)
+		}
+	}
 }

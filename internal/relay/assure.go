@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -17,8 +18,9 @@ import (
 
 const (
 	// assureRest spaces a route's errands, each of which costs a handshake with every node at both ends.
-	assureRest   = 2 * time.Second
-	assureWithin = 10 * time.Second
+	assureRest = 2 * time.Second
+	// assureWithin is as long as a word counts, which a thin link may need.
+	assureWithin = 30 * time.Second
 	// What has come is passed on after bringEvery, so that a node which hangs holds nothing up.
 	bringEvery = time.Second
 	// assuranceBytes holds the words of several hundred nodes.
@@ -32,10 +34,11 @@ func (t *track) assure(now time.Duration) {
 	if t.assuring || now < t.mayAssureAt {
 		return
 	}
-	t.assuring, t.mayAssureAt = true, now+assureRest
+	t.assuring = true
 	t.relay.workers.Go(func() {
 		convey(t.source, t.destination)
-		t.step(func(time.Duration) { t.assuring = false })
+		// Slow errands of several relays thus fall out of step.
+		t.step(func(end time.Duration) { t.assuring, t.mayAssureAt = false, now+assureRest+rand.N(2*(end-now)+1) })
 	})
 }
 

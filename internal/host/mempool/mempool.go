@@ -424,6 +424,17 @@ func (p *Pool) Size() (transactions, size int) {
 	return transactions, size
 }
 
+// Due is Size, less the routes that are held.
+func (p *Pool) Due() (transactions, size int) {
+	transactions, size = p.Size()
+	for _, l := range p.lanes {
+		if len(l.entries) > 0 && p.IsHeld(l.peer) {
+			transactions, size = transactions-len(l.entries), size-l.bytes
+		}
+	}
+	return max(transactions, 0), max(size, 0)
+}
+
 // NextSequence is the session's first sequence that is in neither a block nor the pool.
 func (p *Pool) NextSequence(session txn.Session) uint64 {
 	if s := p.bySigner[session.Signer]; s != nil {

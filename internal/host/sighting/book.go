@@ -68,6 +68,8 @@ type Config struct {
 	// no longer. The host sets them.
 	PermitRelay func(context.Context) error
 	Released    chan struct{}
+	// Serves, which the host sets, is false while the node is catching up or cut off.
+	Serves func() bool
 	// Proceed, if set, gets the names of witnesses that the node is not to wait for.
 	Proceed func(without []string) error
 	// IsOwn, if set, says whether a key is of the ledger's gateways or admins. The host adds those in its state.

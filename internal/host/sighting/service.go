@@ -3,6 +3,7 @@ package sighting
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -70,6 +71,10 @@ func (s service) Attestations(
 	// The cursor is read first, so that the book is no older than it.
 	if named != "" && named != s.config.Ledger {
 		response = s.routeFrom(named)
+		// A node that is cut off from its quorum may have missed a settlement. A start needs its answer all the same.
+		if forDismissals := request.GetNext() == math.MaxUint64; forDismissals && s.config.Serves != nil {
+			response.Unsure = response.GetUnsure() || !s.config.Serves()
+		}
 	}
 	for _, subject := range subjects {
 		response.Attestations = append(response.Attestations, s.attestationsOf(subject)...)

@@ -2,11 +2,11 @@ package sighting
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"time"
 
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -24,6 +24,10 @@ type source struct {
 	assured time.Time
 	// asked is when the last question began. awaited is when the first of a series did, until that is over.
 	asked, awaited time.Time
+	// dueAt is when the next question may begin. It is zero while one is open, since two would share a thin link.
+	dueAt time.Time
+	// lead is the most by which the peer's seals have been dated ahead.
+	lead time.Duration
 	// held is when a delivery was last found to wait for the peer.
 	held, warned time.Time
 }
@@ -42,9 +46,15 @@ func (v *vigil) isWithin(then time.Time, age time.Duration) bool {
 
 // Assured takes a time, by a peer's clock, at which that had not settled. A ledger seals nothing after it has.
 func (b *Book) Assured(peer string, at time.Time) {
-	// A time that is ahead is wrong by that much at least.
-	now := time.Now()
-	b.assure(peer, now.Add(-now.Sub(at).Abs()))
+	b.vigil.mu.Lock()
+	s, now := b.vigil.sourceOf(peer), time.Now()
+	s.lead = max(s.lead, at.Sub(now))
+	age := now.Sub(at.Add(-s.lead))
+	b.vigil.mu.Unlock()
+	// One that is still well ahead may be of any age.
+	if at.Sub(now) < fresh {
+		b.assure(peer, now.Add(-age))
+	}
 }
 
 func (b *Book) assure(peer string, at time.Time) {
@@ -97,7 +107,7 @@ func (b *Book) HasHeld() bool {
 }
 
 // IsAsking reports whether a peer may have settled, and has yet to have its chance to say so. That lasts for
-// VigilPatience at most, and does not come again while the node keeps asking.
+// VigilPatience at most, and does not come again until the peer has been heard or the node has stood still.
 func (b *Book) IsAsking(peer string) bool {
 	b.vigil.lock()
 	defer b.vigil.mu.Unlock()
@@ -109,7 +119,8 @@ func (b *Book) IsAsking(peer string) bool {
 func (b *Book) renew(peer string) (_ *source, assured bool) {
 	v := &b.vigil
 	s := v.sourceOf(peer)
-	if !v.isWithin(s.assured, assuredFor/2) && !v.isWithin(s.asked, renewAfter) && v.ctx.Err() == nil {
+	due := s.asked.Before(v.woke) || !s.dueAt.IsZero() && !v.ran.Before(s.dueAt)
+	if due && !v.isWithin(s.assured, assuredFor/2) && v.ctx.Err() == nil {
 		b.askSource(strings.Clone(peer), s)
 	}
 	return s, v.isWithin(s.assured, assuredFor)
@@ -117,12 +128,23 @@ func (b *Book) renew(peer string) (_ *source, assured bool) {
 
 func (b *Book) askSource(peer string, s *source) {
 	v, began := &b.vigil, time.Now()
-	if !v.isWithin(s.asked, assuredFor) {
+	if silent := s.assured.Before(s.asked); !silent || s.asked.Before(v.woke) {
 		s.awaited = began
 	}
-	s.asked = began
-	b.beginQuestion(func(ctx context.Context, own *registry.Registry, _ func()) {
-		b.config.AskSource(ctx, own, peer, v.dismissed.Store, func() { b.assure(peer, began) })
+	s.asked, s.dueAt = began, time.Time{}
+	b.beginQuestion(assuredFor, func(ctx context.Context, _ func()) {
+		if own, err := b.config.Registry(); err == nil {
+			b.config.AskSource(ctx, own, peer, v.dismissed.Store, func() { b.assure(peer, began) })
+		}
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if !s.asked.Equal(began) {
+			return
+		}
+		// After a slow failure the ledger's nodes fall out of step, and so out of each other's way.
+		if s.dueAt = began.Add(renewAfter); s.assured.Before(began) {
+			s.dueAt = s.dueAt.Add(rand.N(3*time.Since(began) + 1))
+		}
 	}, func() {
 		if s.awaited.Equal(began) {
 			s.awaited = time.Time{}

@@ -3,14 +3,17 @@ package sighting
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
@@ -91,4 +94,54 @@ func TestARelaysAssuranceTakesAFreshQuorumThatHasNotSettled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASilentSourceHasOneQuestionAtATimeAndIsNotAwaitedAfterALull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var open atomic.Int32
+		b := amongSilentMembers(t)
+		b.config.AskSource = func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) {
+			defer open.Add(-1)
+			if open.Add(1) > 1 {
+				t.Error("two questions share the link")
+			}
+			<-ctx.Done()
+		}
+		go b.KeepVigil(t.Context())
+		b.IsAsking("bank")
+		for _, lull := range []time.Duration{renewAfter, renewAfter, 4 * assuredFor, 4 * assuredFor} {
+			if time.Sleep(lull); b.IsAsking("bank") {
+				t.Errorf("a block waits again after %v", lull)
+			}
+		}
+	})
+}
+
+func TestASealThatWasDatedAheadDoesNotTurnFresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, sealed := amongSilentMembers(t), time.Now().Add(time.Minute)
+		go b.KeepVigil(t.Context())
+		b.Assured("bank", sealed)
+		time.Sleep(time.Minute)
+		if b.Assured("bank", sealed); !b.IsAsking("bank") {
+			t.Error("it passes for the source's word")
+		}
+	})
+}
+
+func TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, key, saidMs := amongSilentMembers(t), identity.NewKey(), time.Now().Add(-time.Minute).UnixMilli()
+		b.config.NodesOf = func(string) ([]ledger.Node, int) {
+			return []ledger.Node{{Name: "node", Key: identity.Public(key)}}, 1
+		}
+		words := map[string]*sightingv1.AssureResponse{
+			"node": {TimeUnixMs: saidMs, Signature: ed25519.Sign(key, assurance("bank", "port", saidMs))},
+		}
+		_, wrong := service{b}.Bring(t.Context(), &sightingv1.BringRequest{Source: "bank", Assurances: words})
+		if b.IsAsking("bank") {
+			wrong = errors.New("the word that the relay has just fetched does not count")
+		}
+		openbug.Shows(t, "A relay alone may not carry old calls between ledgers whose nodes are cut off", wrong)
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 const (
@@ -102,11 +101,13 @@ func (b *Book) awaited() <-chan struct{} {
 	if isOlder(v.began, renewAfter) {
 		began, over := time.Now(), make(chan struct{})
 		v.began, v.over = began, over
-		b.beginQuestion(func(ctx context.Context, own *registry.Registry, release func()) {
-			b.config.AskForDismissal(ctx, own, func(dismissed bool) {
-				v.dismissed.Store(dismissed)
-				release()
-			})
+		b.beginQuestion(tellWithin, func(ctx context.Context, release func()) {
+			if own, err := b.config.Registry(); err == nil {
+				b.config.AskForDismissal(ctx, own, func(dismissed bool) {
+					v.dismissed.Store(dismissed)
+					release()
+				})
+			}
 		}, func() {
 			if v.over == over {
 				v.asOf = began
@@ -126,7 +127,7 @@ func isOlder(then time.Time, than time.Duration) bool {
 }
 
 // beginQuestion needs the lock. It calls over with the lock, once ask has released it, returned or had its patience.
-func (b *Book) beginQuestion(ask func(_ context.Context, own *registry.Registry, release func()), over func()) {
+func (b *Book) beginQuestion(within time.Duration, ask func(_ context.Context, release func()), over func()) {
 	v := &b.vigil
 	release := sync.OnceFunc(func() {
 		v.mu.Lock()
@@ -137,10 +138,8 @@ func (b *Book) beginQuestion(ask func(_ context.Context, own *registry.Registry,
 	v.asking.Go(func() {
 		defer release()
 		defer patience.Stop()
-		ctx, cancel := context.WithTimeout(v.ctx, tellWithin)
+		ctx, cancel := context.WithTimeout(v.ctx, within)
 		defer cancel()
-		if own, err := b.config.Registry(); err == nil {
-			ask(ctx, own, release)
-		}
+		ask(ctx, release)
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -68,7 +69,9 @@ func (v *vigil) nodesOfSource(name string) ([]ledger.Node, int) {
 		return nil, 1
 	}
 	enough := quorumOf(peer)
-	if seats := len(peer.LatestValidators()); seats > 0 {
+	if seats := len(peer.LatestValidators()); seats >= len(peer.Nodes) {
+		enough = directory.EnoughSeats(peer) // One of them is sound, and in touch with its quorum.
+	} else if seats > 0 {
 		enough = min(enough, quorum.Threshold(seats))
 	}
 	return ledger.NodesOf(peer), enough
