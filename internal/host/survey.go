@@ -23,7 +23,7 @@ func (s service) Survey(_ context.Context, request *ledgerv1.SurveyRequest) (*le
 		s.intake.with(func(pool *mempool.Pool) {
 			for _, now := range pool.Routes() {
 				cursor := cursorOf(now)
-				cursor.Carrier = s.intake.carriers[now.Peer].name
+				cursor.Carrier, cursor.Unassured = s.intake.carriers[now.Peer].name, pool.IsHeld(now.Peer)
 				response.Cursors = append(response.Cursors, cursor)
 			}
 		})

@@ -4,6 +4,6 @@ An independent tester, a model, found it in the fix that has [a call wait for it
 
 **Cause.** A held delivery counted as work that waits for a block.
 
-**Fix.** The count leaves out held routes.
+**Fix.** The metrics and `ferry doctor` leave out held routes.
 
 **Test.** `TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse`.

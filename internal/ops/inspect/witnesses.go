@@ -147,7 +147,15 @@ func (r *reading) noteCursors(answers []probed, seats light.Set) {
 		func(peer string, w witnesses[*ledgerv1.Cursor]) *ledgerv1.Cursor {
 			carrier, _ := commonest(w, (*ledgerv1.Cursor).GetCarrier)
 			return &ledgerv1.Cursor{
-				Peer: peer, Pending: reached(w, (*ledgerv1.Cursor).GetPending), Carrier: Data(carrier).Printable(),
+				Peer: peer, Pending: reached(w, dueUpTo), Carrier: Data(carrier).Printable(),
 			}
 		})
+}
+
+// dueUpTo leaves out what a mempool holds until its source answers, since that calls for no block.
+func dueUpTo(cursor *ledgerv1.Cursor) uint64 {
+	if cursor.GetUnassured() {
+		return cursor.GetIncluded()
+	}
+	return cursor.GetPending()
 }
