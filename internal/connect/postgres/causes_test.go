@@ -112,9 +112,11 @@ func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
 	backup := b.server.Backup()
 	b.exec(draw("north/echo"))
 	b.becomes("SELECT count(*) FROM ferry.inbox", "2")
+	b.exec(`SET LOCAL ferry.event = 'later'; SET LOCAL ferry.keys = 0;
+		INSERT INTO ferry.calls (destination, lane) VALUES ('north/echo', 1)`)
+	b.becomes("SELECT outcome FROM ferry.calls WHERE lane = 1", "executed")
 	b.fallBack(backup)
 	b.connect()
-	b.becomes("SELECT count(*) FROM ferry.inbox", "2")
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('other', 'north/echo', 1)")
 	b.becomes("SELECT key FROM ferry.calls WHERE outcome = 'executed'", "other")
 	b.send(payment(0, "bob", 1))("executed")
