@@ -42,8 +42,10 @@ A lost reservation is not the only sign that order matters. So is a deferred cal
 
 A tester, a model, found three faults in the first form of that. `causes_test.go` has a test for each.
 
-- A failing pair's lost row kept the replay going for ever. Such a pair now gives up the turns of all but its lost reservations.
-- Each remade row waited a block for its resend, and the service took no calls meanwhile. A look-up now answers such a row, and only a lost reservation stops new ones.
+- A failing pair's lost row kept the replay going for ever. Such a pair now gives up the turns of all but its lost reservations, after 10 s. Doing that at once let one deadlock shuffle its outcomes.
+- Each remade row waited a block for its resend, and the service took no calls meanwhile. A look-up now answers such a row.
+  Taking new calls meanwhile was tried and undone, since one spent what a lost row had paid. For the same reason a term's votes wait until its past outcomes are in the inbox.
+  A lost row whose call is still open begins no replay, so a new call can still race its trigger. That trigger then fails, as a problem of `applying`.
 - The standby kept an old problem, so its pair was passed over. A service's first copy now deletes those.
 
 A lost row with the app's own key looks the same whether code or the app made it, so it begins no replay. That is open, and no fix was tried.

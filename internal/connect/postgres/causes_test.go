@@ -118,7 +118,8 @@ func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
 	b.fallBack(backup)
 	b.connect()
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('other', 'north/echo', 1)")
-	b.becomes("SELECT key FROM ferry.calls WHERE outcome = 'executed'", "other")
+	b.becomes(`WITH aged AS (UPDATE ferry.problems SET since = now() - interval '1 minute')
+		SELECT key FROM ferry.calls WHERE outcome = 'executed'`, "other")
 	b.send(payment(0, "bob", 1))("executed")
 }
 
@@ -126,7 +127,6 @@ func TestAReplayOfLostRowsWaitsForNoBlock(t *testing.T) {
 	b := south(t)
 	b.loseTwoPayments("DEFAULT", "WHILE EXISTS (TABLE restored) LOOP PERFORM pg_sleep(0.05); END LOOP")
 	b.becomes("SELECT suspect IS NOT NULL FROM ferry.copies", "true")
-	b.send(payment(0, "bob", 1))("executed")
 	b.halt("south", true)
 	b.exec("DELETE FROM restored")
 	b.becomes("SELECT count(*) FROM steps", "2")
@@ -138,4 +138,24 @@ func TestAFirstCopyBelievesNoOldFailure(t *testing.T) {
 	b.connect()
 	b.becomes(surveyed, "true")
 	b.is(problems, "")
+}
+
+func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE SEQUENCE tries")
+	b.prefix("settle", "IF NEW.lane = 0 AND nextval('tries') = 1 THEN RAISE deadlock_detected; END IF;")
+	b.prefix("reserve", "INSERT INTO steps (index) VALUES (0);")
+	b.loseTwoPayments("DEFAULT", "WHILE EXISTS (TABLE restored) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.becomes("SELECT count(*) > 0 FROM ferry.inbox WHERE lost", "true")
+	const line = "'south/bank to north/echo lane 0'"
+	id := b.show("SELECT id FROM ferry.copies")
+	b.exec("INSERT INTO ferry.problems VALUES (" + line + ", 'applying', 'just now', 1, now() + interval '1 hour')")
+	b.exec("CALL ferry.apply('" + id + "', " + line + ", 0, 100, NULL, NULL)")
+	b.is("SELECT count(*) > 0 FROM ferry.inbox WHERE lost", "true")
+	b.exec("CALL ferry.vote_on('" + id + `', 'south/bank from north/bank lane 0', 100, '{1}',
+		ARRAY['{"account": "bob", "amount": 1}'::bytea], '{f}', ARRAY[now()], '{""}', NULL, NULL, NULL)`)
+	b.is(written, "")
+	b.exec("DELETE FROM restored")
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
 }

@@ -49,9 +49,10 @@ type term struct {
 	// heard is a block before which all outcomes have come to the inbox.
 	heard          atomic.Uint64
 	inbox, notices connect.Drains
-	// replaying says that, at the last heartbeat, an event waited whose cause was lost, and reservingAgain that this
-	// was a reservation.
-	replaying, reservingAgain atomic.Bool
+	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
+	replaying atomic.Bool
+	// caughtUp says that the inbox has had the outcomes from before the term.
+	caughtUp atomic.Bool
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
@@ -119,6 +120,13 @@ func (t *term) run(ctx context.Context) error {
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
 			Commit: t.takeVerdicts, MaxRun: maxRun,
 		}
+		tasks.Go(func() error {
+			if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
+				t.end(err)
+			}
+			t.caughtUp.Store(ctx.Err() == nil)
+			return nil
+		})
 		start(func() error { return server.Run(ctx, t.client) })
 	}
 	t.Logger.Info("connected", "service", t.Service, "database", t.database.ConnConfig.Database)
@@ -154,7 +162,7 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 
 // beat keeps the copy enlisted, follows its share of the pairs, and passes the database's problems on.
 func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
-	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ferry.is_reserving_again($2), ARRAY(
+	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ARRAY(
 			SELECT format('%s: %s: %s', pair, kind, message) FROM ferry.problems
 			WHERE starts_with(pair, $2 || ' ') AND since < now() - interval '1 second' ORDER BY since LIMIT 1000)
 		FROM ferry.beat($1, $2)`
@@ -163,10 +171,10 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 	for ok := true; ok; ok = connect.Sleep(ctx, beatEvery) {
 		var now share
 		var waiting, problems []string
-		var replaying, reservingAgain bool
+		var replaying bool
 		patient, cancel := context.WithTimeout(ctx, silence)
 		err := conn.QueryRow(patient, query, t.id, t.Service).
-			Scan(&now.place, &now.places, &waiting, &replaying, &reservingAgain, &problems)
+			Scan(&now.place, &now.places, &waiting, &replaying, &problems)
 		if cancel(); err != nil {
 			return err
 		}
@@ -174,9 +182,8 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		t.replaying.Store(replaying)
-		if t.reservingAgain.Store(reservingAgain); reservingAgain {
-			problems = append([]string{"no new call is reserved until lost reservations are made again"}, problems...)
+		if t.replaying.Store(replaying); replaying {
+			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

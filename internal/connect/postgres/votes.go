@@ -17,8 +17,8 @@ const behindPause = 20 * time.Millisecond
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	for ctx.Err() == nil {
-		// The database would reserve nothing, and needs its connections for the replay.
-		if t.reservingAgain.Load() {
+		// In a replay the database would reserve nothing, and needs its connections. Past outcomes may begin one.
+		if t.replaying.Load() || !t.caughtUp.Load() {
 			connect.Sleep(ctx, behindPause)
 			continue
 		}

@@ -1,6 +1,6 @@
 -- A database that was put back lacks the causes of events that have happened. While the inbox has such a lost event,
 -- the service's events are applied one at a time in the ledger's order, so that earlier ones make each cause again.
--- While a reservation is lost, it also reserves nothing new. So reserve finds all that it counted on the first time.
+-- It also reserves nothing new, so the app's code finds all that it counted on the first time.
 
 CREATE INDEX inbox_lost ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE lost;
 CREATE INDEX inbox_sound ON ferry.inbox (split_part(pair, ' ', 1), height, position) WHERE NOT lost;
@@ -8,15 +8,6 @@ CREATE INDEX inbox_sound ON ferry.inbox (split_part(pair, ' ', 1), height, posit
 CREATE FUNCTION ferry.is_replaying(service text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND lost);
-END $$;
-
-CREATE INDEX inbox_unreserved ON ferry.inbox (split_part(pair, ' ', 1))
-WHERE lost AND key IS NULL AND (NOT late OR deal_id IS NOT NULL);
-
-CREATE FUNCTION ferry.is_reserving_again(service text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN EXISTS (SELECT FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service
-    AND lost AND key IS NULL AND (NOT late OR deal_id IS NOT NULL));
 END $$;
 
 CREATE FUNCTION ferry.is_failing(line text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$

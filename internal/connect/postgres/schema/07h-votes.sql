@@ -41,7 +41,7 @@ BEGIN
     c := ferry.new_incoming(line, indexes[i], payloads[i], longs[i], deadlines[i], nullif(deals[i], '')::jsonb);
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true), ferry.lock_call(line),
       ferry.lock_call(c.id);
-    EXIT WHEN ferry.is_reserving_again(c.destination);
+    EXIT WHEN ferry.is_replaying(c.destination);
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
       SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse')
     INTO v.answer, v.result, decided, passed FROM (SELECT) one LEFT JOIN ferry.incoming r ON r.id = c.id;
