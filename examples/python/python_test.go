@@ -23,15 +23,11 @@ const python = "/usr/bin/python3"
 func TestMain(m *testing.M) { testnet.Main(m, nil) }
 
 // harbour runs the two ledgers and a database with the schema. start runs a program until kill or the test's end.
-func harbour(t *testing.T, edits ...func(customs *netfile.LedgerPlan)) (
+func harbour(t *testing.T) (
 	n *testnet.Net, psql func(args ...string) string, start func(script, ledger string) (kill func()),
 ) {
 	need.Tool(t, exec.Command(python, "-c", "import psycopg").Run() == nil, "install Debian's python3-psycopg")
-	customs := testnet.Ledger("customs", [2]string{"clearance", "worker"})
-	for _, edit := range edits {
-		edit(&customs)
-	}
-	n = testnet.Start(t, testnet.Ledger("port"), customs)
+	n = testnet.Start(t, testnet.Ledger("port"), testnet.Ledger("customs", [2]string{"clearance", "worker"}))
 	server := pgtest.New(t)
 	database := server.Database()
 	psql = func(args ...string) string {
