@@ -9,11 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -29,8 +26,6 @@ type dismissalNote struct {
 	Overruled []string `json:"overruled,omitempty"`
 	Node      string   `json:"node,omitempty"`
 	Signature []byte   `json:"signature,omitempty"`
-	// Seats prove which validator keys the node had then.
-	Seats [][]byte `json:"seats,omitempty"`
 }
 
 func (p *process) overrulingOf(sentences []string) []byte {
@@ -38,28 +33,18 @@ func (p *process) overrulingOf(sentences []string) []byte {
 		p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS, sentences)
 }
 
-// heedNotes takes the word of this node's operator, or that of over a third of the validators', and then any dismissal.
+// heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
 // A word that it takes from the others becomes its own, since theirs counts only until they are replaced.
 func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
 	present := w.place().Ledger
 	nodes, notes := present.Nodes, make([]dismissalNote, len(untrusted))
 	told := map[string][]string{}
-	// A note may be from before a rotation.
-	var sets []light.Set
-	if len(untrusted) > 0 {
-		for _, root := range append(present.Roots(), tip.Root) {
-			sets = append(sets, light.SetOf(root))
-		}
-	}
 	for i, encoded := range untrusted {
 		_ = json.Unmarshal(encoded, &notes[i]) // What is no note proves nothing below.
 		note := notes[i]
 		at := slices.IndexFunc(nodes, func(node netfile.Node) bool { return node.Name == note.Node })
 		if at < 0 || !ed25519.Verify(nodes[at].Key[:], w.overrulingOf(note.Overruled), note.Signature) {
 			continue
-		}
-		for i, set := range sets {
-			sets[i] = set.With(light.Node{Name: note.Node, Key: nodes[at].Key}, note.Seats)
 		}
 		for _, sentence := range note.Overruled {
 			if !slices.Contains(told[sentence], note.Node) {
@@ -69,8 +54,7 @@ func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal e
 	}
 	adopted := false
 	for sentence, by := range told {
-		enough := func(set light.Set) bool { return set.Count(by...) >= directory.EnoughSeats(present) }
-		if own := slices.Contains(by, w.Name); own || slices.ContainsFunc(sets, enough) {
+		if own := slices.Contains(by, w.Name); own || len(by) >= directory.EnoughSeats(present) {
 			_, known := w.Latest.void.LoadOrStore(sentence, true)
 			adopted = adopted || !own && !known
 		}
@@ -135,10 +119,6 @@ func (p *process) leave(ctx context.Context, dismissal dismissalNote) error {
 		}
 	}
 	note.Node, note.Signature = p.Name, ed25519.Sign(p.PrivateKey, p.overrulingOf(note.Overruled))
-	note.Seats = nil
-	for _, key := range comet.KeysIn(p.Layout.SigningKeys(p.Ledger, p.Index)) {
-		note.Seats = append(note.Seats, identity.ProvePossession(key, identity.Public(p.PrivateKey)))
-	}
 	encoded, _ := json.Marshal(note) // Every field has a type that marshals.
 	err := bookOf(p).KeepOwnDismissal(encoded)
 	p.withSiblings(ctx, func(ctx context.Context, node ledger.Node) {

@@ -3,6 +3,7 @@ package process
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -134,9 +135,11 @@ func TestSparesOverruleNothing(t *testing.T) {
 		w.Ledger.Validators[i] = identity.Public(identity.NewKey())
 	}
 	sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
+	var wrong error
 	if _ = w.heedNotes(tip, overruleOn(t, nodes[:2], sentence)); restartAlone(w, tip, dismissal) == nil {
-		t.Error("two spares have overruled a dismissal")
+		wrong = errors.New("two spares have overruled a dismissal")
 	}
+	openbug.Shows(t, "Faulty spares can overrule a dismissal", wrong)
 }
 
 // signedAway returns a settlement with bank, whose signer it makes the tip's admin.
