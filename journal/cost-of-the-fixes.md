@@ -18,9 +18,14 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | | CPU a call | 4,892, 4,471 and 4,772 µs | 4,867, 4,863 and 5,105 µs |
 | | The gateways' part of that | 391, 371 and 393 µs | 411, 414 and 434 µs |
 | | Peak memory, less the shared program | 16,186, 16,133 and 16,277 MiB | 16,389, 16,350 and 16,296 MiB |
+| `relay-loss-comet`, at `f055472d` | Catches up after 30 relays die | 8.6, 5.5 and 6.0 s | 5.9, 5.5 and 6.0 s |
+| | The same after 30 pause | 5.9, 5.8 and 6.0 s | 8.4, 5.9 and 6.0 s |
+| | Mean excess | 225, 174 and 166 ms | 175, 166 and 207 ms |
+| | CPU a call | 297, 258 and 249 µs | 279, 273 and 269 µs |
 
 The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
 In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.
+No trial of `relay-loss-comet` refused a call. Its median CPU is 6% higher, and its first two trials shared their host with other work.
 
 These scenarios leave out the connectors and off-site blocks, where single runs on a busy machine did show a cost. The PostgreSQL connector fell from about 3,200 payments a second to 2,000,
 and a call's uploads rose from 1,750 bytes to 2,900. What each fix costs in availability is in [its entry](bugs/README.md).

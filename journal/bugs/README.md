@@ -72,6 +72,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [call-backs-deadlock-while-terms-are-raised](call-backs-deadlock-while-terms-are-raised.md): Handlers that called back deadlocked while terms were being raised.
 - [call-stalls-behind-a-void-vote](call-stalls-behind-a-void-vote.md): A call stalled while it waited for a void `Vote`.
 - [call-stalls-behind-an-earlier-streams-vote](call-stalls-behind-an-earlier-streams-vote.md): A call stalled while it waited for an earlier stream's `Vote`.
+- [call-stays-timed-after-its-stream-has-ended](call-stays-timed-after-its-stream-has-ended.md): A call stayed timed after its stream had ended.
 - [call-waits-its-turn-until-its-deadline](call-waits-its-turn-until-its-deadline.md): A call that waits its turn with a busy worker may do so until its deadline.
 - [callback-that-returns-a-refusal-holds-its-pair](callback-that-returns-a-refusal-holds-its-pair.md): A Callback that returns a third ledger's refusal holds its pair.
 - [callback-waits-for-its-own-long-place](callback-waits-for-its-own-long-place.md): A Callback waited for the long place that its own call held.
@@ -99,6 +100,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [cold-start-passes-over-a-silent-archive](cold-start-passes-over-a-silent-archive.md): A cold start passed over its archive.
 - [cold-start-with-empty-nodes-deadlocks](cold-start-with-empty-nodes-deadlocks.md): Two ledgers that booted with an empty node each waited for each other.
 - [command-builds-on-an-earlier-record](command-builds-on-an-earlier-record.md): A command built on an earlier record than its ledger had.
+- [commit-runs-before-its-completion](commit-runs-before-its-completion.md): After a failover, commit ran before the trigger that had completed its call.
 - [complete-prepares-a-leg-and-says-it-failed](complete-prepares-a-leg-and-says-it-failed.md): A completion prepared a leg, and was reported as void.
 - [complete-succeeds-and-says-it-failed](complete-succeeds-and-says-it-failed.md): A completion succeeded, and was reported as void.
 - [connector-cannot-use-pgbouncer](connector-cannot-use-pgbouncer.md): The connector could not use PgBouncer.
@@ -162,7 +164,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [early-backup-hides-lost-payments](early-backup-hides-lost-payments.md): A backup from before the first start hid lost payments.
 - [early-blocks-prove-nothing](early-blocks-prove-nothing.md): Blocks dated before the genesis time proved nothing.
 - [eight-slow-callees-get-a-sound-one-refused](eight-slow-callees-get-a-sound-one-refused.md): Eight slow callees had their caller's calls to a sound service refused.
+- [empty-fields-swell-a-full-nodes-answers](empty-fields-swell-a-full-nodes-answers.md): Empty fields swelled a full node's other answers.
 - [empty-node-refuses-the-current-contract](empty-node-refuses-the-current-contract.md): An empty node refused to start on the program that its ledger ran.
+- [empty-nodes-undo-an-accepted-loss](empty-nodes-undo-an-accepted-loss.md): Empty nodes undid a loss that had been accepted.
 - [empty-nodes-wait-for-each-other](empty-nodes-wait-for-each-other.md): Empty nodes waited for each other, and copied nothing.
 - [empty-validator-waits-for-its-archive](empty-validator-waits-for-its-archive.md): An empty validator and its siblings waited for each other.
 - [ended-long-calls-stop-a-services-deals](ended-long-calls-stop-a-services-deals.md): Long calls that had ended held up their service's deals and timers.
@@ -178,6 +182,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [failed-sync-in-consensus-files](failed-sync-in-consensus-files.md): After a failed sync, a start believed consensus files that were only in the cache.
 - [failed-sync-then-restart-loses-ledger](failed-sync-then-restart-loses-ledger.md): One failed sync and a restart left a hole under confirmed blocks.
 - [failover-with-a-call-in-flight-pays-twice](failover-with-a-call-in-flight-pays-twice.md): A failover with a call in flight paid twice.
+- [failover-writes-outcomes-out-of-order](failover-writes-outcomes-out-of-order.md): After a failover, a pair's outcomes were written out of order.
 - [false-blocks-outlive-a-copy-of-the-state](false-blocks-outlive-a-copy-of-the-state.md): A node kept its false blocks when it copied the true state.
 - [false-decision-passes-for-a-parent](false-decision-passes-for-a-parent.md): Another history's decision could pass for that of a node's last block.
 - [false-history-ends-the-sound-nodes](false-history-ends-the-sound-nodes.md): One node with a false history ended all the sound ones.
@@ -195,7 +200,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
 - [first-answer-outruns-the-dismissal](first-answer-outruns-the-dismissal.md): A near member's answer outran a far one's dismissal.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
-- [first-drawn-key-looks-up-ended-calls](first-drawn-key-looks-up-ended-calls.md): A PostgreSQL pair's first drawn key waits for a look-up of ended calls.
+- [first-drawn-key-looks-up-ended-calls](first-drawn-key-looks-up-ended-calls.md): A PostgreSQL pair's first drawn key waited for a look-up of ended calls.
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
@@ -223,6 +228,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-overfill-a-block](handlers-overfill-a-block.md): Handlers' writes and fan-out did not count toward a block.
 - [handlers-that-send-one-call-deadlock](handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
 - [handlers-wait-for-each-others-long-places](handlers-wait-for-each-others-long-places.md): Two ledgers' handlers waited for each other's long places.
+- [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
@@ -273,6 +279,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [large-result-never-crosses-an-apps-slow-link](large-result-never-crosses-an-apps-slow-link.md): Large results never crossed an app's slow link.
 - [large-results-block-a-settlement](large-results-block-a-settlement.md): Large results kept a settlement from being drafted.
 - [large-sets-do-not-start](large-sets-do-not-start.md): Two ledgers of 64 validators did not start on six cores.
+- [large-settlement-cannot-be-repeated](large-settlement-cannot-be-repeated.md): A settlement of 3,900 committed deals or more could not be repeated.
 - [largest-block-halts-the-ledger-for-good](largest-block-halts-the-ledger-for-good.md): One padded block halted a ledger for good.
 - [late-approval-halts-the-ledger](late-approval-halts-the-ledger.md): A late approval halted the ledger.
 - [late-approval-restores-a-replaced-relay-key](late-approval-restores-a-replaced-relay-key.md): A late approval brought back a relay's replaced key.
@@ -355,6 +362,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
+- [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
 - [node-that-missed-an-upgrade-crashes](node-that-missed-an-upgrade-crashes.md): A node that missed an upgrade crashed, in place of saying what to install.
 - [node-without-a-seat-cannot-be-removed](node-without-a-seat-cannot-be-removed.md): A node that had lost its seat could not be removed.
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
@@ -398,14 +406,17 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
+- [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
+- [overruling-deafens-a-node-to-its-member](overruling-deafens-a-node-to-its-member.md): An overruling made a node deaf to all that its member showed.
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
 - [patience-never-comes-back](patience-never-comes-back.md): The Go client's patience never came back.
@@ -446,6 +457,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [python-worker-cannot-keep-up](python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
 - [queries-of-one-service-stop-every-app](queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
 - [queries-wait-in-no-order](queries-wait-in-no-order.md): Queries waited in no order, and some were never served.
+- [queued-query-blames-the-network](queued-query-blames-the-network.md): A query that waited in vain was told that its ledger was out of reach.
 - [quick-calls-make-a-worker-stall-slow-ones](quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
 - [quiet-route-keeps-old-key](quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
 - [raised-accept-lets-stuck-callee-take-reserve](raised-accept-lets-stuck-callee-take-reserve.md): After a raise of the terms, one stuck callee took the reserve.
@@ -495,6 +507,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [replayed-reserve-gives-another-result](replayed-reserve-gives-another-result.md): A replayed reservation booked another result than its caller was told.
 - [reseat-after-a-power-cut-spoils-a-block](reseat-after-a-power-cut-spoils-a-block.md): A reseat after a power cut left a block that nothing would verify.
 - [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
+- [reseat-fails-after-a-missed-rotation](reseat-fails-after-a-missed-rotation.md): No admin could write an order after a rotation that all had missed.
 - [reseat-from-a-seatless-machine-never-starts](reseat-from-a-seatless-machine-never-starts.md): A reseat from a machine that gets no seat never started.
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
@@ -513,6 +526,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [restarted-gateway-denies-call-behind-a-lagging-adapter](restarted-gateway-denies-call-behind-a-lagging-adapter.md): With two adapters, a restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-denies-saved-call](restarted-gateway-denies-saved-call.md): A restarted gateway denied a call that it had reported saved.
 - [restarted-gateway-is-swamped-by-its-streams](restarted-gateway-is-swamped-by-its-streams.md): A restarted gateway was swamped by its streams.
+- [restarted-nodes-hide-that-they-wait-for-the-archive](restarted-nodes-hide-that-they-wait-for-the-archive.md): Restarted nodes hid that they waited for the archive.
 - [restarted-python-worker-is-called-stuck](restarted-python-worker-is-called-stuck.md): The Python example's worker was called stuck after a restart.
 - [restarted-relay-loses-a-ledger-with-new-nodes](restarted-relay-loses-a-ledger-with-new-nodes.md): A restarted relay lost a ledger whose nodes had been replaced.
 - [restarted-relay-reaches-nothing](restarted-relay-reaches-nothing.md): A restarted relay reached nothing once every node had moved.
@@ -552,13 +566,16 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
 - [retirement-strands-its-own-leg](retirement-strands-its-own-leg.md): A member retired while its own leg was locked.
 - [retried-approve-trusts-retired-validators](retried-approve-trusts-retired-validators.md): A retried `member approve` trusted retired validators.
+- [return-to-the-old-server-pays-twice](return-to-the-old-server-pays-twice.md): A return to the old server paid twice.
 - [returning-node-waits-for-each-span](returning-node-waits-for-each-span.md): A node that returned waited for a hung archive once for each span.
 - [reused-buffer-changes-a-votes-result](reused-buffer-changes-a-votes-result.md): A worker that reused a buffer could send one caller another's result.
 - [revoked-token-reads-with-a-late-body](revoked-token-reads-with-a-late-body.md): A revoked token could still read, if its request's body came late.
 - [rolled-back-long-call-keeps-its-writes](rolled-back-long-call-keeps-its-writes.md): A call or leg was rolled back, and its writes stayed.
 - [rotate-returns-while-retired-keys-count](rotate-returns-while-retired-keys-count.md): `rotate` returned while the retired keys still counted.
+- [rotation-in-an-outage-hides-later-blocks](rotation-in-an-outage-hides-later-blocks.md): A rotation during an archive's outage hid the later blocks.
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
+- [row-and-survey-wait-for-each-other](row-and-survey-wait-for-each-other.md): A trigger's row and the survey waited for each other.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
 - [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
@@ -568,6 +585,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.
 - [second-adapter-locks-its-ledger](second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
 - [second-admin-half-removes-a-relay](second-admin-half-removes-a-relay.md): A second admin half removed a relay.
+- [second-admins-reseat-never-starts](second-admins-reseat-never-starts.md): A reseat by an admin that had missed a rotation never started.
 - [second-copy-stalls-calls-near-the-limit](second-copy-stalls-calls-near-the-limit.md): A second copy of a worker stalled calls that one copy answered in time.
 - [second-copy-starves-a-slow-call-among-quick-ones](second-copy-starves-a-slow-call-among-quick-ones.md): Two copies that each take one call at a time stalled a slow call.
 - [second-copy-starves-slow-calls](second-copy-starves-slow-calls.md): Two healthy copies of a worker voided each other's slow votes.
@@ -575,6 +593,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-move-to-the-connector-pays-twice](second-move-to-the-connector-pays-twice.md): A second move to the connector paid twice.
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
+- [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
 - [second-settlement-needs-a-guess](second-settlement-needs-a-guess.md): After one settlement, the others needed `--roll-back-rest`.
 - [sender-drops-a-calls-own-after](sender-drops-a-calls-own-after.md): A Sender dropped a call's own `After`.
@@ -589,6 +608,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [settlement-contradicts-a-receipt](settlement-contradicts-a-receipt.md): A settlement that contradicted a receipt was said to be applied.
 - [settlement-heeds-an-abandoned-backup](settlement-heeds-an-abandoned-backup.md): A settlement took verdicts from an abandoned history.
 - [settlement-is-read-otherwise-than-applied](settlement-is-read-otherwise-than-applied.md): A settlement's file could read otherwise than it acted.
+- [settlement-is-signed-while-new-nodes-run](settlement-is-signed-while-new-nodes-run.md): A settlement was signed for a ledger that ran on new nodes.
 - [settlement-leaves-calls-open](settlement-leaves-calls-open.md): `settlement apply` passed over a part with open calls.
 - [settlement-leaves-withheld-calls-open](settlement-leaves-withheld-calls-open.md): A settlement left withheld calls without an outcome.
 - [settlement-trusts-a-backup-that-is-known-to-be-stale](settlement-trusts-a-backup-that-is-known-to-be-stale.md): A settlement refunded a call that was newer than its copy.
@@ -607,8 +627,10 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [simulated-rotate-takes-a-key-that-nobody-holds](simulated-rotate-takes-a-key-that-nobody-holds.md): A simulated ledger rotated to a key that it did not hold.
 - [simulation-reads-the-real-thread](simulation-reads-the-real-thread.md): A seed of the engine simulation did not always replay.
 - [site-lost-during-a-move-of-the-archive](site-lost-during-a-move-of-the-archive.md): Neither place restored a ledger that was lost during a move of its archive.
+- [skip-hits-the-call-that-took-its-number](skip-hits-the-call-that-took-its-number.md): A skip hit the call that had taken its number.
 - [skip-is-accepted-after-handler-ran](skip-is-accepted-after-handler-ran.md): `admin skip` reported success for a handler that had run.
 - [skip-of-a-rested-send-never-ends](skip-of-a-rested-send-never-ends.md): A skip of a rested Send said "not skipped yet" for ever.
+- [skip-of-an-expired-leg-never-ends](skip-of-an-expired-leg-never-ends.md): The skip of an expired leg was "not skipped yet" for ever.
 - [skip-reports-another-handler](skip-reports-another-handler.md): `admin skip` reported a handler that it had not skipped.
 - [skip-with-a-high-height-is-denied](skip-with-a-high-height-is-denied.md): `admin skip` denied a skip whose order named too high a block.
 - [slow-archive-fails-every-look-up](slow-archive-fails-every-look-up.md): An old look-up never succeeded if the archive took 3 s.
@@ -634,6 +656,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [spare-cannot-be-removed-while-a-validator-is-down](spare-cannot-be-removed-while-a-validator-is-down.md): A spare could not be removed while a validator was down.
 - [spare-given-a-key-votes-twice](spare-given-a-key-votes-twice.md): A running spare that was given a dead validator's key voted twice.
 - [spares-clock-halts-the-ledger](spares-clock-halts-the-ledger.md): A spare's wrong clock halted its ledger.
+- [spares-overrule-a-dismissal](spares-overrule-a-dismissal.md): Two spares could overrule a dismissal.
 - [spares-that-are-off-keep-a-validator-from-its-pins](spares-that-are-off-keep-a-validator-from-its-pins.md): With two spares off, three validators of four served no app.
 - [sqlite-copies-cannot-start-together](sqlite-copies-cannot-start-together.md): Two copies of the SQLite example could not start together.
 - [staging-deletes-the-off-site-blocks](staging-deletes-the-off-site-blocks.md): A network for tests deleted the real one's checkpoints.
@@ -676,6 +699,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
+- [trust-retired-takes-a-forgery](trust-retired-takes-a-forgery.md): `--trust-retired` took a forgery while the ledger was in reach.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
 - [two-leg-deal-commits-and-leaves-its-source-in-doubt](two-leg-deal-commits-and-leaves-its-source-in-doubt.md): A deal of two legs leaves its source in doubt while one leg is silent.
 - [two-messages-are-unavailable](two-messages-are-unavailable.md): A unary request with two messages was told to retry.
@@ -717,6 +741,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [waiting-row-withholds-earlier-outcomes](waiting-row-withholds-earlier-outcomes.md): A row that waited withheld the outcomes of earlier rows.
 - [waiting-timers-starve-calls](waiting-timers-starve-calls.md): Timers and failing Commits took all of the handlers' time or gas.
 - [waived-commit-is-proved-as-executed](waived-commit-is-proved-as-executed.md): Nothing showed that a Commit had been waived.
+- [waived-rollback-leaves-its-service-resting](waived-rollback-leaves-its-service-resting.md): A service rested on after its deal's `Rollback` was waived.
 - [webhook-ignores-from-block-after-a-restore](webhook-ignores-from-block-after-a-restore.md): The webhook connector ignored an early block.
 - [webhook-offers-cross-between-copies](webhook-offers-cross-between-copies.md): A webhook's offers came out of order when its pair changed copies.
 - [webhook-replay-rolls-back-new-calls](webhook-replay-rolls-back-new-calls.md): A webhook's replay rolled back new calls.
