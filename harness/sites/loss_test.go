@@ -62,6 +62,19 @@ func TestALossStaysAcceptedAfterAnotherRestore(t *testing.T) {
 	w.bringBack(seen)
 }
 
+func TestALossStaysAcceptedThroughAReseat(t *testing.T) {
+	w, seen := loseCalls(t)
+	w.Expect("restore port --accept-loss", 0, "-lossy")
+	w.Must(os.Remove(w.Layout.SeenFile("port.gateway0")))
+	order, keys := filepath.Join(t.TempDir(), "order.json"), w.validatorKey(0)+","+w.validatorKey(1)
+	w.OK("admin", "reseat", "port", order, "--validators", keys)
+	w.OK("restore", "port", w.Layout.NodeData("port.node0"), "--order", order, "--without", "bank")
+	w.Start()
+	w.reconnect(keys)
+	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
+	w.bringBack(seen)
+}
+
 func TestEmptyNodesThatAGatewayHasReachedDoNotUndoALoss(t *testing.T) {
 	w, _ := loseCalls(t)
 	w.Start(append(slices.Clone(portNodes), "port.gateway0")...)

@@ -4,6 +4,9 @@ An independent tester, a model, accepted a loss, later restored the ledger again
 
 **Cause.** Only the present generation said that blocks had been given up, and a restore cleared that mark.
 
-**Fix.** A restore carries over the first height that was given up, as one more number in the generation's name. It is the same on every machine, since it comes from the source's generation.
+**Fix.** The next restore puts its base's time in the generation's name, and later ones carry that over. No older block counts that a gateway shows, or a sibling passes on. A reseat of data that has made no block since the loss stays lossy.
+The cost is that a gateway which was off between those two restores can no longer expose a second history of that time.
 
-**Test.** `TestALossStaysAcceptedAfterAnotherRestore`.
+**What failed.** The first fix carried the first lost height, and read that block's time. A tester broke it twice: a reseat's block is dated just after its base, and empty nodes have no block to read.
+
+**Test.** `TestALossStaysAcceptedAfterAnotherRestore`, `TestALossStaysAcceptedThroughAReseat` and `TestAnAcceptedLossLeavesAMembersProof`.

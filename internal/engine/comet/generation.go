@@ -54,13 +54,9 @@ func Enter(cfg Config, g generation.Generation, marked uint64) error {
 		return generation.Write(cfg.Disk, dir, g)
 	}
 	if err := enter(cfg.stateDir(), func() error {
-		if g.Lossy {
-			if err := hindsight.RecordLoss(cfg.Disk, cfg.stateDir()); err != nil {
-				return err
-			}
-		}
 		return errors.Join(bft.ForgetLastSigned(cfg.Disk, cfg.stateDir()),
-			hindsight.Heed(cfg.Disk, cfg.stateDir(), watermark.Word{TimeMs: g.VouchedMs, Marked: marked}))
+			hindsight.Heed(cfg.Disk, cfg.stateDir(), watermark.Word{TimeMs: g.VouchedMs, Marked: marked}),
+			hindsight.RecordLosses(cfg.Disk, cfg.stateDir(), g))
 	}); err != nil {
 		return err
 	}

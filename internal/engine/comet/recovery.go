@@ -86,10 +86,7 @@ func restoredFrom(nodes []Stopped, source Place) (generation.Generation, error) 
 	// Data that was itself just restored passes its generation on.
 	next := source.Generation
 	if !source.IsBaseOf(next) {
-		if next.LostFrom, next.Lossy = next.GaveUpFrom(), false; next.LostFrom > source.Height {
-			next.LostFrom = 0 // This data ends before the loss.
-		}
-		next.Number, next.Height, next.Commitment = next.Number+1, source.Height, source.Commitment
+		next.Number, next.Height, next.Commitment, next.Lossy = next.Number+1, source.Height, source.Commitment, false
 	}
 	for _, node := range nodes {
 		last := node.state().Generation

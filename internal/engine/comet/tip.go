@@ -22,7 +22,8 @@ import (
 // End is where a stopped node's data directory ends, which is at height 0 if it has no blocks.
 type End struct {
 	Place
-	Tip hindsight.Tip
+	Tip    hindsight.Tip
+	TimeMs int64
 }
 
 // atRest is the data of a node that is not running.
@@ -100,7 +101,7 @@ func EndOf(cfg Config) (end End, err error) {
 		if rules := view.Registry().InForce().Rules; rules > broker.NewestRules {
 			return fmt.Errorf("this data of %s is under rules %d, %w", cfg.Ledger, rules, ErrNewerRules)
 		}
-		end.Height, end.Commitment = last.GetHeight(), event.CommitmentOf(last)
+		end.Height, end.Commitment, end.TimeMs = last.GetHeight(), event.CommitmentOf(last), last.GetTimeUnixMs()
 		end.Tip = hindsight.Tip{
 			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,
 			Heads: hindsight.HeadsIn(view),

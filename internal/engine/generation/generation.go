@@ -40,16 +40,9 @@ type Generation struct {
 	VouchedMs int64
 	// Lossy says that the operator has given up any blocks after the base that only the archive or a gateway shows.
 	Lossy bool
-	// LostFrom is the first height that the last lossy generation before this one gave up, or zero.
-	LostFrom uint64
-}
-
-// GaveUpFrom is the first height of the last loss that an operator has accepted, or zero.
-func (g Generation) GaveUpFrom() uint64 {
-	if g.Lossy {
-		return g.Height + 1
-	}
-	return g.LostFrom
+	// LostBeforeMs is later than every block that an earlier generation has given up, or is zero. It is the time of
+	// the next one's base, which is the same on every machine.
+	LostBeforeMs int64
 }
 
 // String is the name that operators pass from machine to machine.
@@ -58,8 +51,8 @@ func (g Generation) String() string {
 		return "0"
 	}
 	name := fmt.Sprintf(nameFormat, g.Number, g.Height, g.Commitment[:], g.VouchedMs)
-	if g.LostFrom > 0 {
-		name += fmt.Sprintf(lostFormat, g.LostFrom)
+	if g.LostBeforeMs > 0 {
+		name += fmt.Sprintf(lostFormat, g.LostBeforeMs)
 	}
 	if g.Lossy {
 		name += lossySuffix
@@ -71,9 +64,9 @@ func (g Generation) String() string {
 func Parse(name string) (g Generation, _ error) {
 	var commitment []byte
 	// The result is checked below.
-	_, _ = fmt.Sscanf(name, nameFormat+lostFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs, &g.LostFrom)
+	_, _ = fmt.Sscanf(name, nameFormat+lostFormat, &g.Number, &g.Height, &commitment, &g.VouchedMs, &g.LostBeforeMs)
 	copy(g.Commitment[:], commitment)
-	if g.Lossy = strings.HasSuffix(name, lossySuffix); g.String() != name || g.VouchedMs < 0 {
+	if g.Lossy = strings.HasSuffix(name, lossySuffix); g.String() != name || min(g.VouchedMs, g.LostBeforeMs) < 0 {
 		return Generation{}, fmt.Errorf("%.120q is not the name of a generation", name)
 	}
 	return g, nil
@@ -94,7 +87,7 @@ func (g Generation) IsZero() bool { return g.Number == 0 }
 // Compare puts generations in the order of their beginning. After one vouch, no restore goes back to a lower block.
 func Compare(a, b Generation) int {
 	return cmp.Or(cmp.Compare(a.VouchedMs, b.VouchedMs), cmp.Compare(a.Height, b.Height),
-		cmp.Compare(a.Number, b.Number), compareLosses(a, b), cmp.Compare(a.LostFrom, b.LostFrom))
+		cmp.Compare(a.Number, b.Number), compareLosses(a, b), cmp.Compare(a.LostBeforeMs, b.LostBeforeMs))
 }
 
 func compareLosses(a, b Generation) int {

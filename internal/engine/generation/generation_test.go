@@ -19,7 +19,7 @@ var vouched = Generation{Number: 2, Height: 40, Commitment: route.Hash{0, 7}, Vo
 func TestOnlyAWholeNameIsRead(t *testing.T) {
 	name := vouched.String()
 	for _, g := range []Generation{
-		vouched, {Number: 1, Lossy: true}, {Number: 2, LostFrom: 7}, {Number: 3, LostFrom: 7, Lossy: true},
+		vouched, {Number: 1, Lossy: true}, {Number: 2, LostBeforeMs: 7}, {Number: 3, LostBeforeMs: 7, Lossy: true},
 	} {
 		if got, err := Parse(g.String()); got != g || err != nil {
 			t.Errorf("%s gives %s, %v", g, got, err)

@@ -12,7 +12,8 @@ func (s *Search) weigh(tip Tip, source string, untrusted [][]byte) (proofs []*Pr
 
 // Check is the tip's, less the blocks that an operator has disowned.
 func (s *Search) Check(tip Tip, source string, untrusted []byte) *Proof {
-	if proof := s.vouched(tip).Check(s.verifiers, source, untrusted); proof != nil && !s.isDisowned(proof) {
+	proof := s.vouched(tip).Check(s.verifiers, source, untrusted)
+	if proof != nil && !s.isDisowned(proof) && !s.isGivenUp(proof) {
 		return proof
 	}
 	return nil

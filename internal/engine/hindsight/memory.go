@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater.example/ferry/internal/engine/watermark"
-	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/storage/files"
 )
 
@@ -35,6 +33,8 @@ type memory struct {
 	// shown before it. No time tells them from the blocks that are yet to be made.
 	Ahead    []string `json:"ahead,omitempty"`
 	Disowned []string `json:"disowned,omitempty"`
+	// LostBeforeMs is the generation's.
+	LostBeforeMs int64 `json:"lost_before_ms,omitempty"`
 }
 
 // recall returns an empty memory if there is no file.
@@ -76,32 +76,6 @@ func (s *Search) recalled(tip Tip) *Proof {
 	source, attestation := s.memory.Source, s.memory.Attestation
 	s.mu.Unlock()
 	return s.Check(tip, source, attestation)
-}
-
-// PassedOn begins the source of a proof that a sibling has passed on, whoever showed it first.
-const PassedOn = "sibling node "
-
-// AcceptLoss passes over a kept proof that may be a gateway's. Every other witness is asked again.
-func (s *Search) AcceptLoss() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.memory.acceptLoss()
-}
-
-// RecordLoss is AcceptLoss for all of a stopped node's later runs.
-func RecordLoss(disk vfs.FS, dir string) error {
-	m, _ := recall(disk, dir) // One that is damaged is left for the next start to report.
-	if !m.acceptLoss() {
-		return nil
-	}
-	return m.store(disk, dir)
-}
-
-func (m *memory) acceptLoss() (changed bool) {
-	if changed = m.Source == sighting.Gateway || strings.HasPrefix(m.Source, PassedOn); changed {
-		m.Source, m.Attestation = "", nil
-	}
-	return changed
 }
 
 // Word is the last that an operator gave for the data.

@@ -73,11 +73,11 @@ func (s *Search) proofsAgainst(
 		tips = append(tips, own.Unseated()...)
 	}
 	var firstMs int64
-	if lost := own.Generation.GaveUpFrom(); source == sighting.Gateway && lost > 0 {
-		if own.Height < lost {
+	if base := own.Generation.Height; source == sighting.Gateway && own.Generation.Lossy {
+		if own.Height <= base {
 			return nil, nil
 		}
-		first, err := own.Block(ctx, lost)
+		first, err := own.Block(ctx, base+1)
 		if firstMs = first.GetTimeUnixMs(); err != nil {
 			firstMs, failure = own.TimeMs, fmt.Errorf("%w: %w", errUnread, err) // Later blocks still count.
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/wire/attest"
 )
@@ -46,18 +47,27 @@ func TestAnAcceptedLossLeavesAMembersProof(t *testing.T) {
 	for source, stays := range map[string]bool{
 		"node bank.node0": true, PassedOn + "port.node1": false, sighting.Gateway: false,
 	} {
-		onMachine(t, func(m *machine) {
-			open := func() *Search {
-				search, err := Open(m.disk, "/", attest.NewVerifiers(), nil)
-				m.check(err)
-				return search
-			}
-			m.check(open().Keep(source, m.block(9, ago(time.Second))))
-			m.check(RecordLoss(m.disk, "/"))
-			if kept := open().Kept(m.tip) != nil; kept != stays {
-				m.t.Errorf("the proof of %s is kept: %t", source, kept)
-			}
-		})
+		for _, justNow := range []bool{true, false} {
+			onMachine(t, func(m *machine) {
+				open := func() *Search {
+					search, err := Open(m.disk, "/", attest.NewVerifiers(), nil)
+					m.check(err)
+					return search
+				}
+				after := generation.Generation{Lossy: justNow}
+				if !justNow {
+					after.LostBeforeMs = time.Now().Add(-time.Second).UnixMilli()
+				}
+				m.check(open().Keep(source, m.block(9, ago(2*time.Second))))
+				m.check(RecordLosses(m.disk, "/", after))
+				if kept := open().Kept(m.tip) != nil; kept != stays {
+					m.t.Errorf("in generation %+v the proof of %s is kept: %t", after, source, kept)
+				}
+				if open().Check(m.tip, source, m.block(9, ago(0))) == nil {
+					m.t.Errorf("%s is not heard with a block from after the loss", source)
+				}
+			})
+		}
 	}
 }
 
@@ -68,7 +78,7 @@ func TestAGatewaysLaterBlockCountsThoughTheFirstAfterALossCannotBeRead(t *testin
 		own := Chain{Tip: m.tip, Block: func(context.Context, uint64) (*ledgerv1.Block, error) {
 			return nil, errors.New("the archive is away")
 		}}
-		own.Generation.LostFrom = 2
+		own.Generation = generation.Generation{Number: 1, Height: 1, Lossy: true}
 		later := m.block(9, ago(time.Second))
 		if proof, _ := search.Compare(m.t.Context(), own, sighting.Gateway, later); proof == nil {
 			m.t.Error("it is passed over")

@@ -58,9 +58,7 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	if err != nil {
 		return last, err
 	}
-	if q.lossy {
-		search.AcceptLoss()
-	}
+	search.AcceptLosses(generation.Generation{Lossy: q.lossy, LostBeforeMs: known.LostBeforeMs})
 	// A new machine has no record of a vouch, but the data does.
 	tip := q.data.Tip
 	tip.GenesisMs = max(tip.GenesisMs, known.VouchedMs)

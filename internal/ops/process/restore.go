@@ -112,7 +112,9 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	question.reseats, question.lossy = source.Order != nil, named.Lossy || end.archived && source.AcceptLoss
+	question.reseats = source.Order != nil
+	question.lossy = named.Lossy || end.archived && source.AcceptLoss ||
+		end.Generation.Lossy && end.IsBaseOf(end.Generation)
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
 		return nil, err
@@ -134,8 +136,10 @@ func Restore(
 	if done.Generation, err = comet.AfterRestore(nodes, end.Place, named); err != nil {
 		return nil, hint.Next(err, "restore from data of the true history, and move aside the watermark of a false one")
 	}
-	if named.IsZero() && question.lossy {
-		done.Generation.Lossy = true
+	if data := question.data; named.IsZero() {
+		if done.Generation.Lossy = question.lossy; data.Generation.Lossy && data.Height > data.Generation.Height {
+			done.Generation.LostBeforeMs = data.TimeMs
+		}
 	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
