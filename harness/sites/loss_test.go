@@ -70,7 +70,8 @@ func TestALossStaysAcceptedThroughAReseat(t *testing.T) {
 	w.OK("admin", "reseat", "port", order, "--validators", keys)
 	w.OK("restore", "port", w.Layout.NodeData("port.node0"), "--order", order, "--without", "bank")
 	w.Start()
-	w.reconnect(keys)
+	w.Succeeds("admin peer trust bank port --validators " + keys)
+	w.Succeeds("admin peer reseal port bank")
 	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
 	w.bringBack(seen)
 }

@@ -2,7 +2,6 @@
 package sites_test
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -150,9 +149,7 @@ func (w *world) lose(processes []netfile.Process, keepMachines bool) {
 
 // forget does to a node what a boot of its machine does.
 func (w *world) forget(p netfile.Process) {
-	memory := cmp.Or(os.Getenv("FERRY_MEMORY"), "/dev/shm")
-	traces, _ := filepath.Glob(filepath.Join(memory, "ferry-*", p.Key.String()+"-*"))
-	for _, path := range traces {
+	for _, path := range testnet.Traces(p.Key) {
 		w.Must(os.Remove(path))
 	}
 }

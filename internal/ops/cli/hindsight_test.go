@@ -31,9 +31,7 @@ func snapshot(o *testnet.Operator, nodes ...string) (putBack func()) {
 // reboot makes the machine forget what the ledger's nodes signed on it.
 func reboot(o *testnet.Operator, ledger string) {
 	for _, node := range o.Network().Ledger(ledger).Nodes {
-		traces, err := filepath.Glob(fmt.Sprintf("/dev/shm/ferry-*/%s-*", node.Key))
-		o.Must(err)
-		for _, trace := range traces {
+		for _, trace := range testnet.Traces(node.Key) {
 			o.Must(os.Remove(trace))
 		}
 	}

@@ -156,9 +156,7 @@ const awaitsMembers = "it has not run here for some minutes, so it waits for eve
 // anHourPasses ages all that a stopped ledger's machines remember.
 func anHourPasses(o *testnet.Operator, ledger string) {
 	for _, node := range o.Network().Ledger(ledger).Nodes {
-		traces, err := filepath.Glob("/dev/shm/ferry-*/" + node.Key.String() + "-*")
-		o.Must(err)
-		for _, trace := range traces {
+		for _, trace := range testnet.Traces(node.Key) {
 			o.Must(os.Chtimes(trace, time.Time{}, time.Now().Add(-time.Hour)))
 		}
 	}

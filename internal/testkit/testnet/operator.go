@@ -54,7 +54,7 @@ func MainOf(m *testing.M, main func()) {
 	if launch.IsChild() || os.Getenv(asFerry) != "" {
 		main()
 	}
-	os.Exit(m.Run())
+	os.Exit(withOwnMemory(m.Run))
 }
 
 // Operator runs commands in one directory, as a person would.
