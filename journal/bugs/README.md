@@ -64,6 +64,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [booted-ledger-waits-for-peer-that-moved](booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
 - [brief-survey-lags-its-block](brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
+- [broken-connections-use-up-a-calls-renewals](broken-connections-use-up-a-calls-renewals.md): Broken connections use up a call's renewals.
 - [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
 - [burst-passes-the-bound-on-unread-answers](burst-passes-the-bound-on-unread-answers.md): A burst of reads passes a gateway's bound on unread answers.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
@@ -114,10 +115,13 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [corrected-expiry-is-ignored](corrected-expiry-is-ignored.md): A corrected expiry was ignored.
 - [corrected-reseat-order-is-refused](corrected-reseat-order-is-refused.md): An order that was never carried out spoilt the next one.
 - [corrected-settlement-is-already-so](corrected-settlement-is-already-so.md): A corrected settlement was said to be applied.
+- [corrected-settlement-of-a-leg-is-passed-over](corrected-settlement-of-a-leg-is-passed-over.md): A corrected settlement of a leg was taken, and passed over.
 - [cosmos-burst-shuts-out-a-worker](cosmos-burst-shuts-out-a-worker.md): A burst of calls shut a Cosmos chain's worker out.
 - [cosmos-worker-gets-no-offers-after-restart](cosmos-worker-gets-no-offers-after-restart.md): A Cosmos chain's worker that had been away got no offers.
 - [counters-miss-a-deferred-calls-end](counters-miss-a-deferred-calls-end.md): The rollback counters missed a call that had been pending.
 - [cut-off-gateway-calls-a-valid-token-bad](cut-off-gateway-calls-a-valid-token-bad.md): A cut-off gateway called a valid token bad, so clients never tried the next.
+- [cut-off-nodes-deny-a-settlement](cut-off-nodes-deny-a-settlement.md): Nodes that were cut off denied a settlement.
+- [cut-short-settlement-refunds-a-deal](cut-short-settlement-refunds-a-deal.md): A settlement that was cut short let an executed deal be refunded.
 - [cut-state-file-crashes-the-webhook-connector](cut-state-file-crashes-the-webhook-connector.md): A state file that was cut short crashed the webhook connector.
 - [damaged-block-fails-other-look-ups](damaged-block-fails-other-look-ups.md): A look-up of a damaged block failed those that shared its read.
 - [damaged-block-hangs-listings](damaged-block-hangs-listings.md): One damaged block hung every listing.
@@ -229,6 +233,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [handlers-that-send-one-call-deadlock](handlers-that-send-one-call-deadlock.md): Handlers that sent one call each still deadlocked after an outage.
 - [handlers-wait-for-each-others-long-places](handlers-wait-for-each-others-long-places.md): Two ledgers' handlers waited for each other's long places.
 - [held-call-outlasts-a-failover](held-call-outlasts-a-failover.md): A trigger paid twice when its first call was held up through a failover.
+- [held-call-passes-for-a-halt](held-call-passes-for-a-halt.md): A held call made its ledger look halted.
 - [held-deals-outlast-their-keys](held-deals-outlast-their-keys.md): Calls that waited behind deals outlasted their keys.
 - [held-pairs-starve-healthy-pair](held-pairs-starve-healthy-pair.md): Held pairs used up a slow service's runs.
 - [held-pairs-take-all-handler-gas](held-pairs-take-all-handler-gas.md): On a Cosmos chain, the retries of held pairs took all of a block's gas.
@@ -238,6 +243,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-archive-blocks-start](hung-archive-blocks-start.md): A hung archive directory kept nodes from stopping and starting.
 - [hung-archive-stops-live-calls](hung-archive-stops-live-calls.md): Reads of a hung archive directory used up a node's requests.
 - [hung-archive-takes-a-tokens-reads](hung-archive-takes-a-tokens-reads.md): A hung archive took all of a token's turns to read.
+- [hung-copy-comes-back-with-no-free-hand](hung-copy-comes-back-with-no-free-hand.md): A hung copy came back to its crew with no free hand.
 - [hung-copy-shuts-out-its-standby](hung-copy-shuts-out-its-standby.md): A hung copy's heartbeats kept its standby from every call.
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
@@ -457,6 +463,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [python-worker-cannot-keep-up](python-worker-cannot-keep-up.md): The Python worker could not keep up with two calls a second.
 - [queries-of-one-service-stop-every-app](queries-of-one-service-stop-every-app.md): One service's queries filled a gateway's link to its ledger.
 - [queries-wait-in-no-order](queries-wait-in-no-order.md): Queries waited in no order, and some were never served.
+- [questions-swamp-a-thin-link](questions-swamp-a-thin-link.md): Questions to a source swamped a thin link.
 - [queued-query-blames-the-network](queued-query-blames-the-network.md): A query that waited in vain was told that its ledger was out of reach.
 - [quick-calls-make-a-worker-stall-slow-ones](quick-calls-make-a-worker-stall-slow-ones.md): One caller's quick calls made a Go worker stall another's slow ones.
 - [quiet-route-keeps-old-key](quiet-route-keeps-old-key.md): A quiet route with no watchers kept a replaced key.
@@ -479,6 +486,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
+- [relay-alone-carries-no-old-call](relay-alone-carries-no-old-call.md): A relay alone did not always carry old calls.
 - [relay-reads-exhaust-source-memory](relay-reads-exhaust-source-memory.md): A relay's unread requests took gigabytes of a node.
 - [relay-remove-without-a-key-reports-success](relay-remove-without-a-key-reports-success.md): Commands with no admin key reported success.
 - [relay-shuns-the-only-node-in-reach](relay-shuns-the-only-node-in-reach.md): A relay shunned the only node in reach.
@@ -509,6 +517,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reseat-counts-a-void-signature](reseat-counts-a-void-signature.md): `admin reseat` counted a void signature.
 - [reseat-fails-after-a-missed-rotation](reseat-fails-after-a-missed-rotation.md): No admin could write an order after a rotation that all had missed.
 - [reseat-from-a-seatless-machine-never-starts](reseat-from-a-seatless-machine-never-starts.md): A reseat from a machine that gets no seat never started.
+- [reseat-from-the-archive-fails-after-a-missed-rotation](reseat-from-the-archive-fails-after-a-missed-rotation.md): An admin that had missed a rotation could not reseat from the archive.
 - [reseat-is-missing-from-the-admins-log](reseat-is-missing-from-the-admins-log.md): A reseat was missing from the admins' log.
 - [reseat-on-the-founders-stops-every-route](reseat-on-the-founders-stops-every-route.md): A reseat on an earlier set of validators stopped every route.
 - [reseat-overlooks-a-restarted-nodes-block](reseat-overlooks-a-restarted-nodes-block.md): `restore` overlooked a running node's last block.
@@ -581,6 +590,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
+- [seal-dated-ahead-turns-fresh](seal-dated-ahead-turns-fresh.md): A seal that was dated ahead turned fresh.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
 - [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.
 - [second-adapter-locks-its-ledger](second-adapter-locks-its-ledger.md): A second adapter that was gone locked its ledger for good.
@@ -621,6 +631,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
 - [signing-again-drops-committed-deals](signing-again-drops-committed-deals.md): Signing a settlement again dropped its committed deals.
+- [silent-caller-delays-each-first-block](silent-caller-delays-each-first-block.md): A silent caller delayed the first block after each lull.
 - [silent-copy-keeps-pairs-beside-a-benched-one](silent-copy-keeps-pairs-beside-a-benched-one.md): A silent copy kept its pairs beside one that sat out.
 - [silent-keepers-leave-blocks-unwitnessed](silent-keepers-leave-blocks-unwitnessed.md): Silent keepers left blocks unwitnessed.
 - [silent-peer-fails-a-handlers-long-call](silent-peer-fails-a-handlers-long-call.md): A silent peer failed a handler's long call for good.
@@ -682,6 +693,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.
+- [tests-fail-on-a-busy-machine](tests-fail-on-a-busy-machine.md): Tests failed on a busy machine.
+- [tests-leave-traces-that-slow-every-start](tests-leave-traces-that-slow-every-start.md): Tests left traces that slowed every later start.
 - [tests-pass-without-their-tools](tests-pass-without-their-tools.md): Tests passed in CI by skipping when their tool was missing.
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): Tests that failed now and then on a busy machine.
 - [thaw-needs-the-archive](thaw-needs-the-archive.md): `thaw` failed once the archive could not give the block of the freeze.
