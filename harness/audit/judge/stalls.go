@@ -45,12 +45,13 @@ const mostPassedOver = 9
 // destination's own block times. It allows a block for the first try, and one for the last. Pairs take turns in a
 // full block (R5), so it looks past a few of those. A worker's call has one limit more for each renewal (W6).
 func (j *court) checkLongStalls() {
-	times, full := map[string]map[uint64]int64{}, j.fullBlocks()
+	times, outages, full := map[string]map[uint64]int64{}, map[string]lostTime{}, j.fullBlocks()
 	for name, ledger := range j.Ledgers {
 		times[name] = map[uint64]int64{}
 		for _, b := range slices.Concat(ledger.Live.Outcomes.Blocks, ledger.Final.Outcomes.Blocks) {
 			times[name][b.Height] = b.Time
 		}
+		outages[name] = lostTimeOf(times[name])
 	}
 	// These are the least heights at which a call was seen at the head, and with its stall limit running.
 	first, timed := map[slot]uint64{}, map[spell]uint64{}
@@ -88,7 +89,8 @@ func (j *court) checkLongStalls() {
 			continue
 		}
 		overdue, _ := j.overdue(c, retried, last)
-		if j.Seen["stalls watched"]++; isTimed && last-began > history.StallLimitMs || overdue {
+		ranMs := last - began - outages[to].between(tried, retried)
+		if j.Seen["stalls watched"]++; isTimed && ranMs > history.StallLimitMs || overdue {
 			j.broken("R5", "%v still held its pair in block %d, after %d ms, with %d ms to its deadline",
 				c, seen.Height, last-began, c.locked.Deadline-last)
 		}

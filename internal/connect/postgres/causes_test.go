@@ -159,3 +159,31 @@ func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T)
 	b.becomes("SELECT count(*) FROM steps", "2")
 	b.is(written, "1, 2")
 }
+
+// After the restore the trigger gives a new call a minute to overtake it. Nobody serves the payment that it had made.
+func TestNoNewCallIsReservedBeforeALostRowOfAnOpenCallIsMadeAgain(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored ()")
+	b.prefix("settle", `IF NEW.key = 'a' THEN
+		FOR look IN 1..600 LOOP
+			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE ferry.incoming); PERFORM pg_sleep(0.1);
+		END LOOP;
+		INSERT INTO steps SELECT count(*) FROM ferry.incoming;
+		INSERT INTO ferry.calls (destination) VALUES ('north/bank'); END IF;`)
+	b.connect()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1)")
+	b.becomes("SELECT count(index) FROM ferry.calls", "1")
+	backup := b.server.Backup()
+	b.exec("UPDATE ferry.calls SET cancel = true")
+	b.becomes("SELECT count(index) FROM ferry.calls", "2")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES")
+	b.send(payment(0, "bob", 300))
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "1")
+	var wrong error
+	if b.show("TABLE steps") != "0" {
+		wrong = errors.New("the new call was reserved first")
+	}
+	openbug.Shows(t, "After a restore, a new call can spend what a lost trigger had paid", wrong)
+}
