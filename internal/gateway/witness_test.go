@@ -27,6 +27,7 @@ func TestAGatewayThatCannotNoteABlockConfirmsNothingInIt(t *testing.T) {
 	t.Parallel()
 	n, port := start(t)
 	dir := filepath.Dir(n.Layout.SeenFile("port.gateway0"))
+	n.Process("bank.gateway0").Kill() // It shares the folder, and would end too once the call has reached bank.
 	n.Must(os.MkdirAll(dir, 0o700))
 	n.Until("the folder is a file", func() bool {
 		return os.RemoveAll(dir) == nil && os.WriteFile(dir, nil, 0o600) == nil

@@ -160,15 +160,16 @@ func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T)
 	b.is(written, "1, 2")
 }
 
-// After the restore the trigger gives a new call a minute to overtake it. Nobody serves the payment that it had made.
+// After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
 func TestNoNewCallIsReservedBeforeALostRowOfAnOpenCallIsMadeAgain(t *testing.T) {
 	b := south(t)
-	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored ()")
+	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored (); CREATE TABLE reserved ()")
+	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
 	b.prefix("settle", `IF NEW.key = 'a' THEN
-		FOR look IN 1..600 LOOP
-			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE ferry.incoming); PERFORM pg_sleep(0.1);
+		FOR look IN 1..250 LOOP
+			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE reserved); PERFORM pg_sleep(0.1);
 		END LOOP;
-		INSERT INTO steps SELECT count(*) FROM ferry.incoming;
+		INSERT INTO steps SELECT count(*) FROM reserved;
 		INSERT INTO ferry.calls (destination) VALUES ('north/bank'); END IF;`)
 	b.connect()
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1)")
