@@ -22,10 +22,13 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | | The same after 30 pause | 5.9, 5.8 and 6.0 s | 8.4, 5.9 and 6.0 s |
 | | Mean excess | 225, 174 and 166 ms | 175, 166 and 207 ms |
 | | CPU a call | 297, 258 and 249 µs | 279, 273 and 269 µs |
+| `hot-stall-comet`, at `963ce733` | Catches up | 4.9 s each time | 4.9 s each time |
+| | Mean excess | 54, 56 and 67 ms | 57, 71 and 55 ms |
+| | CPU a call | 272, 257 and 235 µs | 276, 273 and 261 µs |
 
 The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
 In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.
-No trial of `relay-loss-comet` refused a call. Its median CPU is 6% higher, and its first two trials shared their host with other work.
+No trial of the last two refused a call, and the median CPU of each is 6% higher. Some of their trials waited for the host's CPUs, above all the first of `relay-loss-comet` on each build.
 
 These scenarios leave out the connectors and off-site blocks, where single runs on a busy machine did show a cost. The PostgreSQL connector fell from about 3,200 payments a second to 2,000,
 and a call's uploads rose from 1,750 bytes to 2,900. What each fix costs in availability is in [its entry](bugs/README.md).
