@@ -198,6 +198,7 @@ func TestNoCommandMakesANewcomerTheOnlyWitness(t *testing.T) {
 	o.Stop("port.node0")
 	o.Start("port.node0", "bank.node0")
 	o.Eventually("proceed port --without customs", "Told")
+	o.Succeeds("admin show port") // Its start ends a few seconds after that word.
 	o.Expect(add+" --ledger port", 1, "bank would be the only witness of port")
 	o.Expect("admin peer add bank --ledger port", 1, "bank would be the only witness of port")
 	o.Expect("admin peer add bank --ledger port --without customs", 0, "port add peer bank final")
