@@ -1,5 +1,12 @@
 package broker
 
+// WithdrawUnderRules1 leaves in the state what a withdrawal under those rules did.
+func (b *Block) WithdrawUnderRules1(service, key string) {
+	m := b.memory()
+	m.plainKeys, m.dirty = true, true
+	b.store.Set(b.keys.named(tagPlainKey, service, key), barredKey)
+}
+
 // GreetAgain has the ledger forget that it has greeted its peers.
 func (b *Block) GreetAgain() {
 	for _, peer := range b.settings.Peers {

@@ -131,7 +131,7 @@ func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 	switch unless = unless && b.settings.mended(); {
 	case !unless:
 		after = op.After
-	case b.reader.Get(b.keys.whole(new(hashedID(unused, "")).bytes[:])) != nil:
+	case b.keyed(new(idOf(op.Service, unused)), op.Service, unused) != (keyed{}):
 		return "the key that the after needs unused is withdrawn, or has a call"
 	case after == "":
 		return ""

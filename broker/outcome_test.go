@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -191,6 +192,25 @@ func TestR7AWithdrawalBarsTheCallsThatNeedItsKeyUnused(t *testing.T) {
 
 	old := newFixtureUnder(t, brokertest.Terms(), 5)
 	old.codes(old.a.Do(first), event.AfterMissing)
+}
+
+func TestR7AKeyThatWasUsedUnderRules1IsNotUnused(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, "ok", "ok")
+	f.a.Begun = func(b *broker.Block) { b.WithdrawUnderRules1(ops[0].Service, "old") }
+	f.a.Step()
+	f.a.Begun = nil
+	ops[0].After, ops[1].After = txn.Unless(ops[0].Service, "old", ""), txn.Unless(ops[0].Service, "new", "")
+	f.codes(f.a.Do(ops...), event.AfterMissing, event.Saved)
+}
+
+func TestR7TheLongestKeysFitAnAfterThatNeedsOneUnused(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	ops := f.calls(0, "ok", "ok")
+	ops[0].Key = fmt.Sprintf("~t%012d.%0113d", f.a.Step().TimeMs/1000, 0)
+	ops[1].After = txn.Unless(ops[0].Service, strings.Repeat("u", txn.UnusedKeyBytes),
+		txn.StrictAfter(txn.FitKey(ops[0].Service, ops[0].Key), ""))
+	f.codes(f.a.Do(ops...), event.Saved, event.Saved)
 }
 
 func TestABatchRunsOnceAndInTurn(t *testing.T) {

@@ -29,9 +29,9 @@ type Call struct {
 	// After is the key of a call that must already be saved on the same pair. A Sender needs none, and holds a call
 	// that has one until its own earlier calls are saved.
 	After string
-	// Unless is another of the service's keys, with no date. The call is saved only while that key is unused, and is
-	// otherwise out of order. So one withdrawal stops all such calls, wherever they are held up. It needs From, and is
-	// never met under rules 5.
+	// Unless is another of the service's keys, with no date and at most 48 bytes. The call is saved only while that
+	// key is unused, and is otherwise out of order. So one withdrawal stops all such calls, wherever they are held up.
+	// It needs From, and is never met under rules 5.
 	Unless  string
 	Payload []byte
 	// Timeout is 10 minutes if zero, and 7 days at most.
@@ -242,6 +242,8 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		problem = fmt.Sprintf("a call of %d bytes is too large", p.size()+len(call.After))
 	case call.Unless != "" && (call.From == "" || strings.HasPrefix(call.Unless, txn.BrokerKeyPrefix)):
 		problem = fmt.Sprintf("Unless needs From, and a key that does not start with %q", txn.BrokerKeyPrefix)
+	case len(call.Unless) > txn.UnusedKeyBytes || !utf8.ValidString(call.Unless):
+		problem = fmt.Sprintf("Unless has at most %d bytes of UTF-8", txn.UnusedKeyBytes)
 	case !validNames:
 		problem = "names and keys must be UTF-8"
 	default:

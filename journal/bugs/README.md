@@ -723,6 +723,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unapproved-relay-removal-stops-calls](unapproved-relay-removal-stops-calls.md): A removal that was never approved stopped calls.
 - [unchecked-seam-stops-live-calls](unchecked-seam-stops-live-calls.md): With the archive down, a validator that had caught up answered nobody.
 - [uneven-calls-get-long-runs](uneven-calls-get-long-runs.md): Uneven calls earned a Go worker long runs.
+- [unless-misses-a-key-of-rules-1](unless-misses-a-key-of-rules-1.md): `Call.Unless` missed a key that was used under rules 1.
 - [unproved-copy-is-called-lost](unproved-copy-is-called-lost.md): A block was called lost while its second copy awaited proof.
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.

@@ -18,10 +18,14 @@ const strictPrefix = BrokerKeyPrefix + "="
 // key is dated, its part up to the dot.
 const standInPrefix = BrokerKeyPrefix + "#"
 
-// An after that starts with unlessPrefix and a KeyHash in hex is met only while that key is unused, so its withdrawal
-// bars every such call (R7). Any other after may follow, whose key may be a stand-in. A gateway of any release passes
-// this form on, and rules before 6 take it as unmet. See journal/connector-fence.md.
+// An after that starts with unlessPrefix, a key's length in hex and the key is met only while that key is unused, so
+// its withdrawal bars every such call (R7). A hash would not find a key of rules 1. Any other after may follow, whose
+// key may be a stand-in. A gateway of any release passes this form on, and rules before 6 take it as unmet. See
+// journal/connector-fence.md.
 const unlessPrefix = BrokerKeyPrefix + "!"
+
+// UnusedKeyBytes is the longest key that an after can need unused. It leaves room for a strict after with a stand-in.
+const UnusedKeyBytes = 48
 
 // StrictKeyBytes is the longest key that a strict after can hold.
 const StrictKeyBytes = limit.KeyBytes - len(strictPrefix) - 2*len(AfterDigest{})
@@ -83,10 +87,9 @@ func CutStrictAfter(after string) (key string, itsAfter AfterDigest, strict bool
 	return key, itsAfter, strict && key != ""
 }
 
-// Unless adds to an after, which may be empty, that a key with no date must be unused.
+// Unless adds to an after, which may be empty, that a key of at most UnusedKeyBytes must be unused.
 func Unless(service, unused, after string) string {
-	hash := HashKey(service, unused)
-	condition := unlessPrefix + hex.EncodeToString(hash[:])
+	condition := unlessPrefix + hex.EncodeToString([]byte{byte(len(unused))}) + unused
 	if len(condition)+len(after) <= limit.KeyBytes {
 		return condition + after
 	}
@@ -97,9 +100,12 @@ func Unless(service, unused, after string) string {
 }
 
 // CutUnless takes apart what Unless has made.
-func CutUnless(after string) (unused KeyHash, rest string, is bool) {
-	rest, is = cutHex(after, unlessPrefix, unused[:])
-	return unused, rest, is
+func CutUnless(after string) (unused, rest string, is bool) {
+	var length [1]byte
+	if rest, is = cutHex(after, unlessPrefix, length[:]); !is || int(length[0]) > len(rest) {
+		return "", "", false
+	}
+	return rest[:length[0]], rest[length[0]:], true
 }
 
 // cutHex fills out from the digits that follow the prefix.
