@@ -21,7 +21,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N8 | A young ledger starts again from nothing | Fixed | [Entry](bugs/young-ledger-starts-again-from-nothing.md), `TestAFoundersWordLastsUntilTheFirstBlock` |
 | N9 | No start waits for the archive | Fixed | [Entry](bugs/cold-start-passes-over-a-silent-archive.md), `TestAColdStartHeedsTheArchive`, `TestALedgerThatWentOnWithoutItsArchiveWritesOverNoCopy` |
 | N10 | A ledger that was put back denies what its gateway confirmed | Fixed | [Entry](bugs/put-back-ledger-denies-what-its-gateway-confirmed.md), `TestAGatewayHoldsItsLedgerToWhatItHasConfirmed`, `TestWhomALedgerWaitsFor` |
-| N11 | The default archive cannot bring back a lost site | Partly fixed | For new ledgers with an archive: [entry](bugs/default-archive-cannot-bring-back-a-lost-site.md), `TestAnArchiveMeansOffSiteBlocksUnlessTheyAreDeclined`. Not reached: an idle ledger's late mending of its archive |
+| N11 | The default archive cannot bring back a lost site | Fixed | For new ledgers with an archive: [entry](bugs/default-archive-cannot-bring-back-a-lost-site.md), `TestAnArchiveMeansOffSiteBlocksUnlessTheyAreDeclined`. For an idle ledger: [entry](bugs/idle-ledger-mends-its-archive-late.md), `TestAnIdleLedgerMendsItsArchiveWhenThatReturns` |
 | N12 | A lone node deletes the second copy | Fixed | [Entry](bugs/lone-node-deletes-the-second-copy.md), `TestALoneNodeKeepsEveryBlockWithoutTheOperatorsWord` |
 | N13 | `verify` accepts an abandoned history | Partly fixed | [Entry](bugs/verify-accepts-an-abandoned-history.md), `TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused`. A ledger in reach also [disowns what retired keys forge](bugs/trust-retired-takes-a-forgery.md). `--trust-retired` still takes their word for a true block's time, and that of a set which a reseat replaced or a forged rotation seated |
 | N14 | An old gateway saves a long call as an ordinary one | Not a bug | It takes a gateway of the fourth release, [which no longer runs beside this one](fourth-release-code.md) |

@@ -79,6 +79,5 @@ That was one run, on the busy machine, with `-destructions 2 -burst 2500 -calls-
 ## What remains
 
 - Four validators upload a block four times, and a hundred would upload it a hundred times.
-- Validators look at the archive only when they have run a block. A ledger that falls idle during an outage mends its archive up to ten minutes after that.
 - The upload begins only once the block is decided.
 - A simulated ledger has no copies, since it has no generations to restore it into.

@@ -255,6 +255,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [idle-clients-key-is-refused-by-a-ledger-that-is-ahead](idle-clients-key-is-refused-by-a-ledger-that-is-ahead.md): A ledger that was ahead refused an idle client's own key.
 - [idle-connections-keep-validators-apart](idle-connections-keep-validators-apart.md): Idle connections to the consensus port halted a ledger at its next restarts.
 - [idle-ledger-believes-a-brief-clock-jump](idle-ledger-believes-a-brief-clock-jump.md): An idle simulated ledger believed a brief jump of its clock.
+- [idle-ledger-mends-its-archive-late](idle-ledger-mends-its-archive-late.md): An idle ledger mended its archive up to ten minutes late.
 - [idle-ledger-never-takes-its-upgrade](idle-ledger-never-takes-its-upgrade.md): An idle simulated ledger never took its upgrade.
 - [idle-ledger-raises-no-alert](idle-ledger-raises-no-alert.md): An idle ledger raised no alert for a dead route or a hung timer.
 - [idle-worker-is-refused-for-backpressure](idle-worker-is-refused-for-backpressure.md): An idle worker's calls were refused for backpressure.

@@ -127,7 +127,7 @@ func (n *node) facts() decide.Facts {
 			facts.Work = n.cfg.EmptyBlocks || n.host.Backlogged()
 			n.noteWanted()
 		}
-		facts.Chore, facts.Wanted = n.chain.chore, n.wanted
+		facts.Chore, facts.Wanted = n.chain.chore, max(n.wanted, n.offSite.wanted)
 	}
 	return facts
 }

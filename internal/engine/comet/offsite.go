@@ -26,6 +26,8 @@ type offSite struct {
 	// ctx ends when the node gives up the blocks that it is copying.
 	ctx  context.Context
 	stop context.CancelFunc
+	// wanted is a height that the keeper needs the ledger to reach.
+	wanted int64
 }
 
 // holdsUp says why a block has waited long for its copy, or "".
@@ -64,15 +66,26 @@ func (n *node) openOffSite() (closeIt func()) {
 		}
 		n.host.SetTrouble(report)
 	}
+	var wantBlock func()
+	if !cfg.History.OffSite { // Otherwise the archive has every block that was confirmed.
+		wantBlock = n.wantBlock
+	}
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
-		Formers: n.host.History().Formers, Rival: n.heedRivalCopies,
+		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: wantBlock,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
 	n.offSite = offSite{keeper: keeper, stop: func() {}}
 	n.workers.Go(func() { keeper.Run(n.ctx) })
 	return keeper.Close
+}
+
+func (n *node) wantBlock() {
+	n.post(n.ctx, func() error {
+		n.offSite.wanted = n.chain.height() + 1
+		return nil
+	})
 }
 
 // heedRivalCopies ends the node. It has written over none of them, so it finds them again at each start.

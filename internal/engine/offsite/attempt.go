@@ -31,9 +31,7 @@ type attempt struct {
 // attempt writes a checkpoint, unless the archive proves to need none, and the records that the last one needs.
 func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	began, height := time.Now(), a.record.GetHeight()
-	if k.arrears.owed == nil {
-		k.arrears = arrears{beforeRecent(height), map[uint64]bool{}}
-	}
+	k.arrears.beginAt(height)
 	seen, due, err := k.survey(ctx, a)
 	if turn := k.schedule.turn(a.Seat); due && turn > 0 {
 		wake.Sleep(ctx, turn)
@@ -95,13 +93,19 @@ func (k *Keeper) judge(seen standing, err error) {
 	}
 }
 
-// survey finds the last two checkpoints that the present validators have signed for the present nodes.
-func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, _ error) {
+// survey tells the schedule what the archive has.
+func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool, err error) {
 	stored := a.record.GetHeight()
-	seen = standing{root: a.Root, readers: k.Readers(), at: time.Now(), checked: stored - min(stored, unwritten)}
-	owners, err := k.readOwners(ctx, a.Root)
+	seen, err = k.look(ctx, a.Root, stored-min(stored, unwritten))
+	return seen, err == nil && k.schedule.learn(seen, stored), err
+}
+
+// look finds the last two checkpoints that the present validators have signed for the present nodes.
+func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (standing, error) {
+	seen := standing{root: root, readers: k.Readers(), at: time.Now(), checked: upTo}
+	owners, err := k.readOwners(ctx, root)
 	if err != nil {
-		return seen, false, err
+		return seen, err
 	}
 	k.owners = owners
 	manifests, heights, err := k.manifests(ctx)
@@ -109,25 +113,25 @@ func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool
 		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
 			return !strings.Contains(o.Name, "."+seen.readers+".")
 		})
-		c, _, err := k.vouchedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{a.Root})
+		c, _, err := k.vouchedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{root})
 		if archive.IsLoss(err) {
 			continue
 		} else if err != nil {
-			return seen, false, err
+			return seen, err
 		} else if seen.height > 0 {
 			seen.earlier = height
 			break
 		}
 		seen.height, seen.size = height, c.size
 		if seen.whole, err = k.isWhole(ctx, c, seen.checked); err != nil {
-			return seen, false, err
+			return seen, err
 		}
 	}
 	if err != nil {
-		return seen, false, err
+		return seen, err
 	}
 	k.config.Metrics.latest.Set(float64(seen.height))
-	return seen, k.schedule.learn(seen, stored), nil
+	return seen, nil
 }
 
 // isWhole goes by the objects' names.

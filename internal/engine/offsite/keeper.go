@@ -63,9 +63,11 @@ type Config struct {
 	// Misuse, if set, is told in the same way what no node can mend: another history there, or a refusal to delete.
 	Misuse func(reason string)
 	// Rival, if set, is told that the archive has another block than one that the node is to sign.
-	Rival   func(height uint64)
-	Logger  *slog.Logger
-	Metrics Metrics
+	Rival func(height uint64)
+	// WantBlock, if set, has the ledger make a block, without which no checkpoint begins.
+	WantBlock func()
+	Logger    *slog.Logger
+	Metrics   Metrics
 }
 
 // Keeper writes one validator's copies and checkpoints. It is safe for concurrent use.
@@ -80,6 +82,9 @@ type Keeper struct {
 	arrears     arrears
 	seat        atomic.Pointer[Seat]
 	seated      wake.Signal
+	// running is the seat in which the node has run its last block.
+	running atomic.Pointer[Seat]
+	mending mending
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
@@ -201,6 +206,7 @@ func (k *Keeper) Copy(seat Seat, b Block) {
 // Decided takes each block that the node has run, and the one before it, which must be attested and the store's last.
 // If a checkpoint of that one is due, it pins the state.
 func (k *Keeper) Decided(seat Seat, stored *ledgerv1.Block, next Block) {
+	k.running.Store(&seat)
 	if !k.schedule.begin(seat.Root, k.Readers(), stored, next) {
 		return
 	}
@@ -232,6 +238,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		select {
 		case due := <-k.due:
 			k.attempt(ctx, due)
+		case <-time.After(mendEvery):
+			k.mend(ctx)
 		case <-ctx.Done():
 		}
 	}

@@ -27,6 +27,13 @@ type arrears struct {
 	owed map[uint64]bool
 }
 
+// beginAt does nothing after its first call.
+func (a *arrears) beginAt(height uint64) {
+	if a.owed == nil {
+		*a = arrears{beforeRecent(height), map[uint64]bool{}}
+	}
+}
+
 func beforeRecent(height uint64) uint64 { return height - min(height, mostRecent) }
 
 // oweRecent comes before the first checkpoint for the present nodes, which may be unable to open earlier copies.

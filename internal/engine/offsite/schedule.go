@@ -55,6 +55,16 @@ func (s *schedule) distrustUpTo(height uint64) {
 	s.distrusted = max(s.distrusted, height)
 }
 
+// doubted returns the last block that may have got no copy, or zero if the archive has been seen whole up to there.
+func (s *schedule) doubted() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.seen.whole && s.seen.checked >= s.distrusted {
+		return 0
+	}
+	return s.distrusted
+}
+
 // begin reports whether to look at the archive for a checkpoint of a stored block. If so, the caller owes an end.
 func (s *schedule) begin(root route.TrustRoot, readers string, stored *ledgerv1.Block, next Block) bool {
 	s.mu.Lock()

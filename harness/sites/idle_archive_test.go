@@ -1,0 +1,30 @@
+package sites_test
+
+import (
+	"os"
+	"testing"
+	"time"
+)
+
+// The restarts lose the copies that waited for the archive, and no call follows its return.
+func TestAnIdleLedgerMendsItsArchiveWhenThatReturns(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, false)
+	w.Until("the first span is archived", func() bool { return len(objects(archive, "port/*/*.manifest")) > 0 })
+	w.Must(os.Rename(archive, archive+".away"))
+	w.Eventually("call port/echo bank/echo --key meanwhile", "executed")
+	w.Stop("relay-0", "relay-1")
+	for _, node := range w.Network.Ledger("port").Nodes {
+		w.Revive(node.Name)
+	}
+	w.Succeeds("admin token create port last --services *")
+	height, since := uint64(0), time.Now()
+	w.Until("the ledger is idle", func() bool {
+		if now := w.height(); now != height {
+			height, since = now, time.Now()
+		}
+		return height > 0 && time.Since(since) > 3*time.Second
+	})
+	w.Must(os.Rename(archive+".away", archive))
+	w.Eventually("calls port/echo --from archive", "meanwhile")
+}
