@@ -6,5 +6,6 @@ Four of the 96 stops left a process behind, and the rest took under 0.5 s. In ea
 FUSE lets nothing interrupt a request that its server has read, so `SIGKILL` changed nothing either. A new process of the same node started beside each, since the old one had closed its files and ports.
 
 A node that gets only `SIGKILL` at such a moment closes nothing, and its successor exited, in the one such case. Only a separate process for the archive's files could avoid that. It was not built, since a bucket has no such fault.
+`TestANodeThatIsKilledBesideAHungMountStartsAgain` shows it. That takes root and `/dev/fuse`, so CI does not run it: give `-mounts` to `go test ./harness/sites`.
 
 With off-site blocks declined, the other five validators that were killed were ready again in 0.6 to 1.0 s while the mount hung. Three of them had lost their data.

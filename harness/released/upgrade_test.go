@@ -34,6 +34,7 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
 	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })
 	t.Run("serves a new Go worker", func(t *testing.T) { hangAVoteBesideIt(t, released) })
+	t.Run("serves a shared copy that hangs", func(t *testing.T) { hangASharedCopyBesideIt(t, released) })
 }
 
 // The steps are those of docs/upgrades.md. Every call's outcome is checked as it comes, and again by each review.

@@ -14,17 +14,21 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-func hangAVoteBesideIt(t *testing.T, released string) {
-	t.Parallel()
+// deskOn starts the release's processes with a worker's service, customs/desk.
+func deskOn(t *testing.T, released, stallLimit string) (n *upgrading, port, customs *client.Client) {
 	o := testnet.New(t)
 	old := &testnet.Operator{TB: t, Layout: o.Layout, Binary: released}
 	old.OK(append([]string{"init", "--relays", "1"}, testnet.Quick...)...)
-	n := &upgrading{Operator: o, old: old, ctx: t.Context()}
+	n = &upgrading{Operator: o, old: old, ctx: t.Context()}
 	n.startAllOn(old)
-	old.OK("admin", "service", "add", "customs/desk", "worker", "--callers", "*", "--stall-limit", "3s")
+	old.OK("admin", "service", "add", "customs/desk", "worker", "--callers", "*", "--stall-limit", stallLimit)
 	apps := &testnet.Net{Operator: o}
-	port, customs := apps.Client("port"), apps.Client("customs")
+	return n, apps.Client("port"), apps.Client("customs")
+}
 
+func hangAVoteBesideIt(t *testing.T, released string) {
+	t.Parallel()
+	n, port, customs := deskOn(t, released, "3s")
 	var working sync.WaitGroup
 	defer working.Wait()
 	hanging, finish := context.WithCancel(n.ctx)
@@ -47,10 +51,62 @@ func hangAVoteBesideIt(t *testing.T, released string) {
 		return err == nil && begun.Load()
 	})
 	next, err := port.Call(n.ctx, call)
-	o.Must(err)
+	n.Must(err)
 	var wrong error
 	if next.Reason == ferryv1.Reason_REASON_STALLED {
 		wrong = fmt.Errorf("call %d has stalled, though Vote never had it", next.Index)
+	}
+	openbug.Shows(t, "The last release's gateway can stall a new Go worker's calls", wrong)
+}
+
+// The copy is taken out, and comes back after two stall limits with no free hand. One slow vote has had the gateway
+// allow a whole limit for any other, and each later call expires before that.
+func hangASharedCopyBesideIt(t *testing.T, released string) {
+	t.Parallel()
+	const lanes, stallLimit = 32, 3 * time.Second
+	n, port, customs := deskOn(t, released, stallLimit.String())
+	var working sync.WaitGroup
+	defer working.Wait()
+	ctx, finish := context.WithCancel(n.ctx)
+	defer finish()
+	join := func(think func()) {
+		working.Go(func() {
+			_ = customs.Work(ctx, client.Worker{
+				Service: "desk", Shared: true, Concurrency: 2,
+				Vote: func(_ context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+					think()
+					return make([]client.Vote, len(run.Offers)), nil
+				},
+				Commit: func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil },
+			})
+		})
+	}
+	allRun := func() bool {
+		var lost atomic.Bool
+		var calling sync.WaitGroup
+		for lane := range uint8(lanes) {
+			calling.Go(func() {
+				call := client.Call{From: "echo", To: "customs/desk", Lane: lane, Timeout: stallLimit / 3}
+				if outcome, err := port.Call(ctx, call); err == nil && outcome.Reason == ferryv1.Reason_REASON_EXPIRED {
+					lost.Store(true)
+				}
+			})
+		}
+		calling.Wait()
+		return !lost.Load()
+	}
+
+	join(sync.OnceFunc(func() { time.Sleep(stallLimit / 3) }))
+	_, err := port.Call(ctx, client.Call{From: "echo", To: "customs/desk"})
+	n.Must(err)
+	join(func() { <-ctx.Done() })
+	var wrong error
+	for began, sound := time.Now(), time.Now(); wrong == nil && time.Since(began) < 2*time.Minute; {
+		if allRun() {
+			sound = time.Now()
+		} else if time.Since(sound) > 2*stallLimit {
+			wrong = fmt.Errorf("calls have expired for %v beside a sound copy", time.Since(sound))
+		}
 	}
 	openbug.Shows(t, "The last release's gateway can stall a new Go worker's calls", wrong)
 }

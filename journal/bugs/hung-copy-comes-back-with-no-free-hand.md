@@ -9,3 +9,5 @@ The copy then stayed, because its wait was timed from its oldest run, and those 
 **Cost:** such a copy asks again each second, which takes one read of the ledger. If the others are dead, nothing shows the ledger that it is at work. That is open, and `TestACopyWithNoFreeHandIsHeardBesideTheDeadW6` shows it.
 
 `TestACopyWithNoFreeHandTakesNoPairFromAnotherW5` and `TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5` fail without the fixes.
+
+The last release's gateway still leaves such a copy its pairs, if its `Concurrency` is over 1. `hangASharedCopyBesideIt` in `harness/released` shows that.
