@@ -10,11 +10,13 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sys/unix"
 
 	"tidewater.example/ferry/internal/testkit/need"
 )
@@ -181,4 +183,20 @@ func (s *Server) Kill() {
 	for s.Signal(syscall.SIGKILL) > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
+	// A machine has only a few thousand segments, and nothing else frees that of a server which never starts again.
+	if id, made := s.segment(); made {
+		_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil) // An earlier Kill may have removed it.
+	}
+}
+
+// segment is the ID of the server's shared memory, from the seventh line of its lock file.
+func (s *Server) segment() (id int, made bool) {
+	lock, _ := os.ReadFile(filepath.Join(s.Dir, "data", "postmaster.pid"))
+	lines := strings.Split(string(lock), "\n")
+	if len(lines) < 7 {
+		return 0, false
+	}
+	var key uint64
+	_, err := fmt.Sscan(lines[6], &key, &id)
+	return id, err == nil
 }
