@@ -78,7 +78,7 @@ func (w *world) fill(archive string) {
 	// Without its first checkpoint, the archive needs another.
 	w.Must(errors.Join(w.each(archive, "port.recovery/*/c*", os.Remove), w.each(archive, "port.recovery/*/b*/h*0003.*",
 		os.Remove)))
-	for _, node := range []string{"port.node0", "port.node1", "port.node2", "port.node3"} {
+	for _, node := range portNodes {
 		w.Revive(node)
 	}
 	w.Until("there is a later checkpoint", func() bool {
@@ -239,7 +239,7 @@ func TestNoCallIsSavedWhileTheArchiveIsDown(t *testing.T) {
 func TestNodesThatStartWhileABlockWaitsForTheArchiveSaySo(t *testing.T) {
 	t.Parallel()
 	w, archive := inDirectory(t, true)
-	nodes := []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	nodes := portNodes
 	w.Eventually("call port/echo bank/echo", "executed")
 	w.Must(os.Rename(archive, archive+".away"))
 	w.Until("every node waits for the archive", func() bool {

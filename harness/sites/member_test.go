@@ -41,7 +41,7 @@ func TestAMembersArchiveIsPrivateAndALaterNodeCanRestoreFromIt(t *testing.T) {
 	later.Start("port.node4")
 	later.Succeeds("calls port/echo --from archive", "early")
 
-	o.Stop("port.node0", "port.node1", "port.node2", "port.node3")
+	o.Stop(portNodes...)
 	later.Stop("port.node4")
 	later.Must(os.RemoveAll(later.Layout.Data))
 	later.Expect("restore port", 0, "Restored port")

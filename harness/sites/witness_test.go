@@ -33,7 +33,7 @@ func TestAColdStartHeedsTheArchive(t *testing.T) {
 	for _, node := range w.Network.Ledger("port").Nodes {
 		w.copy(backup, w.Layout.NodeData(node.Name))
 	}
-	w.Start("bank.node0", "port.node0", "port.node1", "port.node2", "port.node3")
+	w.Start(append([]string{"bank.node0"}, portNodes...)...)
 	w.Eventually("doctor", "has no answer from port.archive (")
 	w.Must(os.Rename(archive+".away", archive))
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
@@ -165,7 +165,7 @@ func TestARestoredLedgerHeedsTheArchiveOfTheGenerationBefore(t *testing.T) {
 	w.OK("restore", "port", backup, "--without", "port.archive")
 	w.Expect("restore port "+backup, 1, "port.archive", "it has a copy of block")
 	w.Must(os.Rename(archive, archive+".away"))
-	w.Start("bank.node0", "port.node0", "port.node1", "port.node2", "port.node3")
+	w.Start(append([]string{"bank.node0"}, portNodes...)...)
 	w.Eventually("doctor", "has no answer from port.archive (")
 	w.Must(os.Rename(archive+".away", archive))
 	w.Eventually("doctor", "denied by port.archive (", "it has a copy of block")
@@ -191,7 +191,7 @@ func TestABlockThatWaitedForTheArchiveWritesOverNoCopy(t *testing.T) {
 func goOnWithoutTheArchive(t *testing.T, whileAway func(*world)) {
 	t.Parallel()
 	w, archive := inDirectory(t, true)
-	snapshot, nodes := t.TempDir(), []string{"port.node0", "port.node1", "port.node2", "port.node3"}
+	snapshot, nodes := t.TempDir(), portNodes
 	w.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
 	w.Stop(append(nodes, "bank.node0")...)
 	for _, node := range nodes {
