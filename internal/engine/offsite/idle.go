@@ -11,7 +11,7 @@ import (
 const (
 	// mendEvery is how long a validator lets pass after an attempt or a look.
 	mendEvery = 3 * time.Second
-	// promptAsks is how many blocks a sound ledger may need. The wait for each further one doubles, mostDoublings times.
+	// promptAsks is how many blocks a sound ledger may need. Later waits double, up to mostDoublings times.
 	promptAsks, mostDoublings = unwritten + 1, 8
 )
 
