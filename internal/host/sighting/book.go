@@ -112,6 +112,8 @@ type entry struct {
 	Root        []byte `json:"root"`
 	Segment     uint64 `json:"segment"`
 	Attestation []byte `json:"attestation"`
+	// Lead is that of the peer's source, so that a restart does not make its old seals look fresh.
+	Lead time.Duration `json:"lead_ns,omitempty"`
 }
 
 // Open reads the file, as far as any damage.
@@ -128,6 +130,12 @@ func Open(config Config, logger *slog.Logger) *Book {
 	wake.Raise(b.unshelved)
 	b.vigil.ctx, b.vigil.end = context.WithCancel(context.Background())
 	b.vigil.sources, b.vigil.woke, b.vigil.ran = map[string]*source{}, time.Now(), time.Now()
+	for peer, entries := range byPeer {
+		s := b.vigil.sourceOf(peer)
+		for _, e := range entries {
+			s.lead = max(s.lead, e.Lead)
+		}
+	}
 	b.measureLists()
 	return b
 }
@@ -137,9 +145,15 @@ func (b *Book) SetBehind(is bool) { b.behind.Store(is) }
 
 // Note takes a delivery that a root has been found to attest. It keeps none of the delivery's memory.
 func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
+	lead := b.vigil.leadOf(delivery.Seal.Source)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if e, segment := b.entryOf(delivery.Seal.Source, root), delivery.Seal.Head.Segment; segment > e.Segment {
+	e := b.entryOf(delivery.Seal.Source, root)
+	if lead > e.Lead {
+		e.Lead = lead
+		b.markChanged(delivery.Seal.Source)
+	}
+	if segment := delivery.Seal.Head.Segment; segment > e.Segment {
 		e.Segment, e.Attestation = segment, bytes.Clone(delivery.Proof.Attestation)
 		b.markChanged(delivery.Seal.Source)
 	}

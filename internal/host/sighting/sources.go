@@ -44,6 +44,12 @@ func (v *vigil) isWithin(then time.Time, age time.Duration) bool {
 	return !then.Before(v.woke) && !isOlder(then, age)
 }
 
+func (v *vigil) leadOf(peer string) time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.sourceOf(peer).lead
+}
+
 // Assured takes a time, by a peer's clock, at which that had not settled. A ledger seals nothing after it has.
 func (b *Book) Assured(peer string, at time.Time) {
 	b.vigil.mu.Lock()

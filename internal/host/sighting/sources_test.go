@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,9 +21,11 @@ import (
 )
 
 // amongSilentMembers returns the book of a node of port. Unless it keeps its vigil, a sleep is a standstill to it.
-func amongSilentMembers(t *testing.T) *Book {
+func amongSilentMembers(t *testing.T) *Book { return amongSilentMembersWith(t, "") }
+
+func amongSilentMembersWith(t *testing.T, file string) *Book {
 	b := Open(Config{
-		Ledger: "port", Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
+		File: file, Ledger: "port", Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
 		AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ func(bool)) { <-ctx.Done() },
 		AskSource: func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) {
 			<-ctx.Done()
@@ -126,6 +129,50 @@ func TestASealThatWasDatedAheadDoesNotTurnFresh(t *testing.T) {
 		if b.Assured("bank", sealed); !b.IsAsking("bank") {
 			t.Error("it passes for the source's word")
 		}
+	})
+}
+
+func TestASourcesLeadOutlastsRestarts(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			file, segment := filepath.Join(t.TempDir(), "book"), uint64(0)
+			// Each run of the node gets one seal, under a new root.
+			passes := func(sealed time.Time) bool {
+				b, delivery := amongSilentMembersWith(t, file), new(route.Heading)
+				segment++
+				delivery.Seal.Source, delivery.Seal.Head.Segment = "bank", segment
+				b.Assured("bank", sealed)
+				b.Note(route.TrustRoot{Data: []byte{byte(segment)}}, delivery)
+				stopped, stop := context.WithCancel(t.Context())
+				stop()
+				b.Run(stopped)
+				return !b.IsAsking("bank")
+			}
+			sealed := time.Now().Add(lead)
+			passes(sealed)
+			time.Sleep(time.Minute)
+			for restarts := 1; restarts <= 2; restarts++ {
+				if passes(sealed) {
+					t.Errorf("after %d restarts, an old seal that was %v ahead passes for fresh", restarts, lead)
+				}
+			}
+			if lead == 0 && !passes(time.Now()) {
+				t.Error("a fresh seal does not pass")
+			}
+		})
+	}
+}
+
+func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sealed := time.Now().Add(time.Minute)
+		time.Sleep(time.Minute)
+		b := amongSilentMembers(t)
+		var wrong error
+		if b.Assured("bank", sealed); !b.IsAsking("bank") {
+			wrong = errors.New("a seal that is a minute old passes for the source's word")
+		}
+		openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor", wrong)
 	})
 }
 

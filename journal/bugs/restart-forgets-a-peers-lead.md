@@ -1,0 +1,14 @@
+# A restart made a node forget that a peer's clock was ahead
+
+The README admitted it. A peer's clock is a minute ahead, and it seals a call and then settles. A node of the gone ledger starts again, and gets that delivery a minute later. It took the seal for fresh, and so for the peer's word that it had not settled.
+
+**Cause.** The lead that the node had seen was only in its memory.
+
+**Fix.** The book of sightings stores it with the peer's entry. The invariant is that a restart makes no seal look fresher than it did before. The last release passes over the new field.
+
+**Cost.** A restart no longer clears the lead of a clock that has been put right. If that lead was over 15 s, the node goes on asking that peer's nodes while the route flows. If it was over 30 s, the calls wait for their word, as old calls do.
+
+**What is left.** A node cannot tell a prompt seal from one that is as late as its clock is ahead. So it is still misled if it has never seen the lead, or has lost it with its disk or with the book's last second. A word that a relay brings is dated by the peer's nodes in the same way.
+Only an answer to the node's own question needs no clock, and [a route must not need that path](../dismissals.md#a-call-waits-for-its-own-source).
+
+**Tests.** `TestASourcesLeadOutlastsRestarts`. `TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen` shows what is left.
