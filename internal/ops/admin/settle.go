@@ -100,11 +100,12 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 	if err := errors.Join(errCurrent, errRoute, errMade); err != nil {
 		return 0, err
 	}
-	for _, part := range parts {
-		if part.IsPreface() && current.InForce().Rules < registry.MendedRules {
-			return 0, hint.Next(fmt.Errorf("a settlement of %d committed deals needs rules %d", len(s.Committed),
-				registry.MendedRules), "run `ferry admin upgrade %s` first", a.Ledger.Name)
+	if current.InForce().Rules < registry.MendedRules {
+		if err := a.checkFitsRules5(ctx, s, parts); err != nil {
+			return 0, err
 		}
+	}
+	for _, part := range parts {
 		if err := current.CheckSettlement(a.network.Name, a.Ledger.Name, part); err != nil {
 			return 0, hint.Next(err, "have the admin of %s sign this file as it is", s.Gone)
 		}
