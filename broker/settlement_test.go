@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -186,6 +187,40 @@ func TestR29ADealIsSettledWholeAndAsTheGoneLedgerHadIt(t *testing.T) {
 	}
 }
 
+// byGuess is the settlement that rolls back all that a ledger has of the deal.
+func (f *dealing) byGuess(l, gone *brokertest.Ledger) registry.Settlement {
+	s := registry.Settlement{Peer: gone.Name}
+	if l == f.source {
+		s.Calls = []registry.Agreed{agreed(1, 1, contract.Cancelled)}
+	}
+	return s
+}
+
+// byCopy is the one that has the gone ledger's last words.
+func (f *dealing) byCopy(l, gone *brokertest.Ledger) registry.Settlement {
+	s := f.byGuess(l, gone)
+	for m := range gone.View().Unacked(l.Name, []route.Pair{{From: "app", To: "app"}}) {
+		if word, _ := route.DecodeDealWord(m.Body); m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
+			s.Committed = append(s.Committed, word.ID)
+		} else if m.Kind == route.Ending {
+			s.Calls[0].Reason, s.Calls[0].Attested = m.Reason, true
+		}
+	}
+	return s
+}
+
+// endAt returns "done" or "undone", or nothing if no handler has ended the deal at a ledger.
+func endAt(l *brokertest.Ledger) string {
+	runs, _ := l.View().QueryContract("app", nil)
+	switch ran := string(runs); {
+	case strings.Contains(ran, "commit"), strings.Contains(ran, "pay"):
+		return "done"
+	case strings.Contains(ran, "abort"), strings.Contains(ran, "refund"):
+		return "undone"
+	}
+	return ""
+}
+
 func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
 	f := newDealing(t, brokertest.Terms(), legs)
 	f.codes(f.source.Do(f.deal(slices.Repeat([]string{"ok"}, legs)...)), event.Saved)
@@ -193,19 +228,8 @@ func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
 	gone := f.all[victim]
 	survivors := f.without(gone)
 	for _, l := range survivors {
-		s := registry.Settlement{Peer: gone.Name}
-		if l == f.source {
-			s.Calls = []registry.Agreed{agreed(1, 1, contract.Cancelled)}
-		}
-		for m := range gone.View().Unacked(l.Name, []route.Pair{{From: "app", To: "app"}}) {
-			if word, _ := route.DecodeDealWord(m.Body); m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
-				s.Committed = append(s.Committed, word.ID)
-			} else if m.Kind == route.Ending {
-				s.Calls[0].Reason, s.Calls[0].Attested = m.Reason, true
-			}
-		}
 		f.suspendPeer(l, gone.Name)
-		f.admin(l, signedFor(l, s))
+		f.admin(l, signedFor(l, f.byCopy(l, gone)))
 	}
 	for range 6 {
 		f.rounds(3, survivors...)
@@ -214,11 +238,8 @@ func settleDeal(t *testing.T, legs, victim, rounds int) (committed bool) {
 	f.tidy(survivors...)
 	var ends []string
 	for _, l := range f.all {
-		runs, _ := l.View().QueryContract("app", nil)
-		if ran := string(runs); strings.Contains(ran, "commit") || strings.Contains(ran, "pay") {
-			ends = append(ends, "done")
-		} else if l != gone || strings.Contains(ran, "abort") || strings.Contains(ran, "refund") {
-			ends = append(ends, "undone")
+		if end := endAt(l); end != "" || l != gone {
+			ends = append(ends, cmp.Or(end, "undone"))
 		}
 	}
 	f.equal(len(slices.Compact(slices.Clone(ends))), 1)

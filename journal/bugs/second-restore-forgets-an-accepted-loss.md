@@ -9,4 +9,7 @@ The cost is that a gateway which was off between those two restores can no longe
 
 **What failed.** The first fix carried the first lost height, and read that block's time. A tester broke it twice: a reseat's block is dated just after its base, and empty nodes have no block to read.
 
+**Why there are two marks.** Both say that a gateway's block from before a loss does not count. `Lossy` stands for a time that no machine knows at the restore, that of the next block. `LostBeforeMs` is a time that every machine knows.
+The second also covers what a sibling passes on. To treat the first alike would drop a member's proof that comes through a sibling, just when that must still stop the ledger.
+
 **Test.** `TestALossStaysAcceptedAfterAnotherRestore`, `TestALossStaysAcceptedThroughAReseat` and `TestAnAcceptedLossLeavesAMembersProof`.

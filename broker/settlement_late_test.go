@@ -1,0 +1,161 @@
+package broker_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// split fails if some ledgers have ended the deal in both ways.
+func split(ledgers ...*brokertest.Ledger) error {
+	ends := map[string][]string{}
+	for _, l := range ledgers {
+		ends[endAt(l)] = append(ends[endAt(l)], l.Name)
+	}
+	if ends["done"] != nil && ends["undone"] != nil {
+		return fmt.Errorf("the deal has committed at %v, and is rolled back at %v", ends["done"], ends["undone"])
+	}
+	return nil
+}
+
+func dealUnder(t *testing.T, rules uint32, legs int) *dealing {
+	f := newDealing(t, brokertest.Terms(), legs, slices.Repeat([]uint32{rules}, legs+1)...)
+	f.codes(f.source.Do(f.deal(slices.Repeat([]string{"ok"}, legs)...)), event.Saved)
+	return f
+}
+
+// settleAmidLateWords loses some ledgers part way through a deal. What they have sealed still arrives, in any order
+// with the survivors' own words, the deadline and the settlements.
+func settleAmidLateWords(f *dealing, random *rand.Rand, lost int, copied bool) (survivors []*brokertest.Ledger) {
+	oneOf := func(ledgers []*brokertest.Ledger) *brokertest.Ledger { return ledgers[random.IntN(len(ledgers))] }
+	carry := func(from, to *brokertest.Ledger) {
+		pending := from.Pending(to)
+		to.Step(pending[:min(1, len(pending))]...) // A closed route refuses it.
+	}
+	f.rounds(random.IntN(4), f.all...)
+	for range random.IntN(2 * len(f.all) * len(f.all)) {
+		carry(oneOf(f.all), oneOf(f.all))
+	}
+	var gone []*brokertest.Ledger
+	for range lost {
+		gone = append(gone, oneOf(f.without(gone...)))
+	}
+	survivors = f.without(gone...)
+	for _, turn := range random.Perm(lost * len(survivors)) {
+		l, peer := survivors[turn/lost], gone[turn%lost]
+		f.suspendPeer(l, peer.Name)
+		for range random.IntN(len(f.all) * len(f.all)) {
+			carry(oneOf(f.all), oneOf(survivors))
+		}
+		s := f.byGuess(l, peer)
+		if copied {
+			s = f.byCopy(l, peer)
+		}
+		f.admin(l, signedFor(l, s))
+		f.wait(time.Duration(random.IntN(3)) * time.Minute)
+		f.rounds(random.IntN(3), survivors...)
+	}
+	for range 3 {
+		f.wait(10 * time.Minute)
+		f.rounds(3, survivors...)
+	}
+	return survivors
+}
+
+func underEachRules(t *testing.T, test func(t *testing.T, rules uint32)) {
+	for _, rules := range []uint32{broker.OldestRules, broker.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { test(t, rules) })
+	}
+}
+
+func TestR29LateWordsSplitNoDealIfOneLedgerIsGoneOrAllAreCopied(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules uint32) {
+		ends := map[string]int{}
+		for seed := range 36 {
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+				legs, lost, copied := 2+seed%3, 1, seed%2 == 0
+				if copied {
+					lost += seed / 6 % (legs - 1)
+				}
+				f := dealUnder(t, rules, legs)
+				bound := settleAmidLateWords(f, rand.New(rand.NewPCG(uint64(seed), 1)), lost, copied)
+				if ends[endAt(bound[0])]++; copied {
+					bound = f.all
+				}
+				f.equal(split(bound...), nil)
+			})
+		}
+		if ends["done"] == 0 || ends["undone"] == 0 {
+			t.Errorf("the deals all ended alike: %v", ends)
+		}
+	})
+}
+
+// The last vote is the gone leg's own, or that of the leg which is left.
+func TestR29ALateVoteCommitsNoDealThatASettlementHasRolledBack(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules uint32) {
+		for late := range 2 {
+			f := dealUnder(t, rules, 2)
+			gone, left := f.legs[0], f.legs[1]
+			gone.Receive(f.source)
+			left.Receive(f.source)
+			vote := f.legs[late].Pending(f.source)
+			f.source.Receive(f.legs[1-late])
+			f.settle(f.source, gone.Name, agreed(1, 1, contract.Cancelled))
+			f.equal(errors.Is(f.source.Step(vote...).Errors[0], broker.ErrFrozen), f.legs[late] == gone)
+			f.rounds(4, f.source, left)
+			f.ended(contract.Cancelled, "")
+			f.equal(endAt(left), "undone")
+		}
+	})
+}
+
+// Only one word is wrong: that of the leg which has committed, and has left no copy.
+func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules uint32) {
+		f := dealUnder(t, rules, 4)
+		slow, quick, committed, other := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
+		f.rounds(3, f.all...)
+		committed.Receive(slow, quick, other)
+		f.settle(slow, other.Name)
+		f.settle(quick, other.Name)
+		f.settle(quick, committed.Name)
+		f.wait(2 * time.Minute)
+		f.rounds(3, slow, quick)
+		slow.Receive(committed)
+		f.settle(slow, committed.Name)
+		f.wait(10 * time.Minute)
+		f.rounds(4, slow, quick)
+		f.tidy(slow, quick)
+		openbug.Shows(t, "A deal that has lost two legs can be split by a wrong settlement", split(slow, quick))
+	})
+}
+
+// To the slow leg this looks like the case above, and it must end the other way.
+func TestR29ALiarsNeverDoesNotOutweighALateSureAfterASettlement(t *testing.T) {
+	underEachRules(t, func(t *testing.T, rules uint32) {
+		f := dealUnder(t, rules, 4)
+		slow, liar, committed, gone := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
+		f.rounds(3, f.all...)
+		committed.Receive(slow, liar, gone)
+		f.settle(slow, gone.Name)
+		f.wait(2 * time.Minute)
+		slow.Receive(liar)
+		never := route.DealWord{Stance: route.SaysNever, ID: f.byCopy(slow, committed).Committed[0]}
+		lie := liar.Forge(slow, route.Message{Kind: route.Word, Body: never.Encode()})
+		f.equal(errors.Join(slow.Step(lie).Errors...), nil)
+		f.rounds(4, slow, committed)
+		f.equal([]string{endAt(slow), endAt(committed)}, []string{"done", "done"})
+		f.tidy(slow)
+	})
+}
