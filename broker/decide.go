@@ -131,7 +131,7 @@ func (b *Block) execute(
 	// unfit says that the broker, and not the handler, has failed the run.
 	unfit := false
 	h := b.open(p.name.To, true)
-	h.running = name
+	h.running, h.deadlineMs = name, call.DeadlineMs
 	h.index, h.callBytes, h.mayDefer = call.Index, uint64(len(call.Body)), b.mayDefer(p, call)
 	failed := h.run(func() (err error) {
 		result, err = handler(h, contract.Call{

@@ -38,9 +38,10 @@ type handlerContext struct {
 	// stepping is the pair whose head the queued work is for, and running the name of its handler.
 	stepping *pair
 	running  string
-	// index and mark are those of the call which the queued work is for.
-	index uint64
-	mark  mark
+	// index, mark and deadlineMs are those of the call which the queued work is for.
+	index      uint64
+	mark       mark
+	deadlineMs int64
 	// aside names a run that is for no pair's head and no app's call. Its calls have asideParent.
 	aside       Run
 	asideParent []byte
@@ -82,7 +83,7 @@ type failure struct {
 // open starts a run, which ends with commit or discard.
 func (b *Block) open(service string, queued bool) *handlerContext {
 	h := &b.handler
-	h.service, h.queued, h.mark = service, queued, mark{}
+	h.service, h.queued, h.mark, h.deadlineMs = service, queued, mark{}, 0
 	h.aside.Handler, h.mayDefer, h.defers = "", false, false
 	h.begin()
 	return h

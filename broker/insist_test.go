@@ -297,3 +297,20 @@ func TestR6AThirdLedgersFullLongWindowHoldsUpNoOutcome(t *testing.T) {
 	}
 	openbug.Shows(t, "A third ledger's full long window can hold up a pair's outcomes", wrong)
 }
+
+func TestR6AnAbandonThatCouldNotInsistOnAShortDiskRunsAgain(t *testing.T) {
+	f := insisting(t, brokertest.Terms(), noticeToB)
+	op := f.calls(0, "")[0]
+	op.Peer, op.Long = appOf("a"), true
+	f.codes(f.c.Do(op), event.Saved)
+	f.rounds(4, f.all...)
+	f.setSuspended(f.a, "b", true)
+	f.a.Env.Proposal.DiskLow = true
+	f.wait(time.Hour)
+	f.rounds(4, f.all...)
+	f.equal(f.a.View().Routes()[1].Deferred, uint64(1))
+	f.a.Env.Proposal.DiskLow = false
+	f.wait(time.Second)
+	f.rounds(4, f.all...)
+	f.equal(f.a.View().Routes()[1].Deferred, uint64(0))
+}

@@ -6,8 +6,22 @@ import (
 	"tidewater.example/ferry/internal/wire/skip"
 )
 
-// Spares reports whether a handler can no longer run for a call, once a block's clock has shown a time.
-func (v *View) Spares(call skip.Call, clockMs int64) bool {
+// Suspect is what a node keeps of a run that has hung, or has ended its process. The run's block is lost, so the ledger
+// may know nothing of the call.
+type Suspect struct {
+	skip.Order
+	DeadlineMs int64
+}
+
+// Suspect names the run in any block.
+func (r Run) Suspect() Suspect { return Suspect{r.Order(), r.DeadlineMs} }
+
+// Spares reports whether no run can have a suspect's name any more, once a block's clock has shown a time.
+func (v *View) Spares(suspect Suspect, clockMs int64) bool {
+	call := suspect.Call
+	if call.TakesMark() && call.Key == "" && v.settings.mended() {
+		return true
+	}
 	if call.Handler == "Send" || call.Handler == "Propose" {
 		known := v.keyed(new(idOf(call.Service(), call.Key)), call.Service(), call.Key)
 		return known.saved()
@@ -15,15 +29,18 @@ func (v *View) Spares(call skip.Call, clockMs int64) bool {
 	p, err := v.find(&ferryv1.Pair{
 		From: call.Pair.From.String(), To: call.Pair.To.String(), Lane: uint32(call.Pair.Lane),
 	})
-	// A deal can end at its source before its first leg has a receipt.
-	if err != nil || call.Index > max(p.received, p.outbound) {
+	if err != nil {
 		return false
 	}
 	switch call.Handler {
 	case "Execute", "Prepare":
-		return call.Index <= p.done || v.barred(p) || clockMs > v.inbox(p, call.Index).DeadlineMs ||
+		return call.Index <= p.done || v.barred(p) || clockMs > suspect.DeadlineMs ||
 			v.remark(p, call.Index).doom == contract.Cancelled
 	case "Callback", "Rollback":
+		// A deal can end at its source before its first leg has a receipt.
+		if call.Index > max(p.received, p.outbound) {
+			return false
+		}
 		late, _ := v.pendingCall(p, call.Index)
 		return late.waived || v.remark(p, call.Index).waived ||
 			v.callStatus(p, call.Index).GetStage() == ferryv1.Stage_STAGE_SETTLED

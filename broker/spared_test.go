@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -12,7 +13,10 @@ import (
 
 func (f *fixture) spares(l *brokertest.Ledger, call skip.Call, want bool) {
 	f.Helper()
-	if got := l.View().Spares(call, 0); got != want {
+	if call.TakesMark() {
+		call.Key = "any mark"
+	}
+	if got := l.View().Spares(broker.Suspect{Order: skip.Order{Call: call}}, 0); got != want {
 		f.Fatalf("whether %v is spared is %v", call, got)
 	}
 }
@@ -83,4 +87,37 @@ func TestR23ASkipIsKnownFromTheStateAndOnlySinceItsBlock(t *testing.T) {
 	skipped := f.a.View().SkippedSince
 	f.equal([]bool{skipped(order.Call, height), skipped(order.Call, height+1)}, []bool{true, false})
 	f.equal(skipped(orderFor("Send", 0, "k2").Call, 1), false)
+}
+
+// lostExecute returns b's Execute as a node keeps it, and a b which has never had the call.
+func lostExecute(t *testing.T) (*fixture, broker.Suspect) {
+	twin := newFixture(t, brokertest.Terms())
+	seen := watch(twin.b)
+	twin.a.Do(twin.calls(0, "ok")...)
+	twin.roundTrip()
+	return newFixture(t, brokertest.Terms()), (*seen)[0].Suspect()
+}
+
+func TestR23AnExecuteWhoseDeliveryWasLostIsSparedByItsDeadlineOrABar(t *testing.T) {
+	f, suspect := lostExecute(t)
+	view := f.b.View()
+	f.equal([]bool{suspect.DeadlineMs > 0, view.Spares(suspect, suspect.DeadlineMs),
+		view.Spares(suspect, suspect.DeadlineMs+1)}, []bool{true, false, true})
+	f.setSuspended(f.b, "a", true)
+	f.equal(f.b.View().Spares(suspect, 0), true)
+}
+
+func TestR23ASuspectWithNoMarkIsForgottenOnceItsRunsHaveOne(t *testing.T) {
+	f := newFixtureUnder(t, brokertest.Terms(), 5)
+	seen := watch(f.a)
+	f.failing = true
+	f.a.Do(f.calls(0, "ok")...)
+	f.roundTrip()
+	spared := func(run broker.Run) bool { return f.a.View().Spares(run.Suspect(), 0) }
+	before := (*seen)[len(*seen)-1]
+	f.equal([]any{before.Handler, spared(before)}, []any{"Callback", false})
+	f.admin(f.a, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}})
+	f.roundTrip()
+	after := (*seen)[len(*seen)-1]
+	f.equal([]bool{after.Call() == before.Call(), spared(before), spared(after)}, []bool{false, true, false})
 }

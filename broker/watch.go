@@ -21,8 +21,10 @@ type Run struct {
 	Pair    contract.Pair
 	Index   uint64
 	// Key is set for a Send, a Propose or an Invoke.
-	Key  string
-	mark mark
+	Key string
+	// DeadlineMs is set for an Execute or a Prepare.
+	DeadlineMs int64
+	mark       mark
 }
 
 // mark tells a timer or a saved call from any other that gets its number once its block is lost (R23). It is zero
@@ -109,5 +111,6 @@ func (h *handlerContext) named() Run {
 		return run
 	}
 	run.Handler, run.Pair, run.Index, run.mark = h.running, b.addresses(h.stepping), h.index, h.mark
+	run.DeadlineMs = h.deadlineMs
 	return run
 }

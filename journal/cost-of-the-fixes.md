@@ -25,10 +25,15 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | `hot-stall-comet`, at `963ce733` | Catches up | 4.9 s each time | 4.9 s each time |
 | | Mean excess | 54, 56 and 67 ms | 57, 71 and 55 ms |
 | | CPU a call | 272, 257 and 235 µs | 276, 273 and 261 µs |
+| `hot-stall-comet` with workers, at `73bbd741` | Catches up | 8.0, 7.6 and 6.0 s | **10.7, 8.2 and 11.3 s** |
+| | Median excess | 853, 528 and 209 ms | 1,147, 644 and 859 ms |
+| | Calls refused | 186, 46,794 and none | None |
+| | CPU a call | 446, 379 and 377 µs | 424, 395 and 388 µs |
 
 The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
 In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.
-No trial of the last two refused a call, and the median CPU of each is 6% higher. Some of their trials waited for the host's CPUs, above all the first of `relay-loss-comet` on each build.
+With contracts, no trial of `relay-loss-comet` or `hot-stall-comet` refused a call, and the median CPU of each is 6% higher. Some of their trials waited for the host's CPUs, above all the first of `relay-loss-comet` on each build.
+With workers, set by `worker = true` under `app`, the machine is near its limit. The fixed build then refuses less, and its calls wait longer.
 
 These scenarios leave out the connectors and off-site blocks, where single runs on a busy machine did show a cost. The PostgreSQL connector fell from about 3,200 payments a second to 2,000,
 and a call's uploads rose from 1,750 bytes to 2,900. What each fix costs in availability is in [its entry](bugs/README.md).

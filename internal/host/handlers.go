@@ -10,7 +10,6 @@ import (
 	"tidewater.example/ferry/internal/host/query"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/skip"
 )
 
 // Stuck is what a node's process offers against a handler that hangs or ends it.
@@ -61,7 +60,7 @@ func (h *Host) Orders(height uint64) []byte { return h.handlers.Orders(height) }
 // endRests forgets the suspects that a block has skipped, and those whose handlers can no longer run. The state
 // also tells of blocks that the node has copied, for which there is no record.
 func (h *Host) endRests(record *ledgerv1.Block) {
-	h.handlers.Acquit(func(suspect skip.Order) (spared bool) {
+	h.handlers.Acquit(func(suspect broker.Suspect) (spared bool) {
 		for notice, err := range event.Notices(record.GetNotices()) {
 			if err == nil && notice.Kind == event.Waived && notice.Text == suspect.String() {
 				return true
@@ -70,7 +69,7 @@ func (h *Host) endRests(record *ledgerv1.Block) {
 		if latest := h.chain.latest.Load(); latest != nil {
 			h.intake.with(func(*mempool.Pool) {
 				tip := h.config.Broker.View(h.intake.tip)
-				spared = tip.Spares(suspect.Call, latest.clockMs) || tip.SkippedSince(suspect.Call, suspect.Height)
+				spared = tip.Spares(suspect, latest.clockMs) || tip.SkippedSince(suspect.Call, suspect.Height)
 			})
 		}
 		return spared

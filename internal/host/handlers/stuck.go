@@ -9,7 +9,6 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/kv"
-	"tidewater.example/ferry/internal/wire/skip"
 )
 
 // Stuck is what a node's process offers against a handler that hangs or ends it. Each field may be left out.
@@ -71,7 +70,7 @@ func (h *Watcher) note() {
 	if h.noted || h.process.Dir == "" {
 		return
 	}
-	err := os.WriteFile(filepath.Join(h.process.Dir, longRunFile), skip.Encode(h.run.Order()), 0o600)
+	err := h.write(longRunFile, h.run.Suspect())
 	if h.noted = err == nil; !h.noted {
 		h.logger.Warn("cannot record which handler is running", "error", err)
 	}

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,15 +28,16 @@ const (
 // recallSuspects keeps them for as long as each process crashes or is killed, and adds the call in which the last one
 // crashed. Another program, or the operator's orderly restart, releases them.
 func (h *Watcher) recallSuspects() {
-	read := func(name string) []skip.Order {
+	read := func(name string) (suspects []broker.Suspect) {
 		encoded, _ := os.ReadFile(filepath.Join(h.process.Dir, name)) // usually there is none
-		return skip.Decode(encoded)
+		_ = json.Unmarshal(encoded, &suspects)                        // one that is forgotten hangs again, and is named again
+		return suspects
 	}
 	h.suspects = read(suspectsFile)
 	switch noted := read(longRunFile); {
 	case h.process.Crash == "":
 		h.reprieved = slices.Clone(h.suspects)
-		h.acquit(func(skip.Order) bool { return true })
+		h.acquit(func(broker.Suspect) bool { return true })
 	case !strings.Contains(h.process.Crash, BlockFrame):
 	case len(noted) != 1:
 		h.waryUntil = waryFor
@@ -50,21 +52,29 @@ func (h *Watcher) recallSuspects() {
 	}
 }
 
-// writeSuspects need not sync, since they are to outlast only the process.
+// write need not sync, since suspects are to outlast only the process.
+func (h *Watcher) write(name string, suspects ...broker.Suspect) error {
+	encoded, err := json.Marshal(suspects)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(h.process.Dir, name), encoded, 0o600)
+}
+
 func (h *Watcher) writeSuspects() {
-	if err := os.WriteFile(filepath.Join(h.process.Dir, suspectsFile), skip.Encode(h.suspects...), 0o600); err != nil {
+	if err := h.write(suspectsFile, h.suspects...); err != nil {
 		h.logger.Warn("cannot record which services rest", "error", err)
 	}
 }
 
-func names(orders []skip.Order, call skip.Call) bool {
-	return slices.ContainsFunc(orders, func(order skip.Order) bool { return order.Call == call })
+func names(suspects []broker.Suspect, call skip.Call) bool {
+	return slices.ContainsFunc(suspects, func(suspect broker.Suspect) bool { return suspect.Call == call })
 }
 
 // acquit needs the lock.
-func (h *Watcher) acquit(harmless func(skip.Order) bool) {
+func (h *Watcher) acquit(harmless func(broker.Suspect) bool) {
 	before := len(h.suspects)
-	h.suspects = slices.DeleteFunc(h.suspects, func(suspect skip.Order) bool {
+	h.suspects = slices.DeleteFunc(h.suspects, func(suspect broker.Suspect) bool {
 		if !harmless(suspect) {
 			return false
 		}
@@ -77,7 +87,7 @@ func (h *Watcher) acquit(harmless func(skip.Order) bool) {
 }
 
 // Acquit forgets the suspects that the ledger has got past. Each has the height of the block in which it hung.
-func (h *Watcher) Acquit(past func(skip.Order) bool) {
+func (h *Watcher) Acquit(past func(broker.Suspect) bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.acquit(past)
@@ -85,7 +95,7 @@ func (h *Watcher) Acquit(past func(skip.Order) bool) {
 
 // acquitOrdered lets the block at a height reach the suspects that it will skip.
 func (h *Watcher) acquitOrdered(height uint64) {
-	h.Acquit(func(suspect skip.Order) bool { return h.orders.against(suspect.Call, height) })
+	h.Acquit(func(suspect broker.Suspect) bool { return h.orders.against(suspect.Call, height) })
 }
 
 // Released reports whether the next block would skip a call, and nothing here holds up its kind of work.
@@ -103,7 +113,7 @@ func workOf(call skip.Call) broker.Work {
 
 // rests needs the lock.
 func (h *Watcher) rests(work broker.Work) bool {
-	return slices.ContainsFunc(h.suspects, func(suspect skip.Order) bool { return work == workOf(suspect.Call) })
+	return slices.ContainsFunc(h.suspects, func(suspect broker.Suspect) bool { return work == workOf(suspect.Call) })
 }
 
 // hasHung reports whether the run in hand should become a suspect. It needs the lock.
@@ -125,7 +135,7 @@ func (h *Watcher) Suspect() (skip.Order, bool) {
 	}
 	// An order reaches only so far. Its height follows the ledger's in long strides, so that the nodes name the same.
 	const stride = skip.Reach / 4
-	order := h.suspects[0]
+	order := h.suspects[0].Order
 	order.Height = max(order.Height, published-published%stride)
 	return order, true
 }

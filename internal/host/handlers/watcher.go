@@ -12,7 +12,6 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/registry"
-	"tidewater.example/ferry/internal/wire/skip"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -56,7 +55,7 @@ type Watcher struct {
 	// attempt is nil unless the block in hand is undecided.
 	attempt *Attempt
 	// suspects have the heights at which they hung, and reprieved are those that this process's start released.
-	suspects, reprieved []skip.Order
+	suspects, reprieved []broker.Suspect
 	// parked says that the run in hand is a suspect's, and was never begun.
 	parked bool
 	// noted says that a file names the run in hand, as it does every run until waryUntil.
@@ -162,7 +161,7 @@ func (h *Watcher) Ended() {
 	}
 	if !h.optional() {
 		h.orders.returned(&h.run)
-		h.acquit(func(suspect skip.Order) bool { return suspect.Call == h.run.Call() })
+		h.acquit(func(suspect broker.Suspect) bool { return suspect.Call == h.run.Call() })
 	}
 	took := t.waits.own(min(lasted, h.share), min(computed, h.share))
 	if h.seenLong() {
