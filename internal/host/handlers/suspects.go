@@ -30,7 +30,8 @@ const (
 func (h *Watcher) recallSuspects() {
 	read := func(name string) (suspects []broker.Suspect) {
 		encoded, _ := os.ReadFile(filepath.Join(h.process.Dir, name)) // usually there is none
-		_ = json.Unmarshal(encoded, &suspects)                        // one that is forgotten hangs again, and is named again
+		// One that is forgotten hangs again, and is named again.
+		_ = json.Unmarshal(encoded, &suspects)
 		return suspects
 	}
 	h.suspects = read(suspectsFile)
