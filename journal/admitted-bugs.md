@@ -23,7 +23,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N10 | A ledger that was put back denies what its gateway confirmed | Fixed | [Entry](bugs/put-back-ledger-denies-what-its-gateway-confirmed.md), `TestAGatewayHoldsItsLedgerToWhatItHasConfirmed`, `TestWhomALedgerWaitsFor` |
 | N11 | The default archive cannot bring back a lost site | Partly fixed | For new ledgers with an archive: [entry](bugs/default-archive-cannot-bring-back-a-lost-site.md), `TestAnArchiveMeansOffSiteBlocksUnlessTheyAreDeclined`. Not reached: an idle ledger's late mending of its archive |
 | N12 | A lone node deletes the second copy | Fixed | [Entry](bugs/lone-node-deletes-the-second-copy.md), `TestALoneNodeKeepsEveryBlockWithoutTheOperatorsWord` |
-| N13 | `verify` accepts an abandoned history | Partly fixed | [Entry](bugs/verify-accepts-an-abandoned-history.md), `TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused`. A ledger in reach also [disowns what retired keys forge](bugs/trust-retired-takes-a-forgery.md). `--trust-retired` still takes their word for a true block's time, and that of a set which a reseat replaced or a forged rotation seated |
+| N13 | `verify` accepts an abandoned history | Fixed | [Entry](bugs/verify-accepts-an-abandoned-history.md), `TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused`. A ledger in reach also [disowns what retired keys forge](bugs/trust-retired-takes-a-forgery.md), be it [a rotation](bugs/forged-rotation-seats-a-forger.md) or [a time](bugs/retired-keys-redate-a-proof.md) |
 | N14 | An old gateway saves a long call as an ordinary one | Not a bug | It takes a gateway of the fourth release, [which no longer runs beside this one](fourth-release-code.md) |
 | N15 | A new binary stops archiving under rules 4 | Fixed | Rules 4 are lifted: `TestR17TheNextBlockLiftsALedgerUnderOlderRules` |
 | N16 | A revoked token saves a call under rules 4 | Fixed | As N15 |
@@ -35,7 +35,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N22 | New disks forget the former archive | Fixed | [Entry](bugs/new-disks-forget-the-former-archive.md), `TestANewDiskLearnsTheFormerPlaceFromItsSiblings` |
 | N23 | A false block of the same time passes, and a node on a false history answers | Not a bug | The fifth release had ended both: `TestTheCatalogExposesAFalseBlockOfTheSameTimeWhileTheArchiveIsDown`, `TestASetIsUsedOnlyWithinItsLease`. A node that is cut off [counts as faulty](bugs/false-node-stays-ready.md) |
 | N24 | A command's first read is old | Fixed | [Entry](bugs/admin-show-forgets-a-final-change.md), `TestS2OneAttestationOutweighsALiarAndANodeThatIsCutOff` |
-| N25 | Proofs of the block before a reseat, and of an unreadable block | Partly fixed | [Entry](bugs/reseat-after-a-power-cut-spoils-a-block.md), `TestEachBlockTakesTheAttestationsOfItsOwnValidatorsAlone`. Not reached: the unreadable block |
+| N25 | Proofs of the block before a reseat, and of an unreadable block | Fixed | [Entry](bugs/reseat-after-a-power-cut-spoils-a-block.md), `TestEachBlockTakesTheAttestationsOfItsOwnValidatorsAlone`. An unreadable block gave no wrong answer: `verify` says that it cannot be read, and a flag takes the signatures. `TestABlockThatNoNodeCanReadIsNeitherConfirmedNorDisowned` |
 | N26 | A Cosmos chain's only adapter is believed | Known issue | "A Cosmos chain's only adapter is believed", `TestALedgersOnlyAdapterIsNotBelieved` |
 | N27 | An adapter follows a rehearsal | Fixed | [Entry](bugs/adapter-follows-a-rehearsal-with-real-keys.md), `TestANewChainIDIsFollowedOnlyOnceItIsTrusted` |
 | N28 | One full node counts twice for a root | Fixed | [Entry](bugs/full-node-with-two-names-counts-twice.md), `TestOnlyARootThatFollowsIsPrinted`. Nothing proves a root after an expired one (N145) |
@@ -160,7 +160,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N135 | Dropped blocks in an archive with no versions | Take back what fits, and fail `doctor` | `TestDroppedBlocksComeBackFromAnArchiveWithNoVersionsOrAreTold` |
 | N136 | Old history that nothing proves | `UNAVAILABLE`, and keep the copy | `TestP3WithNoGoodPinOnlyTheOldCopyThatLeadsToTheNodesOwnBlocksIsRead` |
 | N137 | The first release's last block on one node | Wait for `restore` | `TestTheOnlyHolderOfABlockOfTheFirstReleaseCannotChangeIt` |
-| N138 | Blocks from rules 1 | Refuse such proofs | No test was found |
+| N138 | Blocks from rules 1 | Refuse such proofs | `TestBlocksFromRules1ProveOutcomesAndNothingElse` |
 | N139 | Off-site blocks need their bucket | Stop, and say so | `TestNoCallIsSavedWhileTheArchiveIsDown` |
 | N140 | No quorum in reach, or 14 days away | Refuse | `TestTrustExpiresUnlessItIsUsed` |
 | N141 | Retired keys count until a rotation is heard of | `rotate` waits out the 3 s, and names the peers that lag: [entry](bugs/rotate-returns-while-retired-keys-count.md) | `TestARotationOutlastsReadersLeasesAndNamesThePeersThatLackIt` |

@@ -89,6 +89,8 @@ type Config struct {
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Retire, if set, deletes those that have lost their seats.
 	Retire Retire
+	// FirstValidators, if set, attested the first block. No rotation names them.
+	FirstValidators route.TrustRoot
 	// Keyring says where the node keeps the ledger's decryption key, and whom it shares it with.
 	Keyring keyring.Config
 	// Sightings says where the node keeps its peers' latest attestations, and whom it shows them to.

@@ -6,4 +6,4 @@ An independent tester, a model, found it in the fix that has [a call wait for it
 
 **Fix.** The metrics and `ferry doctor` leave out held routes.
 
-**Test.** `TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse`.
+**Tests.** `TestAnOldCallWaitsForItsSourceAndHoldsUpNothingElse`, `TestASurveySaysWhichRoutesWaitForTheirSource` and `TestADeliveryThatWaitsForItsSourceDoesNotPassForAHalt`.

@@ -5,8 +5,7 @@ A model that listed the known bugs raised it. A third party needs that flag for 
 **Cause.** Nodes judged only attestations of their present validators, so that strangers could not have them read any block.
 
 **Fix.** `verify` also names the signers. A node knows them for former validators if they attested one of its rotations. It then disowns a block that differs from its own, or lies beyond its height.
-It never confirms one, since the time may be forged.
 
-**Left:** that time, a set that a forged rotation seated, a set that a reseat replaced, and a ledger that is out of reach or runs an earlier release. `verify` then says that it has checked only the signatures.
+That left [a forged rotation](forged-rotation-seats-a-forger.md) and [a false time](retired-keys-redate-a-proof.md).
 
 **Test.** `TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms`.

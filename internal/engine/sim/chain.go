@@ -103,7 +103,7 @@ func (c *chain) open() (err error) {
 		BlockSteps: c.BlockSteps, BlockBytes: c.BlockBytes, Interval: c.Schedule.Interval,
 		Blocks: c.store, Disk: c.store, Cuts: c.nextCuts, Logger: c.Logger, Retire: c.Retire,
 		Keyring:   keyring.Config{Dir: c.DecryptionKeys},
-		Sightings: c.Sightings, Unstarted: c.finalState,
+		Sightings: c.Sightings, Unstarted: c.finalState, FirstValidators: c.Genesis.Root,
 		History: c.History, Metrics: c.Metrics, Stuck: c.Stuck, Reads: &c.faults,
 	})
 	if err != nil {

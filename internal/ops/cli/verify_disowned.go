@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,18 +29,19 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 	}
 	vouched := trustsRetired(cmd) || known.named && block.Root.Equal(known.roots[0])
 	asked := directory.Of(known.network, l).KeptIn(a.layout())
-	request := &memberv1.ExchangeRequest{
-		DigestOnly: true, Attestation: route.ReadProof(new(codec.NewReader(statement))).Attestation,
-		Signers: block.Root.Encode(),
+	signed := route.Credential{
+		Root: block.Root, Attestation: route.ReadProof(new(codec.NewReader(statement))).Attestation,
 	}
 	for began := time.Now(); ; {
-		answers, _ := directory.Exchange(ctx, asked, nil, request) // Too few answers agree on nothing.
-		switch {
-		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_DISOWNED }):
+		switch said := askOwned(ctx, asked, signed); {
+		case said == memberv1.Block_BLOCK_OWN:
+			return nil
+		case said == memberv1.Block_BLOCK_DISOWNED:
 			return hint.Next(fmt.Errorf("NOT proven: %w: keys of %s signed it, but its validators disown that block %d",
 				proof.ErrDisowned, l.Name, block.Height), disownedAdvice)
-		case answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == memberv1.Block_BLOCK_OWN }):
-			return nil
+		case vouched && said == memberv1.Block_BLOCK_UNKNOWN && disownsAny(ctx, asked, block.Rotations):
+			return hint.Next(fmt.Errorf("NOT proven: %w: the validators of %s disown a rotation that leads to its "+
+				"signers", proof.ErrDisowned, l.Name), disownedAdvice)
 		case vouched:
 			fmt.Fprintf(cmd.ErrOrStderr(), "Only the signatures are checked: %s has not confirmed that block %d is "+
 				"still in its history.\n", l.Name, block.Height)
@@ -48,4 +51,28 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 				l.Name, block.Height), "if they have left no history behind, give them as --%s", known.flag)
 		}
 	}
+}
+
+// askOwned returns what enough validators say of a block, or BLOCK_UNSPECIFIED if too few answer.
+func askOwned(ctx context.Context, l directory.Ledger, block route.Credential) memberv1.Block {
+	answers, err := directory.Exchange(ctx, l, nil, &memberv1.ExchangeRequest{
+		DigestOnly: true, Attestation: block.Attestation, Signers: block.Root.Encode(),
+	})
+	if err != nil {
+		return memberv1.Block_BLOCK_UNSPECIFIED
+	}
+	for _, said := range []memberv1.Block{memberv1.Block_BLOCK_DISOWNED, memberv1.Block_BLOCK_OWN} {
+		if answers.Agree(func(r *memberv1.ExchangeResponse) bool { return r.Block == said }) {
+			return said
+		}
+	}
+	return memberv1.Block_BLOCK_UNKNOWN
+}
+
+// disownsAny is for signers whom a ledger does not know. The first false rotation on the way to them is signed by a set
+// that it does.
+func disownsAny(ctx context.Context, l directory.Ledger, rotations []route.Credential) bool {
+	return slices.ContainsFunc(rotations, func(rotation route.Credential) bool {
+		return askOwned(ctx, l, rotation) == memberv1.Block_BLOCK_DISOWNED
+	})
 }

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/proof"
@@ -30,8 +32,8 @@ func newForger(o *testnet.Operator) *forger {
 	o.Expect("call port/echo customs/echo tea --key paid", 0, "executed")
 	o.Expect("proof port/echo paid --out "+f.genuine, 0)
 	port := o.Network().Ledger("port")
-	for _, public := range port.LatestValidators() {
-		key, err := identity.LoadKey(filepath.Join(o.Layout.ValidatorKeys("port"), public.String()+".key"))
+	for node, public := range port.LatestValidators() {
+		key, err := identity.LoadKey(filepath.Join(o.Layout.SigningKeys(port, node), public.String()+".key"))
 		o.Must(err)
 		f.keys = append(f.keys, key)
 	}
@@ -40,28 +42,80 @@ func newForger(o *testnet.Operator) *forger {
 
 // resign writes the proof again, as the only statement of a block with another time, and a record that is edited.
 func (f *forger) resign(at time.Time, edit *strings.Replacer) (file string) {
-	var p proof.Proof
+	p, claim := f.edited(edit)
+	p.Outcomes = f.sign(f.keys, claim, at)
+	return f.write(p)
+}
+
+func (f *forger) read() (p proof.Proof, outcomes route.Proof) {
 	f.Decode(readFile(f.Operator, f.genuine), &p)
-	statement := route.ReadProof(new(codec.NewReader(p.Outcomes))).Statement
-	claim, err := route.DecodeClaim(route.OutcomesTopic, statement)
+	return p, route.ReadProof(new(codec.NewReader(p.Outcomes)))
+}
+
+// edited returns the proof with another record, and the claim that it then needs.
+func (f *forger) edited(edit *strings.Replacer) (proof.Proof, route.Claim) {
+	p, outcomes := f.read()
+	claim, err := route.DecodeClaim(route.OutcomesTopic, outcomes.Statement)
 	f.Must(err)
 	p.Record = []byte(edit.Replace(string(p.Record)))
 	tree := route.Commit([][]byte{slices.Concat(p.Salt, p.Record)}).Root()
 	claim.Value = tree[:]
-	block := route.Commit([][]byte{claim.Statement()})
-	var validators []ed25519.PublicKey
-	for _, key := range f.keys {
-		validators = append(validators, key.Public().(ed25519.PublicKey))
+	return p, claim
+}
+
+func (f *forger) rootOf(keys []ed25519.PrivateKey) route.TrustRoot {
+	var validators []identity.PublicKey
+	for _, key := range keys {
+		validators = append(validators, identity.Public(key))
 	}
-	attestation, err := quorum.Attest(quorum.Root(validators), f.keys,
-		quorum.Header{Height: claim.Height, TimeMs: at.UnixMilli(), Commitment: block.Root()})
+	return f.Network().TrustRoot(f.Network().Ledger("port"), validators)
+}
+
+func (f *forger) attest(keys []ed25519.PrivateKey, header quorum.Header) []byte {
+	root := f.rootOf(keys)
+	attestation, err := quorum.Attest(root, keys, header)
 	f.Must(err)
-	p.Outcomes = block.Prove(0, attestation).Append(nil)
+	if root.Kind != quorum.Kind {
+		return append([]byte{0}, attestation...) // CometBFT's begin with a tag.
+	}
+	return attestation
+}
+
+// sign proves a claim as the only statement of its block.
+func (f *forger) sign(keys []ed25519.PrivateKey, claim route.Claim, at time.Time) []byte {
+	block := route.Commit([][]byte{claim.Statement()})
+	header := quorum.Header{Height: claim.Height, TimeMs: at.UnixMilli(), Commitment: block.Root()}
+	return block.Prove(0, f.attest(keys, header)).Append(nil)
+}
+
+func (f *forger) write(p proof.Proof) (file string) {
 	encoded, err := json.Marshal(p)
 	file = filepath.Join(f.TempDir(), "forged")
 	f.Must(err)
 	f.Must(os.WriteFile(file, encoded, 0o600))
 	return file
+}
+
+// redate signs the true block again, and changes nothing but its time.
+func (f *forger) redate(by time.Duration) (file string) {
+	p, outcomes := f.read()
+	was, err := attest.NewVerifiers().Attested(f.rootOf(f.keys), outcomes.Attestation)
+	f.Must(err)
+	outcomes.Attestation = f.attest(f.keys,
+		quorum.Header{Height: was.Height, TimeMs: was.TimeMs + by.Milliseconds(), Commitment: was.Commitment})
+	p.Outcomes = outcomes.Append(nil)
+	return f.write(p)
+}
+
+// usurp seats a key of its own, some blocks after the true outcome, and has that sign a false one.
+func (f *forger) usurp(blocksLater uint64) (file string) {
+	p, claim := f.edited(strings.NewReplacer("tea", "rum"))
+	own, at, rotation := []ed25519.PrivateKey{identity.NewKey()}, time.Now().Add(time.Hour), claim
+	rotation.Topic, rotation.Value = route.RotationTopic, f.rootOf(own).Encode()
+	rotation.Height += blocksLater
+	claim.Height = rotation.Height + 1
+	p.Rotations, p.Outcomes = append(p.Rotations, f.sign(f.keys, rotation, at)), f.sign(own, claim, at)
+	return f.write(p)
 }
 
 func (f *forger) invent() string { return f.resign(time.Now(), strings.NewReplacer("tea", "rum")) }
@@ -76,6 +130,62 @@ func TestRetiredValidatorsCannotChangeAProofsTime(t *testing.T) {
 	if !forged.Time.Equal(genuine.Time) {
 		t.Errorf("the call settled at %v, and verify says %v", genuine.Time, forged.Time)
 	}
+	stranger := " --trust-retired --keys " + t.TempDir()
+	f.Expect("verify "+f.redate(0)+stranger, 0, `result "tea"`)
+	for _, by := range []time.Duration{-time.Millisecond, time.Hour} {
+		f.Expect("verify "+f.redate(by)+stranger, 1, "the ledger made no such block")
+	}
+}
+
+// R14: the second set's forgeries begin with a true rotation.
+func TestRetiredValidatorsCannotSeatAForger(t *testing.T) {
+	for _, rotatedBefore := range []bool{false, true} {
+		t.Run(fmt.Sprint(rotatedBefore), func(t *testing.T) {
+			o := testnet.Running(t)
+			if rotatedBefore {
+				o.Expect("admin rotate port", 0)
+			}
+			f := newForger(o)
+			o.Expect("admin rotate port", 0)
+			stranger := " --trust-retired --keys " + t.TempDir()
+			o.Expect("verify "+f.genuine+stranger, 0, `result "tea"`)
+			for _, blocksLater := range []uint64{0, 1 << 30} {
+				o.Expect("verify "+f.usurp(blocksLater)+stranger, 1, "the ledger made no such block")
+			}
+		})
+	}
+}
+
+// reseatPort leaves port with two of its validators, and returns those.
+func reseatPort(o *testnet.Operator) (validators string) {
+	nodes := nodesOf(o, "port")
+	o.Stop(append(nodes, "port.gateway0")...)
+	lastBlock := func(node string) (height int) {
+		_, said, _ := o.Try("calls", "port/echo", "--from", o.Layout.NodeData(node))
+		_, err := fmt.Sscanf(said, "This copy of port ends at block %d", &height)
+		o.Must(err)
+		return height
+	}
+	latest := slices.MaxFunc(nodes, func(a, b string) int { return lastBlock(a) - lastBlock(b) })
+	first, order := o.Network().Ledger("port").Validators, filepath.Join(o.TempDir(), "order")
+	validators = fmt.Sprintf("%s,%s", first[0], first[1])
+	o.OK("admin", "reseat", "port", order, "--validators", validators)
+	o.OK("restore", "port", o.Layout.NodeData(latest), "--order", order)
+	o.Start()
+	return validators
+}
+
+// R14: the first validators attest no rotation if a reseat replaces them.
+func TestValidatorsThatAReseatReplacedCannotForge(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet")
+	defer o.LogOnFailure()
+	f := newForger(o)
+	reseatPort(o)
+	stranger := " --trust-retired --keys " + t.TempDir()
+	for _, forged := range []string{f.invent(), f.redate(time.Hour), f.usurp(0)} {
+		o.Eventually("verify "+forged+stranger, "NOT proven", "the ledger made no such block")
+	}
+	o.Expect("verify "+f.genuine+stranger, 0, `result "tea"`)
 }
 
 // R14: the first rotation leads from the present validators to the retired ones.

@@ -1,12 +1,10 @@
 package cli_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -45,10 +43,5 @@ func TestRetiredValidatorsProveOnlyWhatTheLedgerConfirms(t *testing.T) {
 	o.Expect("verify "+genuine+keyless, 1, "who have retired", "--trust-retired")
 	o.Expect("verify "+forged+keyless+" --trust-retired", 1, "NOT proven", "the ledger made no such block")
 	o.Expect("verify "+genuine+keyless+" --trust-retired", 0, `result "tea"`)
-
-	var wrong error
-	if _, _, code := o.Try("verify", rotated, "--keys", t.TempDir(), "--trust-retired"); code == 0 {
-		wrong = errors.New("an outcome that follows a forged rotation is proven")
-	}
-	openbug.Shows(t, "Retired keys can forge a proof by forging a rotation first", wrong)
+	o.Expect("verify "+rotated+keyless+" --trust-retired", 1, "NOT proven", "the ledger made no such block")
 }

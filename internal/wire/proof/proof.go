@@ -67,6 +67,8 @@ type Block struct {
 	Time   time.Time
 	// Root is the one that attested it.
 	Root route.TrustRoot
+	// Rotations lead there from the trusted root.
+	Rotations []route.Credential
 }
 
 // Sent reports whether the call had this payload, or a deal's legs these.
@@ -150,7 +152,7 @@ func checkClaim(
 		return nil, Block{}, err
 	}
 	attested, err := verifiers.Attested(trusted.Root, route.ReadProof(new(codec.NewReader(statement))).Attestation)
-	return claim.Value, Block{claim.Height, time.UnixMilli(attested.TimeMs).UTC(), trusted.Root}, err
+	return claim.Value, Block{claim.Height, time.UnixMilli(attested.TimeMs).UTC(), trusted.Root, trusted.Passed}, err
 }
 
 // checkNames refuses names that no broker records. A ledger's validators can sign any bytes, and a reader who is shown

@@ -12,8 +12,8 @@ type Trust struct {
 	Network, Ledger string
 	// Root is any that the ledger had up to the claim.
 	Root TrustRoot
-	// passed has the hashes of the roots that Follow has left behind.
-	passed []Hash
+	// Passed has the roots that Follow has left behind, each with its attestation of the next.
+	Passed []Credential
 }
 
 // Follow checks the encoded Proof of a claim against the root that the rotations, encoded Proofs too, lead to.
@@ -29,7 +29,7 @@ func (t *Trust) Follow(verifiers *Verifiers, rotations [][]byte, topic Topic, en
 			return Claim{},
 				fmt.Errorf("the rotation after height %d is not attested by the validators of its time", rotatedAt)
 		}
-		t.passed = append(t.passed, hashOf(t.Root))
+		t.Passed = append(t.Passed, Credential{t.Root, ReadProof(new(codec.NewReader(rotation))).Attestation})
 		if t.Root, err = DecodeTrustRoot(claim.Value); err != nil {
 			return Claim{}, fmt.Errorf("the rotation at height %d: %w", claim.Height, err)
 		}

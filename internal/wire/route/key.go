@@ -151,7 +151,8 @@ func (r Receiver) CheckKey(verifiers *Verifiers, untrusted *Announcement) (HeldK
 		return HeldKey{}, fmt.Errorf("%w: the key of %s: %w", ErrProof, r.Source, err)
 	}
 	held := HeldKey{Key: untrusted.Key, Attester: hashOf(trusted.Root)}
-	for _, root := range trusted.passed[min(1, len(trusted.passed)):] {
+	for _, passed := range trusted.Passed[min(1, len(trusted.Passed)):] {
+		root := hashOf(passed.Root)
 		held.Via += string(root[:])
 	}
 	return held, nil

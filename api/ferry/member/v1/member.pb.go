@@ -103,7 +103,7 @@ type ExchangeRequest struct {
 	Attestation []byte `protobuf:"bytes,18,opt,name=attestation,proto3" json:"attestation,omitempty"`
 	// With `roots`, also answer with the former ones.
 	FormerRoots bool `protobuf:"varint,19,opt,name=former_roots,json=formerRoots,proto3" json:"former_roots,omitempty"`
-	// The encoded trust root that made `attestation`. If they are former validators, the answer can only be a no.
+	// The encoded trust root that made `attestation`, if that is of former validators.
 	Signers       []byte `protobuf:"bytes,24,opt,name=signers,proto3" json:"signers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
