@@ -7,6 +7,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/testkit/brokertest"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -141,4 +142,21 @@ func TestR8AnyNumberOfStuckCalleesLeaveRoomForOneThatAnswers(t *testing.T) {
 		f.equal(saved(f.a.Do(f.flood("app", "echo", 4)...)), 4)
 		f.roundTrip()
 	}
+}
+
+func TestR8StuckCalleesLeaveRoomForOneThatWasIdle(t *testing.T) {
+	f := narrowRoute(t)
+	for i := range 100 {
+		f.deadWorker(fmt.Sprint("dead", i))
+	}
+	f.a.Do(f.flood("app", "dead0", 600)...)
+	for i := range 100 {
+		f.a.Do(f.flood("app", fmt.Sprint("dead", i), 1)...)
+	}
+	f.roundTrip()
+	var wrong error
+	if result := f.a.Do(f.flood("app", "echo", 1)...)[0]; result.Code != event.Saved {
+		wrong = fmt.Errorf("the sound callee's only call gets %+v", result)
+	}
+	openbug.Shows(t, "Hundreds of stuck callees can shut out an idle one", wrong)
 }

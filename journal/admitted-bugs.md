@@ -52,8 +52,8 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N39 | The allowance for inboxes does not bind a liar | Known issue | "A peer that ignores the offer of room", `TestR28TheAllowanceBindsAPeerThatIgnoresItsOffer` |
 | N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. A ledger's gateways and admin are trusted. Not reached: answers being built and outboxes count in each relay's charge, and not in the sum of all |
 | N41 | Seven faulty members cost a sound relay its connections | Partly fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`. Open: "Over sixty faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
-| N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. Not reached: a garbled record |
-| N43 | An early record shows the bucket's address | Not reached | The changelog has the step that ends it: `TestPublishingReplacesARecordThatShowsTheArchive` |
+| N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. A garbled record can still be entered, if its own member has signed it. It cost only that member's relay its place: calls ran both ways, even after a rotation and a restart, and `doctor`, `status`, `proof`, `publish` and the listings worked. `TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine` has `fetch`, `join` and `drop` |
+| N43 | An early record shows the bucket's address | Not fixed | `TestPublishingReplacesARecordThatShowsTheArchive` reproduces it, and the changelog's step that ends it. No automatic step was tried |
 | N44 | The console's address holds its secret; metrics and profiles are open | Not a bug | The manual states each, so no promise is broken |
 | N45 | A cold start waits for a stranger | Known issue | "A member that only a peer has approved", `TestAStrangerThatIsDownHaltsNoColdStart` |
 | N46 | A handler that hangs stops its ledger | Partly fixed | [Entry](bugs/one-call-halts-every-pair-of-its-destination.md), `TestAHandlerThatHangsHoldsUpOnlyItsServiceUntilItIsSkipped`. Open: "A handler that hangs holds up its whole service", `TestAHandlerThatHangsHoldsUpOnlyItsPair` |
@@ -68,24 +68,24 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N55 | A third ledger holds up a pair's outcomes | Partly fixed | Rules 6. [Entry](bugs/third-ledger-holds-up-outcomes.md), `broker/insist_test.go`. Open: "A third ledger that has left", `TestR6AThirdLedgerThatIsGoneHoldsUpNoOutcome` |
 | N56 | A thawed peer is frozen again | Partly fixed | Rules 6. [Entry](bugs/thaw-needs-the-archive.md), `TestR15AThawAllowsForTheEvidencesClockThoughItsAdminCouldNot`. Open: "A false history whose clock jumped ahead", `TestR15NoSealFromBeforeAThawFreezesAgain` |
 | N57 | Forty slow `Send` handlers delay all others | Fixed | [Entry](bugs/many-slow-sends-begin-together.md), `TestManySendsThatProveSlowAtOnceCostAFewBlocks` |
-| N58 | A hung validator or archive costs a returning node 30 s | Partly tried | Beside a [hung archive](hung-mounts.md) a returning node was ready within 1 s, with or without its data. Not reached: a hung validator |
-| N59 | Two adapters are less available than one | Not reached | It is [the price of believing neither alone](bugs/attached-ledger-believes-one-adapter.md), and waits for N26 |
-| N60 | A faulty one of two adapters keeps replacing the key | Not reached | The fifth release [shares out the time](bugs/adapter-keeps-its-key-in-force.md) |
-| N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. Not reached: a newcomer's early rotation, and a lost block, for which the manual has the commands |
+| N58 | A hung validator or archive costs a returning node 30 s | Did not reproduce | Beside a [hung archive](hung-mounts.md) a returning node was ready within 1 s. With one of four validators paused, another came back ten times: with old data, with none, after a rotation, and beside two empty spares. A change was final 3 to 6 s after its start, against 2 s with the first one killed. The state was small |
+| N59 | Two adapters are less available than one | Known issue | "Two adapters are less available than one", `TestASecondAdapterThatIsDownStopsNoRead`. It is [the price of believing neither alone](bugs/attached-ledger-believes-one-adapter.md) |
+| N60 | A faulty one of two adapters keeps replacing the key | Known issue | "Two adapters are less available than one", `TestOneOfTwoAdaptersCannotKeepItsOwnKeyInForce`. The chain can only [share out the time](bugs/adapter-keeps-its-key-in-force.md) |
+| N61 | A route stays shut after missed or lost rotations | Known issue | "Two ledgers that each miss over eight", `TestR19ARouteOpensHoweverManyRotationsItsEndsHaveMissed`. "A rotation between a newcomer's joining", `TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved`. Not reached: a lost block, for which the manual has the commands |
 | N62 | `restore` refuses a gap that other nodes have | Fixed | [Entry](bugs/restore-refuses-a-gap-that-other-nodes-have.md), `TestRestoreTakesOldBlocksFromANodeThatRunsElsewhere` |
 | N63 | A Cosmos full node with one peer waits for a part for ever | Not reached | The fault is in the chain's own CometBFT |
 | N64 | A Cosmos app leaves out `Mempool` or `Lift` | Fixed | [Entry](bugs/app-can-leave-out-its-mempool.md), `TestAnAppCannotLeaveOutItsMempool`. Without `Lift` a node stops and says so: `TestOnlyTheChainsOwnUpgradeOrRestartLiftsItsLedger` |
 | N65 | An old large record ends state sync | Fixed | [Entry](bugs/old-large-record-still-ends-state-sync.md), `TestALiftSplitsARecordThatStateSyncWouldRefuse` |
 | N66 | A clock that jumps expires calls | Not a bug | The fault model allows it, and both ends agree (N142) |
-| N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Not reached: a gateway that missed its only node's new key, and a relay that lacks the record key of a ledger which is not on CometBFT |
-| N68 | A ledger that stopped with a locked block cannot be lifted | Not reached | The refusal loses nothing: `TestR17NoNodeLiftsItsLedgerOverALockedBlock` |
+| N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Open: "A gateway that was down while", `TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed`. Not reached: a relay that lacks the record key of a ledger which is not on CometBFT |
+| N68 | A ledger that stopped with a locked block cannot be lifted | Not fixed | `TestR17NoNodeLiftsItsLedgerOverALockedBlock` reproduces the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
 | N69 | Long silences on a starved machine | Speed | |
 | N70 | A surge's first seconds are saved and expire | Known issue | "The first seconds of a surge", `TestASurgeAtASlowWorkerIsRefusedBeforeItsCallsExpire` |
 | N71 | Refusals outlast a flood | Speed | |
 | N72 | A slow worker gets calls refused whatever their timeouts | Speed | |
-| N73 | No backpressure for a slow link | Not reached | Not reproduced |
+| N73 | No backpressure for a slow link | Known issue | "A slow link between ledgers", `TestASlowLinkGetsCallsRefusedBeforeTheyExpire`, which models the link. Not reached: a worker that states no concurrency, and slow reads |
 | N74 | Other pairs were late beside a hub that was cut off | Speed | |
-| N75 | A sound callee is refused beside 250 stuck ones | Not reached | Not reproduced |
+| N75 | A sound callee is refused beside 250 stuck ones | Known issue | "Hundreds of stuck callees", `TestR8StuckCalleesLeaveRoomForOneThatWasIdle`. A stuck callee looks like an idle one, so room for every first call would have no bound |
 | N76 | Large results hold up a route's other pairs | Speed | |
 | N77 | Backlogs delay a recovered ledger's receipts | Speed | |
 | N78 | Calls that multiply outgrow the waitlist | Known issue | "Calls that multiply for several generations", `TestR8CallsThatMultiplyForGenerationsAllSettle` |
@@ -97,10 +97,10 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N84 | Stalls and uneven cuts under rules 4 | Fixed | As N15 |
 | N85 | Held pairs pass for an overload | Speed | |
 | N86 | Standbys fill a slow link | Known issue | "Standbys repeat large deliveries", `TestAStandbyAddsNoCopyToASlowLink` |
-| N87 | Uploads behind one narrow link are cut, and far queries are late | Not reached | Not reproduced |
+| N87 | Uploads behind one narrow link are cut, and far queries are late | Known issue | "Uploads from many addresses", `TestUploadsFromManyAddressesShareTheServersLink`, and "An overloaded service answers", `TestALongQueueOfQueriesLeavesTimeForARoundTripOfTwoSeconds` |
 | N88 | Streams swamp a restarted gateway's link | Speed | |
 | N89 | Faulty relays keep the last sound one away | Known issue | "Faulty relays can keep the last sound one", `TestR16FaultyRelaysDoNotKeepTheLastSoundOneFromALedger` |
-| N90 | Empty blocks from a liar, a trickled transfer, a handler that seldom sleeps | Not reached | Not reproduced |
+| N90 | Empty blocks from a liar, a trickled transfer, a handler that seldom sleeps | Not reached | Empty blocks were [measured earlier](liars.md), at 300 ms of mean excess. The other two were not tried |
 | N91 | A repeated `rotate` makes newer keys | Partly fixed | A repeat [finishes what waits](late-approvals.md), and one after the end is a new order. Two machines did no harm: eight times, two folders with their own files ran `rotate` 0 to 0.8 s apart, and `reencrypt` together, on four validators. Two rotations were refused as overtaken. Calls ran both ways, both folders verified their proofs, and `doctor` found nothing after a restart |
 | N92 | The archive grows unnoticed | Fixed | [Entry](bugs/archive-grows-unnoticed-if-nodes-may-not-delete.md), `TestAValidatorThatMayNotDeleteSaysSo` |
 | N93 | A connector exits beside an old gateway | Not a bug | As N14 |

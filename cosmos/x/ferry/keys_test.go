@@ -3,16 +3,19 @@ package ferry_test
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/cosmos/link"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // R19: each of two adapters calls the other's key lost as soon as it may. Routes move only under the sound one's.
 func TestOneOfTwoAdaptersCannotKeepItsOwnKeyInForce(t *testing.T) {
+	var wrong error
 	// The faulty one may also bide its time.
 	for _, pause := range []time.Duration{0, 61 * time.Second, 121 * time.Second} {
 		f := newFixture(t)
@@ -46,6 +49,9 @@ func TestOneOfTwoAdaptersCannotKeepItsOwnKeyInForce(t *testing.T) {
 		}
 		if served < span/4 {
 			t.Errorf("with pauses of %v, the sound adapter's key served for %v of %v", pause, served, span)
+		} else if served < span*3/4 {
+			wrong = fmt.Errorf("with pauses of %v, routes stood still for %v of %v", pause, span-served, span)
 		}
 	}
+	openbug.Shows(t, "Two adapters are less available than one", wrong)
 }

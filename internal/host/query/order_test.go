@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // Each asker asks again as soon as it has its answer, so it is ready before those that were woken.
@@ -63,7 +66,7 @@ func TestAQueryThatWaitsForItsInputOrHasGoneHoldsUpNoOther(t *testing.T) {
 }
 
 // overloadQueries wants nearly every run's answer to be in time for a gateway that is so far away.
-func overloadQueries(t *testing.T, roundTrip time.Duration) {
+func overloadQueries(t *testing.T, roundTrip time.Duration) (wrong error) {
 	const askers, lasts, gatewayWaits = 64, time.Minute, 3 * time.Second
 	for _, run := range []time.Duration{110 * time.Millisecond, 700 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
@@ -88,14 +91,27 @@ func overloadQueries(t *testing.T, roundTrip time.Duration) {
 			}
 			asking.Wait()
 			if most := int64(queriesAtOnce * lasts / run); answered.Load() < most*9/10 {
-				t.Errorf("with runs of %v, %d of the %d queries that fit were answered", run, answered.Load(), most)
+				wrong = fmt.Errorf("with runs of %v, %d of the %d queries that fit were answered", run, answered.Load(),
+					most)
 			}
 		})
 	}
+	return wrong
 }
 
-func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) { overloadQueries(t, 0) }
+func TestALongQueueOfQueriesIsNotRunForCallersThatAreAboutToGo(t *testing.T) {
+	if err := overloadQueries(t, 0); err != nil {
+		t.Error(err)
+	}
+}
 
 func TestALongQueueOfQueriesLeavesTimeToReachADistantGateway(t *testing.T) {
-	overloadQueries(t, 600*time.Millisecond)
+	if err := overloadQueries(t, 600*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALongQueueOfQueriesLeavesTimeForARoundTripOfTwoSeconds(t *testing.T) {
+	openbug.Shows(t, "An overloaded service answers a very distant gateway's queries too late",
+		overloadQueries(t, 2*time.Second))
 }

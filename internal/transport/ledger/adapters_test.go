@@ -54,3 +54,9 @@ func TestALedgersOnlyAdapterIsNotBelieved(t *testing.T) {
 	}
 	openbug.Shows(t, "A Cosmos chain's only adapter is believed", wrong)
 }
+
+func TestASecondAdapterThatIsDownStopsNoRead(t *testing.T) {
+	nodes := serve(t, attached, says(7, "truth"), refuses(connect.CodeUnavailable))
+	_, wrong := clientOf(t, nodes).Registry(t.Context(), &ledgerv1.RegistryRequest{})
+	openbug.Shows(t, "Two adapters are less available than one", wrong)
+}

@@ -7,9 +7,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // breakable is a writer whose read deadline breaks the request's body, as a server's does.
@@ -47,6 +50,14 @@ func (u uploads) send(server http.Handler, port int) (cut bool, took time.Durati
 	return answer.Code == http.StatusRequestTimeout, time.Since(began)
 }
 
+func uploadServer() http.Handler {
+	return withDeadlines(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); errors.Is(err, ErrStalled) {
+			w.WriteHeader(http.StatusRequestTimeout)
+		}
+	}), nil)
+}
+
 func TestUploadsThatShareALinkAreJudgedByTheirShares(t *testing.T) {
 	const second = time.Second
 	busy := uploads{"a", 1, 400, 2 * slowestBytes, second, 0}
@@ -62,11 +73,7 @@ func TestUploadsThatShareALinkAreJudgedByTheirShares(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				server := withDeadlines(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					if _, err := io.Copy(io.Discard, r.Body); errors.Is(err, ErrStalled) {
-						w.WriteHeader(http.StatusRequestTimeout)
-					}
-				}), nil)
+				server := uploadServer()
 				var all sync.WaitGroup
 				for _, u := range groups {
 					for port := range u.count {
@@ -81,4 +88,27 @@ func TestUploadsThatShareALinkAreJudgedByTheirShares(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUploadsFromManyAddressesShareTheServersLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hosts = 200
+		server := uploadServer()
+		var all sync.WaitGroup
+		var cuts atomic.Int32
+		for host := range hosts {
+			all.Go(func() {
+				upload := uploads{host: fmt.Sprint("h", host), pieces: 34, bytes: 6000, pause: time.Second}
+				if cut, _ := upload.send(server, 1); cut {
+					cuts.Add(1)
+				}
+			})
+		}
+		all.Wait()
+		var wrong error
+		if cuts.Load() > 0 {
+			wrong = fmt.Errorf("%d of %d uploads were cut while they moved", cuts.Load(), hosts)
+		}
+		openbug.Shows(t, "Uploads from many addresses can all be cut at a gateway's narrow link", wrong)
+	})
 }

@@ -1,0 +1,60 @@
+package cli_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/testkit/testnet"
+)
+
+// failureOfCall gives a call five seconds.
+func failureOfCall(o *testnet.Operator, from, to string) error {
+	if out, problem, code := o.Try("call", from, to, "--wait", "5s"); code != 0 {
+		return errors.New(out + problem)
+	}
+	return nil
+}
+
+func TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed(t *testing.T) {
+	port, _ := twoMembers(t)
+	machine := testnet.New(t)
+	t.Cleanup(machine.LogOnFailure)
+	machine.Expect("member fetch "+rollOf(port), 0)
+	port.Stop("port.gateway0")
+	gatewayKey, err := identity.LoadKey(port.Layout.ProcessKey("port.gateway0"))
+	port.Must(err)
+	port.Must(identity.WriteKey(machine.Layout.ProcessKey("port.gateway0"), gatewayKey))
+
+	node := port.Network().Ledger("port").Nodes[0]
+	port.Must(os.Remove(port.Layout.ProcessKey(node.Name)))
+	key, err := identity.CreateKey(port.Layout.ProcessKey(node.Name))
+	port.Must(err)
+	port.Expect(fmt.Sprintf("admin node move port port.node0 %s --key %s", node.Address, key), 0)
+	logs(port, node.Name, "its own address or key has changed")
+	port.Stop(node.Name)
+	port.Start(node.Name)
+	port.Succeeds("admin show port")
+	machine.Start()
+	wrong := failureOfCall(port, "port/echo", "bank/echo")
+
+	machine.Succeeds("member fetch " + rollOf(port))
+	port.Eventually("call port/echo bank/echo", "executed")
+	openbug.Shows(t, "A gateway that was down while its ledger's only node got a new key reaches nothing", wrong)
+}
+
+func TestANewcomerThatHasRotatedGetsCallsOnceItIsApproved(t *testing.T) {
+	port := soleMember(t)
+	bank, approve := joined(t, "bank", rollOf(port), "--engine", "comet", "--validators", "1", "--block-ms", "100")
+	bank.Succeeds("admin show bank")
+	bank.Expect("admin rotate bank", 0)
+	port.Expect(approve, 0, "admin peer reseal bank port")
+	wrong := failureOfCall(port, "port/echo", "bank/echo")
+
+	bank.Expect("admin peer reseal bank port", 0)
+	port.Eventually("call port/echo bank/echo", "executed")
+	openbug.Shows(t, "A rotation between a newcomer's joining and its admission shuts that route", wrong)
+}
