@@ -12,7 +12,9 @@ The first survivor settles with the other lost leg, and says *doubt*. The second
 **What failed.** In [the attempt](../../experiments/wary-legs/README.md), a leg that has given up another commits on a *sure* only once all the remaining legs say it too, and aborts on a *never*. That mends this case.
 But one lying leg can then have it abort beside an honest leg that has committed. The leg hears a *sure* and a *never* in both cases, and must end differently in each. So no rule at that leg can do.
 
-**What is left to try.** The other survivor could wait with its abort until each remaining leg has said that it too has closed the gone legs' routes. That needs a new word, which ledgers under rules 5 would never say, and a new model in `spec/`.
+**A fix that is not adopted.** In [the second patch](../../experiments/wary-legs/waver.patch), a leg that gives up a gone one first says *waver*, on which nobody aborts. It says *doubt* only once each other leg has wavered, doubted or is gone too.
+A leg that has committed on the locks never wavers, so no survivor aborts while another can still hear from it. That mends this case under rules 6, and passes the broker's tests and the simulation.
+It is a new message between ledgers, with no model in `spec/` and no run on real processes. It does nothing for a leg under rules 5. Nor does it help if both lost legs had committed and both settlements are wrong, since the source may have paid on their endings.
 
 **Tests.** `TestR29ALateWordSplitsNoDealThatHasLostTwoLegs` shows the bug, and `TestR29ALiarsNeverDoesNotOutweighALateSureAfterASettlement` fails the attempt.
 `TestR29ALateVoteCommitsNoDealThatASettlementHasRolledBack` and `TestR29LateWordsSplitNoDealIfOneLedgerIsGoneOrAllAreCopied` check what holds.
