@@ -23,7 +23,7 @@ func (h *Host) noteSeal(c *mempool.Candidate) {
 		return
 	}
 	if sealed, delivery := c.SealedAt(); delivery != nil {
-		h.sightings.Assured(c.Peer, sealed)
+		h.sightings.Assured(c.Peer, delivery.Seal.Head.Segment, sealed)
 		h.sightings.Holds(delivery)
 	}
 }

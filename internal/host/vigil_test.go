@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -29,7 +30,7 @@ func besideSource(t *testing.T) (_ *fixture, says *atomic.Int32) {
 	f.Configure = func(config *host.Config) {
 		config.Sightings.AskForDismissal = func(context.Context, *registry.Registry, func(bool)) {}
 		config.Sightings.AskSource = func(
-			_ context.Context, _ *registry.Registry, _ string, heard func(bool), no func(),
+			_ context.Context, _ *registry.Registry, _ string, _ route.TrustRoot, heard func(bool), no func(),
 		) {
 			switch says.Load() {
 			case deniesIt:

@@ -367,6 +367,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.

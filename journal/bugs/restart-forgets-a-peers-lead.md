@@ -6,9 +6,11 @@ The README admitted it. A peer's clock is a minute ahead, and it seals a call an
 
 **Fix.** The book of sightings stores it with the peer's entry. The invariant is that a restart makes no seal look fresher than it did before. The last release passes over the new field.
 
-**Cost.** A restart no longer clears the lead of a clock that has been put right. If that lead was over 15 s, the node goes on asking that peer's nodes while the route flows. If it was over 30 s, the calls wait for their word, as old calls do.
+At first the stored lead never ended, so one wrong clock at either end made all later seals look old. It now ends once new seals have come within 15 s of their dates for a minute. A backlog that comes at once cannot do that.
 
-**What is left.** A node cannot tell a prompt seal from one that is as late as its clock is ahead. So it is still misled if it has never seen the lead, or has lost it with its disk or with the book's last second. A word that a relay brings is dated by the peer's nodes in the same way.
+**Cost.** A restart no longer clears a lead. After a clock is put right, the peer's calls need its nodes' word until that minute is over, as old calls do.
+
+**What is left.** A node cannot tell a prompt seal from one that is as late as its clock is ahead. So it is still misled if it has never seen the lead, or has lost it with its disk or with the book's last second. So it is if every delivery of a whole minute is that late. A word that a relay brings is dated by the peer's nodes in the same way.
 Only an answer to the node's own question needs no clock, and [a route must not need that path](../dismissals.md#a-call-waits-for-its-own-source).
 
-**Tests.** `TestASourcesLeadOutlastsRestarts`. `TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen` shows what is left.
+**Tests.** `TestASourcesLeadOutlastsRestarts`, `TestALeadEndsForGoodOnceSealsHaveComeOnTimeForAMinute` and `TestABacklogThatIsAsLateAsItsClockIsAheadEndsNoLead`. `TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen` shows what is left.

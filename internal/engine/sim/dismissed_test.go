@@ -7,6 +7,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 func TestANodeSignsNoBlockWhileItJudgesADismissal(t *testing.T) {
@@ -17,7 +18,7 @@ func TestANodeSignsNoBlockWhileItJudgesADismissal(t *testing.T) {
 		case <-t.Context().Done():
 		}
 	}
-	f.Sightings.AskSource = func(context.Context, *registry.Registry, string, func(bool), func()) {}
+	f.Sightings.AskSource = func(context.Context, *registry.Registry, string, route.TrustRoot, func(bool), func()) {}
 	s := f.serve()
 	height := func() uint64 {
 		info, err := s.Info(t.Context(), &ledgerv1.InfoRequest{})

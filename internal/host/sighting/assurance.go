@@ -37,7 +37,7 @@ func (s service) Bring(_ context.Context, request *sightingv1.BringRequest) (*si
 		return &sightingv1.BringResponse{}, nil
 	}
 	peer := request.GetSource()
-	nodes, quorum := s.config.NodesOf(peer)
+	nodes, quorum := s.config.NodesOf(peer, s.rootOf(peer))
 	var ages []time.Duration
 	now := time.Now()
 	for _, node := range nodes {

@@ -61,9 +61,12 @@ type Config struct {
 	AskForDismissal func(ctx context.Context, own *registry.Registry, heard func(dismissed bool))
 	Registry        func() (*registry.Registry, error)
 	// AskSource is set with it. It puts that question to all of a peer's nodes, and also calls assured once a quorum of
-	// them have denied a settlement. NodesOf lists them, with that quorum.
-	AskSource func(ctx context.Context, own *registry.Registry, peer string, heard func(dismissed bool), assured func())
-	NodesOf   func(peer string) (nodes []ledger.Node, quorum int)
+	// them have denied a settlement. NodesOf lists them, with that quorum. Both get the root of the peer's route.
+	AskSource func(
+		ctx context.Context, own *registry.Registry, peer string, root route.TrustRoot, heard func(dismissed bool),
+		assured func(),
+	)
+	NodesOf func(peer string, root route.TrustRoot) (nodes []ledger.Node, quorum int)
 	// PermitRelay fails unless the node serves, and the caller is a relay. Released is raised when a delivery need wait
 	// no longer. The host sets them.
 	PermitRelay func(context.Context) error
@@ -149,9 +152,12 @@ func (b *Book) Note(root route.TrustRoot, delivery *route.Heading) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := b.entryOf(delivery.Seal.Source, root)
-	if lead > e.Lead {
-		e.Lead = lead
-		b.markChanged(delivery.Seal.Source)
+	entries := b.byPeer[delivery.Seal.Source]
+	for i := range entries {
+		if entries[i].Lead != lead {
+			entries[i].Lead = lead
+			b.markChanged(delivery.Seal.Source)
+		}
 	}
 	if segment := delivery.Seal.Head.Segment; segment > e.Segment {
 		e.Segment, e.Attestation = segment, bytes.Clone(delivery.Proof.Attestation)

@@ -21,13 +21,12 @@ const assuredFor = 30 * time.Second
 const heldFor = 3 * wake.Beat
 
 type source struct {
+	peerClock
 	assured time.Time
 	// asked is when the last question began. awaited is when the first of a series did, until that is over.
 	asked, awaited time.Time
 	// dueAt is when the next question may begin. It is zero while one is open, since two would share a thin link.
 	dueAt time.Time
-	// lead is the most by which the peer's seals have been dated ahead.
-	lead time.Duration
 	// held is when a delivery was last found to wait for the peer.
 	held, warned time.Time
 }
@@ -44,17 +43,11 @@ func (v *vigil) isWithin(then time.Time, age time.Duration) bool {
 	return !then.Before(v.woke) && !isOlder(then, age)
 }
 
-func (v *vigil) leadOf(peer string) time.Duration {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.sourceOf(peer).lead
-}
-
-// Assured takes a time, by a peer's clock, at which that had not settled. A ledger seals nothing after it has.
-func (b *Book) Assured(peer string, at time.Time) {
+// Assured takes the time, by a peer's clock, at which that sealed a segment. A ledger seals none after it has settled.
+func (b *Book) Assured(peer string, segment uint64, at time.Time) {
 	b.vigil.mu.Lock()
 	s, now := b.vigil.sourceOf(peer), time.Now()
-	s.lead = max(s.lead, at.Sub(now))
+	s.note(segment, at, now)
 	age := now.Sub(at.Add(-s.lead))
 	b.vigil.mu.Unlock()
 	// One that is still well ahead may be of any age.
@@ -132,6 +125,15 @@ func (b *Book) renew(peer string) (_ *source, assured bool) {
 	return s, v.isWithin(s.assured, assuredFor)
 }
 
+// rootOf is zero while the node has no state. Its peer's word then takes a quorum of all its nodes.
+func (b *Book) rootOf(peer string) route.TrustRoot {
+	incoming, err := b.config.Incoming(peer)
+	if err != nil {
+		return route.TrustRoot{}
+	}
+	return incoming[0].Root
+}
+
 func (b *Book) askSource(peer string, s *source) {
 	v, began := &b.vigil, time.Now()
 	if silent := s.assured.Before(s.asked); !silent || s.asked.Before(v.woke) {
@@ -140,7 +142,7 @@ func (b *Book) askSource(peer string, s *source) {
 	s.asked, s.dueAt = began, time.Time{}
 	b.beginQuestion(assuredFor, func(ctx context.Context, _ func()) {
 		if own, err := b.config.Registry(); err == nil {
-			b.config.AskSource(ctx, own, peer, v.dismissed.Store, func() { b.assure(peer, began) })
+			b.config.AskSource(ctx, own, peer, b.rootOf(peer), v.dismissed.Store, func() { b.assure(peer, began) })
 		}
 		v.mu.Lock()
 		defer v.mu.Unlock()

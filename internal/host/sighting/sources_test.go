@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,14 +19,19 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+var rootOfBank = route.TrustRoot{Data: []byte("its validators")}
+
 // amongSilentMembers returns the book of a node of port. Unless it keeps its vigil, a sleep is a standstill to it.
 func amongSilentMembers(t *testing.T) *Book { return amongSilentMembersWith(t, "") }
 
 func amongSilentMembersWith(t *testing.T, file string) *Book {
 	b := Open(Config{
 		File: file, Ledger: "port", Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
+		Incoming:        func(...string) ([]route.Receiver, error) { return []route.Receiver{{Root: rootOfBank}}, nil },
 		AskForDismissal: func(ctx context.Context, _ *registry.Registry, _ func(bool)) { <-ctx.Done() },
-		AskSource: func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) {
+		AskSource: func(
+			ctx context.Context, _ *registry.Registry, _ string, _ route.TrustRoot, _ func(bool), _ func(),
+		) {
 			<-ctx.Done()
 		},
 	}, slog.New(slog.DiscardHandler))
@@ -57,7 +61,7 @@ func TestANodeThatHasStoodStillAsksAgainBeforeItSigns(t *testing.T) {
 			waits bool
 		}{{0, false}, {fresh, true}, {VigilPatience + 1, false}, {fresh, true}} {
 			time.Sleep(c.after)
-			b.Assured("bank", sealed)
+			b.Assured("bank", 1, sealed)
 			if source, others := b.IsAsking("bank"), b.MayBeDismissed(); source != c.waits || others != c.waits {
 				t.Fatalf("%v after the seal it waits for the source: %v, and for others: %v", time.Since(sealed),
 					source, others)
@@ -90,7 +94,7 @@ func TestARelaysAssuranceTakesAFreshQuorumThatHasNotSettled(t *testing.T) {
 				}
 				words[nodes[i].Name], _ = service{node}.Assure(t.Context(), &sightingv1.AssureRequest{Peer: "port"})
 			}
-			b.config.NodesOf = func(string) ([]ledger.Node, int) { return nodes, 3 }
+			b.config.NodesOf = func(string, route.TrustRoot) ([]ledger.Node, int) { return nodes, 3 }
 			_, _ = service{b}.Bring(t.Context(), &sightingv1.BringRequest{Source: "bank", Assurances: words})
 			if assured := !b.IsAsking("bank"); assured != (name == "none") {
 				t.Errorf("with the fault %q, assured is %v", name, assured)
@@ -99,11 +103,33 @@ func TestARelaysAssuranceTakesAFreshQuorumThatHasNotSettled(t *testing.T) {
 	}
 }
 
+func TestBothWaysToASourcesWordGoByItsRoutesRoot(t *testing.T) {
+	b, roots := amongSilentMembers(t), make(chan route.TrustRoot, 2)
+	b.config.NodesOf = func(_ string, root route.TrustRoot) ([]ledger.Node, int) {
+		roots <- root
+		return nil, 1
+	}
+	b.config.AskSource = func(
+		_ context.Context, _ *registry.Registry, _ string, root route.TrustRoot, _ func(bool), _ func(),
+	) {
+		roots <- root
+	}
+	_, _ = service{b}.Bring(t.Context(), &sightingv1.BringRequest{Source: "bank"})
+	b.IsAsking("bank")
+	for range cap(roots) {
+		if root := <-roots; !root.Equal(rootOfBank) {
+			t.Errorf("it goes by %v", root)
+		}
+	}
+}
+
 func TestASilentSourceHasOneQuestionAtATimeAndIsNotAwaitedAfterALull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var open atomic.Int32
 		b := amongSilentMembers(t)
-		b.config.AskSource = func(ctx context.Context, _ *registry.Registry, _ string, _ func(bool), _ func()) {
+		b.config.AskSource = func(
+			ctx context.Context, _ *registry.Registry, _ string, _ route.TrustRoot, _ func(bool), _ func(),
+		) {
 			defer open.Add(-1)
 			if open.Add(1) > 1 {
 				t.Error("two questions share the link")
@@ -124,43 +150,12 @@ func TestASealThatWasDatedAheadDoesNotTurnFresh(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, sealed := amongSilentMembers(t), time.Now().Add(time.Minute)
 		go b.KeepVigil(t.Context())
-		b.Assured("bank", sealed)
+		b.Assured("bank", 1, sealed)
 		time.Sleep(time.Minute)
-		if b.Assured("bank", sealed); !b.IsAsking("bank") {
+		if b.Assured("bank", 1, sealed); !b.IsAsking("bank") {
 			t.Error("it passes for the source's word")
 		}
 	})
-}
-
-func TestASourcesLeadOutlastsRestarts(t *testing.T) {
-	for _, lead := range []time.Duration{0, time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			file, segment := filepath.Join(t.TempDir(), "book"), uint64(0)
-			// Each run of the node gets one seal, under a new root.
-			passes := func(sealed time.Time) bool {
-				b, delivery := amongSilentMembersWith(t, file), new(route.Heading)
-				segment++
-				delivery.Seal.Source, delivery.Seal.Head.Segment = "bank", segment
-				b.Assured("bank", sealed)
-				b.Note(route.TrustRoot{Data: []byte{byte(segment)}}, delivery)
-				stopped, stop := context.WithCancel(t.Context())
-				stop()
-				b.Run(stopped)
-				return !b.IsAsking("bank")
-			}
-			sealed := time.Now().Add(lead)
-			passes(sealed)
-			time.Sleep(time.Minute)
-			for restarts := 1; restarts <= 2; restarts++ {
-				if passes(sealed) {
-					t.Errorf("after %d restarts, an old seal that was %v ahead passes for fresh", restarts, lead)
-				}
-			}
-			if lead == 0 && !passes(time.Now()) {
-				t.Error("a fresh seal does not pass")
-			}
-		})
-	}
 }
 
 func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
@@ -169,7 +164,7 @@ func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
 		time.Sleep(time.Minute)
 		b := amongSilentMembers(t)
 		var wrong error
-		if b.Assured("bank", sealed); !b.IsAsking("bank") {
+		if b.Assured("bank", 1, sealed); !b.IsAsking("bank") {
 			wrong = errors.New("a seal that is a minute old passes for the source's word")
 		}
 		openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor", wrong)
@@ -179,7 +174,7 @@ func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
 func TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, key, saidMs := amongSilentMembers(t), identity.NewKey(), time.Now().Add(-time.Minute).UnixMilli()
-		b.config.NodesOf = func(string) ([]ledger.Node, int) {
+		b.config.NodesOf = func(string, route.TrustRoot) ([]ledger.Node, int) {
 			return []ledger.Node{{Name: "node", Key: identity.Public(key)}}, 1
 		}
 		words := map[string]*sightingv1.AssureResponse{

@@ -11,10 +11,11 @@ import (
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
-	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // askedAtOnce is how many nodes get each of a running node's questions, so that one or two that are down hide nothing.
@@ -62,19 +63,25 @@ func (v *vigil) next() (due []memberNode) {
 	return due
 }
 
-// nodesOfSource lists a peer's. The quorum is no more than run whenever it makes blocks, however many spares are off.
-func (v *vigil) nodesOfSource(name string) ([]ledger.Node, int) {
+func (v *vigil) nodesOfSource(name string, root route.TrustRoot) ([]ledger.Node, int) {
 	peer := v.Latest.withHeard().Ledger(name)
 	if peer == nil {
 		return nil, 1
 	}
-	enough := quorumOf(peer)
-	if seats := len(peer.LatestValidators()); seats >= len(peer.Nodes) {
-		enough = directory.EnoughSeats(peer) // One of them is sound, and in touch with its quorum.
-	} else if seats > 0 {
-		enough = min(enough, quorum.Threshold(seats))
+	return ledger.NodesOf(peer), enoughToDeny(peer, root)
+}
+
+// enoughToDeny is no more of a peer's nodes than run whenever it makes blocks, however many spares are off. It goes by
+// the route's root, since a node's file lacks a newcomer's validators, and follows no peer's rotations.
+func enoughToDeny(peer *netfile.Ledger, root route.TrustRoot) int {
+	seats := len(quorum.Validators(root.Data))
+	switch {
+	case peer.Traits().Attached || seats == 0:
+		return quorumOf(peer)
+	case seats >= len(peer.Nodes):
+		return quorum.Faulty(len(peer.Nodes)) + 1 // One of them is sound, and in touch with its quorum.
 	}
-	return ledger.NodesOf(peer), enough
+	return min(quorumOf(peer), quorum.Threshold(seats))
 }
 
 // A question is one asking of some nodes.
@@ -127,12 +134,14 @@ func (v *vigil) askAny(ctx context.Context, own *registry.Registry, heard func(d
 	}
 }
 
-func (v *vigil) askSource(ctx context.Context, own *registry.Registry, peer string, heard func(bool), assured func()) {
+func (v *vigil) askSource(
+	ctx context.Context, own *registry.Registry, peer string, root route.TrustRoot, heard func(bool), assured func(),
+) {
 	q, open := v.begin(ctx, own, heard)
 	if !open {
 		return
 	}
-	nodes, enough := v.nodesOfSource(peer)
+	nodes, enough := v.nodesOfSource(peer, root)
 	var denials atomic.Int64
 	var asking sync.WaitGroup
 	for _, node := range nodes {
