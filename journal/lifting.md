@@ -33,7 +33,7 @@ the fourth release can always finish the block, so refusing costs little.
 
 At first a node beside running siblings of an earlier release only waited. On real processes it copied each block as it was decided, twenty times
 a second, and its reason never lasted the two seconds after which a node logs one. It now exits once over a third of the validators are
-deciding its own next block without being ready to lift. One such report is not enough, or a liar could end any empty node.
+deciding its own next block without being ready to lift. One such report is not enough, or a liar could end any empty node. Validators that sign and name no lift at all [count at any height](bugs/node-beside-the-fourth-release-advises-a-restore.md).
 
 Then a ledger of four nodes on the fourth release, with blocks of 30 ms, was stopped 28 times at random moments, by signal or by force. It was lifted 21 times,
 which includes every time that its nodes stopped 200 ms apart. Seven times it refused, and went on whole when the fourth release was put back. In four of those

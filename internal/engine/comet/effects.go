@@ -40,6 +40,9 @@ func (n *node) perform(effect any) error {
 		n.level()
 	case decide.StopCopying:
 		n.stopCopying()
+	case decide.Leave:
+		return fmt.Errorf("%s; the other nodes go on with an earlier release, so for a lift stop them all first",
+			e.Unlifted)
 	case decide.Reseat:
 		n.seating.seat()
 	case decide.Explain:

@@ -74,13 +74,8 @@ func (n *node) unlifted() string {
 		"release too, or else %s", n.ballot.unrunnable, broker.OldestRules, strings.Join(unready, ", "), upgradeFirst)
 }
 
-// lift makes the next block runnable, if the ledger needs that and every node is ready. It ends a node whose ledger
-// goes on under the older rules.
+// lift makes the next block runnable, if the ledger needs that and every node is ready.
 func (n *node) lift() error {
-	if n.awaitsLift() && n.core.EarlierReleaseDecides() {
-		return fmt.Errorf("%w, and the other nodes go on with an earlier release: %s, or else stop every node and "+
-			"start them all on this release", n.ballot.unrunnable, upgradeFirst)
-	}
 	if !n.awaitsLift() || n.unlifted() != "" {
 		return nil
 	}

@@ -23,6 +23,8 @@ type (
 	Copy struct{}
 	// StopCopying calls off a Copy that is not needed after all.
 	StopCopying struct{}
+	// Leave ends a node that cannot lift its ledger, since the others go on with an earlier release.
+	Leave struct{ Unlifted string }
 	// Reseat looks for new validator keys, and calls Seat.
 	Reseat struct{}
 	// Explain shows why the node does not answer, or "" once it does. A reason that has lasted is to be logged.

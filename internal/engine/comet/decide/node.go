@@ -74,6 +74,8 @@ type Node struct {
 	machine *machine
 	// cannotRun says that the last ballot was decided, and that this program cannot run its block.
 	cannotRun bool
+	// unlifted is the last ballot's Facts.Unlifted.
+	unlifted string
 
 	signing, admitting, answering bool
 	startedAt, provenAt           time.Time
@@ -105,12 +107,13 @@ func New(cfg Config) *Node {
 // Next returns what is to be done now. The list is valid until the next call.
 func (n *Node) Next(facts Facts) []any {
 	if n.ballot == nil && n.cannotRun {
-		facts.Unlifted = n.facts.Unlifted // It holds until the block has been copied, which may be never.
+		facts.Unlifted = n.unlifted // It holds until the block has been copied, which may be never.
 	}
 	n.facts, n.effects, n.deadline = facts, n.effects[:0], facts.Now.Add(reportEvery)
 	n.last = Dated{facts.Height, facts.TimeMs}
 	n.allowLag()
 	n.lookAround()
+	n.leaveEarlierRelease()
 	switch held := facts.Held != ""; {
 	case n.ballot != nil && held:
 		n.setAnswering(false)

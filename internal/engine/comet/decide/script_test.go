@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -189,6 +190,8 @@ func (s *script) tell(w words) {
 		f.LacksParent = true
 	case "unattested":
 		f.Attested, f.Unattested, n.ballot.opened = f.Height-1, f.Now, time.Time{}
+	case "unlifted":
+		f.Unlifted = "unlifted"
 	case "unstored":
 		f.Unstored = f.Now
 	default:
@@ -216,6 +219,11 @@ func (s *script) tellOf(name string, w words) {
 		}
 		r.Signing, r.Oldest, r.Wanted = w.has("signing"), w.named("oldest"), w.named("wanted")
 		r.Signed = Step{r.Height + 1, int32(w.named("round")), Prevote}.Number()
+		if w.has("lifts") {
+			r.LiftsTo = registry.OldestRules
+		} else if w.has("last") { // the last release
+			r.LiftsTo = registry.OldestRules - 1
+		}
 		if w.has("passed") {
 			r.Passed = r.Signed
 		}
