@@ -36,6 +36,10 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("left a backup that restores", func(t *testing.T) { r.restore(t, true) })
 	t.Run("left a bucket that restores", func(t *testing.T) { r.restore(t, false) })
 	t.Run("returns as a witness", r.returnAsAWitness)
+	t.Run("is a witness after a vouch", r.witnessAfterAVouch)
+	t.Run("returns after a vouch", r.returnAfterAVouch)
+	t.Run("left an archive that grows under its rules", r.archiveOnTrial)
+	t.Run("knows every field of the network file", r.knowEveryField)
 }
 
 // North runs on CometBFT with off-site blocks, and the others are simulated.
@@ -50,19 +54,22 @@ type network struct {
 	old     *testnet.Operator
 	ctx     context.Context
 	clients map[string]*client.Client
+	// archive is the directory behind north's bucket.
+	archive string
 }
 
 func (r release) found(t *testing.T) *network {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	t.Cleanup(cancel)
-	bucket, err := buckettest.Start(t.TempDir(), "127.0.0.1:0")
+	archive := t.TempDir()
+	bucket, err := buckettest.Start(archive, "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(bucket.Close)
 	buckettest.UseCredentials()
-	n := &network{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}
+	n := &network{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}, archive: archive}
 	n.old = &testnet.Operator{TB: t, Layout: n.Layout, Binary: r.ferry}
 	t.Cleanup(n.LogOnFailure)
 

@@ -1,9 +1,6 @@
 package upgrade_test
 
 import (
-	"errors"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -52,49 +49,4 @@ func (n *network) restoreBackup() (nodes []launch.Spec) {
 		return code == 0
 	})
 	return nodes
-}
-
-// East's peers see its last block while they try this build, and go back to the release. East is then put back.
-func (r release) returnAsAWitness(t *testing.T) {
-	n := r.found(t)
-	witnesses := append([]string{"south.node0"}, northNodes...)
-	n.launch(n.Operator, n.kill(append(witnesses, "east.node0")...)...)
-	n.Succeeds("call east/echo south/echo", "executed")
-	n.kill("north.relay-0", "south.relay-0", "north.gateway0", "north.gateway1")
-
-	east, backups := n.kill("east.node0"), map[string]string{}
-	for _, disk := range []string{n.Layout.NodeData("east.node0"), n.Layout.ProcessKeys("east.node0")} {
-		backups[disk] = filepath.Join(t.TempDir(), "backup")
-		n.Must(exec.CommandContext(n.ctx, "cp", "-a", disk, backups[disk]).Run())
-	}
-	n.launch(n.Operator, east...)
-	// What south is handed first may still be of a block that the backup has.
-	for range 3 {
-		before := n.handovers("south.node0")
-		n.Succeeds("call east/echo south/echo --detach")
-		n.until("south is handed east's block", func() bool { return n.handovers("south.node0") != before })
-	}
-	n.kill("east.node0", "east.gateway0")
-	n.launch(n.old, n.kill(witnesses...)...)
-
-	for disk, backup := range backups {
-		n.Must(errors.Join(os.RemoveAll(disk), os.Rename(backup, disk)))
-	}
-	east[0].Env = []string{"FERRY_MEMORY=" + t.TempDir()}
-	node, err := n.Group.Start(east[0])
-	n.Must(err)
-	n.until("east's node has ended", func() bool { return node.State() != nil })
-	if said := node.Failure().Error(); !strings.Contains(said, "holds an attestation") {
-		t.Error(said)
-	}
-}
-
-// handovers returns what a node keeps for other members.
-func (n *network) handovers(node string) (all string) {
-	files, _ := filepath.Glob(filepath.Join(n.Layout.NodeData(node), "handovers", "east", "*"))
-	for _, file := range files {
-		kept, _ := os.ReadFile(file) // One that is being replaced is read again.
-		all += string(kept)
-	}
-	return all
 }
