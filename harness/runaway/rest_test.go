@@ -83,13 +83,13 @@ func TestTheAdminEndsTheRestOfASendThatNobodyRepeats(t *testing.T) {
 	})
 }
 
-// R23
-func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
-	o := running(t, "comet")
-	const call = "call customs/desk port/echo hang-first --key k"
+const hungSend = "call customs/desk port/echo hang-first --key k"
+
+// skipWhileOneIsDown rests a Send on every node, and orders its skip once one is killed. It returns that one's name.
+func skipWhileOneIsDown(o *testnet.Operator) string {
 	for _, node := range nodes(o) {
 		until(o, "its log", func() string {
-			o.Try(strings.Fields(call + " --wait 1s")...)
+			o.Try(strings.Fields(hungSend + " --wait 1s")...)
 			return logOf(o, node)
 		}, rests)
 	}
@@ -102,23 +102,32 @@ func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
 	absent := nodes(o)[3]
 	absent.Kill()
 	o.Expect(command, 0, "recorded by")
-	o.Start(absent.Name)
-	o.Expect("call port/echo customs/echo x", 0, "executed")
-	var wrong error
-	if !strings.Contains(logOf(o, absent), "no longer rests") {
-		wrong = fmt.Errorf("%s still rests the service", absent.Name)
-	}
-	openbug.Shows(t, "A node that missed an order goes on resting a service", wrong)
+	return absent.Name
+}
 
-	nodes(o)[3].Kill()
+// R23
+func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
+	o := running(t, "comet")
+	absent := skipWhileOneIsDown(o)
 	o.Start("customs.gateway0")
-	o.Expect(call, 1, "skipped")
+	o.Expect(hungSend, 1, "skipped")
 	for range 20 { // A node that is only a few blocks behind would run them.
 		o.Expect("call customs/echo port/echo x", 0, "executed")
 	}
-	o.Must(os.RemoveAll(o.Layout.NodeData(absent.Name)))
-	o.Start(absent.Name)
-	until(o, "its log", func() string { return logOf(o, absent) }, "no longer rests")
+	o.Must(os.RemoveAll(o.Layout.NodeData(absent)))
+	o.Start(absent)
+	until(o, "its log", func() string { return logOf(o, o.Group.Process(absent)) }, "no longer rests")
+}
+
+// R23. The app has given up, so no block skips the call.
+func TestARestEndsOnANodeThatMissedTheOrder(t *testing.T) {
+	o := running(t, "comet")
+	absent := skipWhileOneIsDown(o)
+	o.Start(absent)
+	until(o, "its log", func() string {
+		o.Try("call", "port/echo", "customs/echo", "x")
+		return logOf(o, o.Group.Process(absent))
+	}, "no longer rests")
 }
 
 func TestAHandlerThatHangsHoldsUpOnlyItsPair(t *testing.T) {

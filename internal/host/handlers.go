@@ -57,6 +57,9 @@ func (h *Host) Attempting(attempt *Attempt) { h.handlers.Attempting(attempt) }
 // Orders is [handlers.Watcher.Orders].
 func (h *Host) Orders(height uint64) []byte { return h.handlers.Orders(height) }
 
+// LearnOrders is [handlers.Watcher.LearnOrders].
+func (h *Host) LearnOrders(carried []byte, height uint64) { h.handlers.LearnOrders(carried, height) }
+
 // endRests forgets the suspects that a block has skipped, and those whose handlers can no longer run. The state
 // also tells of blocks that the node has copied, for which there is no record.
 func (h *Host) endRests(record *ledgerv1.Block) {

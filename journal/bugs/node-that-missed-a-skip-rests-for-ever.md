@@ -6,6 +6,8 @@ An independent tester, a model, killed one of four validators while the admin sk
 
 **Fix.** The node also looks for the skip in the admins' log, back to the block in which the handler hung. It does so at its start and whenever its state moves.
 
-**Left:** if the app never repeats its call, no block skips it, and a node that missed the order still rests. The command says how many nodes recorded it, and `doctor` names the other.
+If the app never repeats its call, no block skips it. But every proposer that has the order puts it in its blocks. So a node now records an order that a decided block carries against its own suspect, if a block would obey it. No rule changes.
 
-**Tests.** `TestARestEndsOnANodeThatWasDownDuringTheSkip` and `TestR23ASkipIsKnownFromTheStateAndOnlySinceItsBlock`.
+**Left:** a node that comes back after the order has lapsed on all the others still rests, and `doctor` names it. Nothing in the state tells of an order that no block obeyed. `TestARestEndsOnANodeThatWasDownForAllOfAnOrdersReach` shows it.
+
+**Tests.** `TestARestEndsOnANodeThatWasDownDuringTheSkip`, `TestARestEndsOnANodeThatMissedTheOrder`, `TestANodeLearnsFromABlockOnlyAnOrderThatTheBlockWouldObey` and `TestR23ASkipIsKnownFromTheStateAndOnlySinceItsBlock`.

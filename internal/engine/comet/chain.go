@@ -152,6 +152,7 @@ func (c *chain) commit(block *executed) (*unattested, error) {
 		return nil, err
 	}
 	c.host.Took(block.record, block.took)
+	c.host.LearnOrders(block.orders, block.record.GetHeight())
 	block.record.Attestation = catchup.Note(c.epoch.Root, c.last)
 	c.disk.store.owe(block.record)
 	c.effects.add(block.record.GetHeight(), block.effects)

@@ -51,6 +51,7 @@ type executed struct {
 	record  *ledgerv1.Block
 	out     broker.Output
 	effects broker.Effects
+	orders  []byte
 	// skipped counts the transactions that changed nothing.
 	skipped int
 	took    time.Duration
@@ -119,7 +120,7 @@ func (x *execution) advance(c *content) (_ *executed, err error) {
 	record.Statements = append(record.Statements, catchup.StateStatement(x.cfg.Network, x.cfg.Ledger,
 		record.GetHeight(), x.draft.Digest(), report, c.choices.Seed))
 	return &executed{
-		draft: x.draft, record: record, out: out, effects: x.effects, skipped: x.skipped,
+		draft: x.draft, record: record, out: out, effects: x.effects, orders: x.riders.orders, skipped: x.skipped,
 		took: x.took + time.Since(began),
 	}, nil
 }
