@@ -159,6 +159,28 @@ func TestASoundCallOutlastsSeveralBrokenConnectionsW6(t *testing.T) {
 	openbug.Shows(t, "Several broken connections can stall a slow call", wrong)
 }
 
+// The crew's only copy is dead, and had lane 0's call in hand. The signs are from a copy that has no free hand.
+func TestASignFromOutsideTheCrewKeepsItsCallsWaitingW6(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.a.Do(append(f.jobs(0, 1, 0), f.jobs(1, 1, 0)...)...)
+	f.b.Step(f.a.Pending(f.b)...)
+	f.b.Do(crewOp(txn.Join, 1))
+	dead := f.shiftOn(1)
+	f.b.Do(handedOver(f.yeses(f.shiftOn(0), 0, 0)[0], 0))
+	for range stallBlocks + 1 {
+		sign := handedOver(f.yeses(f.newShift(2), 1, 0)[0], 0)
+		sign.Index = 0
+		f.b.Do(sign)
+	}
+	f.equal(f.jobsOn(1).Inbound, uint64(0))
+	f.equal(f.shiftOn(1), dead)
+	var wrong error
+	if f.jobsOn(0).Rollback > 0 {
+		wrong = errors.New("the call has stalled, though a live copy is at work")
+	}
+	openbug.Shows(t, "A call can stall in the hands of a shared copy that died with its gateway", wrong)
+}
+
 func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
 	f := newFixture(t, brokertest.Terms())
 	f.a.Do(f.jobs(0, 3, 0)...)

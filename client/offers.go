@@ -50,17 +50,22 @@ func (w *work) catchesUpFirst() bool {
 }
 
 func (w *work) followOffers(ctx context.Context, a *attempt) error {
+	unfinished := w.unfinished()
 	if w.catchesUpFirst() {
 		info, err := a.Info(ctx, &ferryv1.InfoRequest{})
 		if err != nil {
 			return err
 		}
-		a.silence.Stop()
-		w.awaitApplied(ctx, info.Height)
-		a.silence.Reset(a.patience)
+		// A gateway that states its rules gives a copy with no free hand no other's pair, and tells the ledger of it.
+		if info.Rules == 0 || len(unfinished) < w.hands() {
+			a.silence.Stop()
+			w.awaitApplied(ctx, info.Height)
+			a.silence.Reset(a.patience)
+			unfinished = w.unfinished()
+		}
 	}
 	req := &ferryv1.OffersRequest{
-		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: w.unfinished(),
+		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.

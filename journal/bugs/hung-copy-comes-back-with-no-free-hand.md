@@ -6,7 +6,7 @@ An independent tester, a model, hung one of two shared Go copies in a run of sev
 
 The copy then stayed, because its wait was timed from its oldest run, and those kept expiring. That also held for a copy with several hands. A wait for an unfinished run is now timed from the stream's start.
 
-**Cost:** such a copy asks again each second, which takes one read of the ledger. If the others are dead, nothing shows the ledger that it is at work. That is open, and `TestACopyWithNoFreeHandIsHeardBesideTheDeadW6` shows it.
+**Cost:** such a copy asks again each second, which takes a few reads of the ledger. If the others were dead, [nothing showed the ledger that it was at work](only-live-copy-is-not-heard.md).
 
 `TestACopyWithNoFreeHandTakesNoPairFromAnotherW5` and `TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5` fail without the fixes.
 

@@ -3,9 +3,11 @@ package offer
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/txn"
@@ -77,6 +79,24 @@ func (s *stream) leaveToOthers(ctx context.Context) *ferryv1.Failure {
 	if slices.Contains(copiesOf(lots), s.replaces) {
 		_, failure = s.cast(ctx, []txn.Op{s.crewOp(txn.Leave, s.replaces)}, func() {})
 	}
-	return cmp.Or(failure, cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, fullCrewRetry,
+	return cmp.Or(failure, s.signFromOutside(ctx), cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, fullCrewRetry,
 		"unfinished runs take up all of this copy's concurrency, so others have the pairs"))
+}
+
+// signFromOutside shows the ledger that a copy which is refused is at work, in case the others are dead. The sign is
+// that of a shift which never votes, so it moves no pair and times no call. An idle ledger gets none.
+func (s *stream) signFromOutside(ctx context.Context) *ferryv1.Failure {
+	held, failure := s.gateway.Held(ctx, s.height, &ledgerv1.HeldRequest{Service: s.service, Limit: uint32(firstStride)})
+	at := slices.IndexFunc(held.GetPairs(), func(p *ferryv1.PairStatus) bool { return p.Hold == ferryv1.Hold_HOLD_WORKER })
+	if at < 0 {
+		return failure
+	}
+	res, failure := s.gateway.Inbox(ctx, held.Height, &ledgerv1.InboxRequest{Service: s.service})
+	if failure == nil {
+		waiting, shift := held.Pairs[at], txn.Baton{Version: res.Version}.Begin(rand.Uint32())
+		sign := callerOf(waiting.Pair).op(txn.Sign, s.service, shift.Round(waiting.Round))
+		sign.Accept = true
+		s.post(sign)
+	}
+	return failure
 }

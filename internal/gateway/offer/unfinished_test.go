@@ -2,16 +2,15 @@ package offer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/gateway/submit"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -58,10 +57,15 @@ func TestRunsThatExpireBehindAnUnfinishedOneKeepNoCopyInItsCrewW5(t *testing.T) 
 type crewed struct {
 	recording
 	txn.Baton
+	held []*ferryv1.PairStatus
+}
+
+func (g crewed) Held(context.Context, uint64, *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, *ferryv1.Failure) {
+	return &ledgerv1.HeldResponse{Pairs: g.held}, nil
 }
 
 func (g crewed) Inbox(context.Context, uint64, *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, *ferryv1.Failure) {
-	res := &ledgerv1.InboxResponse{}
+	res := &ledgerv1.InboxResponse{Version: g.Version}
 	for _, shift := range g.Crew {
 		res.Crew = append(res.Crew, uint64(shift))
 	}
@@ -89,7 +93,7 @@ func TestACopyWithNoFreeHandTakesNoPairFromAnotherW5(t *testing.T) {
 				Concurrency: 1, Replaces: ownCopy << 32, Unfinished: []*ferryv1.UnfinishedRun{{}},
 			}, 1)
 			submitted := make(chan []txn.Op, 10)
-			s.gateway = crewed{recording{submitted: submitted}, test.crew}
+			s.gateway = crewed{recording{submitted: submitted}, test.crew, nil}
 			err := s.join(t.Context())
 			var kinds []txn.Kind
 			for range len(submitted) {
@@ -106,11 +110,20 @@ func TestACopyWithNoFreeHandTakesNoPairFromAnotherW5(t *testing.T) {
 
 func TestACopyWithNoFreeHandIsHeardBesideTheDeadW6(t *testing.T) {
 	s, _ := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Unfinished: []*ferryv1.UnfinishedRun{{}}}, 1)
-	submitted := make(chan []txn.Op, 10)
-	s.gateway = crewed{recording{submitted: submitted}, txn.Baton{}.Joined(otherCopy)}
-	var wrong error
-	if err := s.join(t.Context()); len(submitted) == 0 {
-		wrong = errors.Join(errors.New("the copy neither joins, nor has the other summoned"), err)
-	}
-	openbug.Shows(t, "Calls can stall while the only live shared copy finishes a long run", wrong)
+	baton := txn.Baton{Version: 7}.Joined(otherCopy)
+	waiting := &ferryv1.PairStatus{Pair: &ferryv1.Pair{From: "bank/echo"}, Hold: ferryv1.Hold_HOLD_WORKER, Round: 3}
+	synctest.Test(t, func(t *testing.T) {
+		submitted := make(chan []txn.Op, 10)
+		s.gateway = crewed{recording{submitted: submitted}, baton, []*ferryv1.PairStatus{waiting}}
+		s.request, s.fail = context.WithCancelCause(t.Context())
+		err := s.join(t.Context())
+		if synctest.Wait(); err == nil || len(submitted) != 1 {
+			t.Fatalf("the stream ends with %v, after %d submissions", err, len(submitted))
+		}
+		ops := <-submitted
+		if op := ops[0]; len(ops) > 1 || op.Kind != txn.Sign || !op.Accept || op.Index != 0 ||
+			!baton.Admits(txn.ShiftOf(op.Round, waiting.Round)) {
+			t.Errorf("it submits %+v", ops)
+		}
+	})
 }
