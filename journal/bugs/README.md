@@ -211,6 +211,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
@@ -413,6 +414,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
