@@ -86,8 +86,11 @@ func (s *stream) leaveToOthers(ctx context.Context) *ferryv1.Failure {
 // signFromOutside shows the ledger that a copy which is refused is at work, in case the others are dead. The sign is
 // that of a shift which never votes, so it moves no pair and times no call. An idle ledger gets none.
 func (s *stream) signFromOutside(ctx context.Context) *ferryv1.Failure {
-	held, failure := s.gateway.Held(ctx, s.height, &ledgerv1.HeldRequest{Service: s.service, Limit: uint32(firstStride)})
-	at := slices.IndexFunc(held.GetPairs(), func(p *ferryv1.PairStatus) bool { return p.Hold == ferryv1.Hold_HOLD_WORKER })
+	req := &ledgerv1.HeldRequest{Service: s.service, Limit: uint32(firstStride)}
+	held, failure := s.gateway.Held(ctx, s.height, req)
+	at := slices.IndexFunc(held.GetPairs(), func(p *ferryv1.PairStatus) bool {
+		return p.Hold == ferryv1.Hold_HOLD_WORKER
+	})
 	if at < 0 {
 		return failure
 	}

@@ -32,7 +32,7 @@ func (h *Watcher) LearnOrders(carried []byte, height uint64) {
 				return order.Height == last.Height && order.SignedBy(h.orders.target, signer.Key)
 			})
 			if err := h.AddOrder(given[at], signer.Key, height); err != nil {
-				h.logger.Warn("cannot record an order that this node has missed", "handler", last.String(), "error", err)
+				h.logger.Warn("cannot record a missed order", "handler", last.String(), "error", err)
 			}
 		}
 		h.acquitOrdered(height + 1)

@@ -36,7 +36,9 @@ func TestANodeLearnsFromABlockOnlyAnOrderThatTheBlockWouldObey(t *testing.T) {
 	void.Height, distant.Height, other.Key = 6, 2*skip.Reach, "other"
 	admins := &registry.Registry{
 		Admin: registry.Key(identity.Public(first)), Approvals: 2, VoidOrders: []registry.OrderID{void.ID()},
-		Keys: []registry.NamedKey{{Name: "second", Role: registry.RoleAdmin, Key: registry.Key(identity.Public(second))}},
+		Keys: []registry.NamedKey{
+			{Name: "second", Role: registry.RoleAdmin, Key: registry.Key(identity.Public(second))},
+		},
 	}
 	var target txn.Target
 	approved := func(o skip.Order) []skip.Order { return []skip.Order{o.Sign(target, first), o.Sign(target, second)} }
