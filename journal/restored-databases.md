@@ -32,7 +32,7 @@ The client does not say when a stream has caught up. So a term lists the service
 
 A vote that the old primary gave can still be on its way when the new one begins to reserve. Its verdict then starts a replay of its own, and a problem shows if the money is gone.
 
-A lost reservation is not the only sign that order matters. So is a deferred call's end with no completion, and an outcome with a drawn key and no row.
+A lost reservation is not the only sign that order matters. So is a deferred call's end with no completion, and an outcome with no row.
 
 | Option | Judgement |
 |---|---|
@@ -45,10 +45,10 @@ A tester, a model, found three faults in the first form of that. `causes_test.go
 - A failing pair's lost row kept the replay going for ever. Such a pair now gives up the turns of all but its lost reservations, after 10 s. Doing that at once let one deadlock shuffle its outcomes.
 - Each remade row waited a block for its resend, and the service took no calls meanwhile. A look-up now answers such a row.
   Taking new calls meanwhile was tried and undone, since one spent what a lost row had paid. For the same reason a term's votes wait until its past outcomes are in the inbox.
-  A lost row whose call is still open begins no replay, so a new call can still race its trigger. That trigger then fails, as a problem of `applying`.
+  A lost row whose call is still open begins no replay, so votes [wait for its code](bugs/new-call-spends-a-lost-payment.md) too.
 - The standby kept an old problem, so its pair was passed over. A service's first copy now deletes those.
 
-A lost row with the app's own key looks the same whether code or the app made it, so it begins no replay. That is open, and no fix was tried.
+A lost row with the app's own key looks the same whether code or the app made it, so [each begins a replay](bugs/own-keys-get-outcomes-in-any-order.md).
 
 ## Keys
 

@@ -355,6 +355,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
+- [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
@@ -422,6 +423,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
@@ -727,6 +729,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
+- [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.

@@ -91,16 +91,67 @@ func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
 	openbug.Shows(t, "After a restore, an outcome can come out of turn if code makes its row again late", wrong)
 }
 
+// linger gives a table 3 s to get a row, which it must not.
+func linger(table string) string {
+	return "FOR look IN 1..60 LOOP EXIT WHEN EXISTS (TABLE " + table + "); PERFORM pg_sleep(0.05); END LOOP"
+}
+
+const ownKey = "'for ' || NEW.key"
+
 func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing.T) {
 	b := south(t)
-	b.loseTwoPayments("'for ' || NEW.key", "WHILE NOT EXISTS (TABLE steps) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.loseTwoPayments(ownKey, linger("steps"))
 	b.becomes("SELECT count(*) FROM steps", "2")
-	var wrong error
-	if got := b.show(written); got != "1, 2" {
-		wrong = errors.New("the outcomes were written as " + got)
+	b.is(written, "1, 2")
+	b.becomes(problems, "")
+}
+
+func TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
+	b.becomes(written, "2")
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "2, 1")
+	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+}
+
+func TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder(t *testing.T) {
+	for keys, want := range map[[2]string]string{{"a", "b"}: "", {"b", "a"}: "disorder"} {
+		t.Run(keys[0]+" first", func(t *testing.T) {
+			b := south(t)
+			b.connect()
+			backup := b.server.Backup()
+			b.exec(insert("a") + insert("b"))
+			b.becomes(unended, "0")
+			b.fallBack(backup)
+			b.connect()
+			b.becomes("SELECT count(*) FROM ferry.strays", "2")
+			for _, key := range keys {
+				b.exec(insert(key))
+				b.becomes(unended, "0")
+			}
+			b.is("SELECT kind FROM ferry.problems WHERE kind IN ('stray', 'disorder')", want)
+		})
 	}
-	openbug.Shows(t, "After a restore, rows that code makes under your own keys can get their outcomes in any order",
-		wrong)
+}
+
+// The pair of a has a row that cannot leave, and a's outcome must still make the first payment's row in time.
+func TestAReplayPassesNoPairWhoseProblemIsOnlyALaterRow(t *testing.T) {
+	b := south(t)
+	b.exec(`CREATE FUNCTION jam() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM ferry.report(NEW.pair, 'sending', 'no room') FROM restored; RETURN NULL; END $$;
+		CREATE TRIGGER jam AFTER INSERT ON ferry.inbox FOR EACH ROW WHEN (NEW.key = 'a') EXECUTE FUNCTION jam()`)
+	b.loseTwoPayments("DEFAULT", linger("steps"))
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
+}
+
+func TestAPairIsFailingWhileItsNextOutcomesRowCannotBeAnswered(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.exec("ALTER TABLE ferry.calls ADD CONSTRAINT jam CHECK (index IS NULL)")
+	b.exec(insert("a"))
+	b.becomes("SELECT ferry.is_failing('south/bank to north/echo lane 0')", "true")
 }
 
 func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
@@ -132,6 +183,15 @@ func TestAReplayOfLostRowsWaitsForNoBlock(t *testing.T) {
 	b.becomes("SELECT count(*) FROM steps", "2")
 }
 
+func TestAReplayOfRowsWithTheAppsKeysWaitsForNoBlock(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments(ownKey, "WHILE EXISTS (TABLE restored) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.Eventually("doctor", "what the database lost is replayed")
+	b.halt("south", true)
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "1, 2")
+}
+
 func TestAFirstCopyBelievesNoOldFailure(t *testing.T) {
 	b := south(t)
 	b.exec("SELECT ferry.report('south/bank to north/echo lane 0', 'applying', 'long over')")
@@ -158,33 +218,4 @@ func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T)
 	b.exec("DELETE FROM restored")
 	b.becomes("SELECT count(*) FROM steps", "2")
 	b.is(written, "1, 2")
-}
-
-// After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
-func TestNoNewCallIsReservedBeforeALostRowOfAnOpenCallIsMadeAgain(t *testing.T) {
-	b := south(t)
-	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored (); CREATE TABLE reserved ()")
-	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
-	b.prefix("settle", `IF NEW.key = 'a' THEN
-		FOR look IN 1..250 LOOP
-			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE reserved); PERFORM pg_sleep(0.1);
-		END LOOP;
-		INSERT INTO steps SELECT count(*) FROM reserved;
-		INSERT INTO ferry.calls (destination) VALUES ('north/bank'); END IF;`)
-	b.connect()
-	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1)")
-	b.becomes("SELECT count(index) FROM ferry.calls", "1")
-	backup := b.server.Backup()
-	b.exec("UPDATE ferry.calls SET cancel = true")
-	b.becomes("SELECT count(index) FROM ferry.calls", "2")
-	b.fallBack(backup)
-	b.exec("INSERT INTO restored DEFAULT VALUES")
-	b.send(payment(0, "bob", 300))
-	b.connect()
-	b.becomes("SELECT count(*) FROM steps", "1")
-	var wrong error
-	if b.show("TABLE steps") != "0" {
-		wrong = errors.New("the new call was reserved first")
-	}
-	openbug.Shows(t, "After a restore, a new call can spend what a lost trigger had paid", wrong)
 }

@@ -22,10 +22,12 @@ const (
 )
 
 // sift returns the rows that may leave. Behind a row in doubt, those are the ones that make no new call. They cannot
-// break the pair's order, and their outcomes may be what explains the others.
+// break the pair's order, and their outcomes may be what explains the others. A replay waits for the answer to each row
+// that is made again, which a look-up gives sooner than a block.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && l.needsCheck() }
-	if l.doubted == "" && !slices.ContainsFunc(rows, func(r row) bool { return doubtful(r) || r.ByHand }) {
+	needsLookUp := func(r row) bool { return doubtful(r) || r.ByHand }
+	if l.doubted == "" && !l.replaying.Load() && !slices.ContainsFunc(rows, needsLookUp) {
 		return rows, nil
 	}
 	looks := l.looks.Load()

@@ -17,7 +17,8 @@ import (
 // A stream brings the service's verdicts or its outcomes to the inbox.
 type stream struct {
 	name string
-	past connect.Past
+	// past is what a database with no cursor must not have missed, and all is what the stream brings.
+	past, all connect.Past
 	// taken is where the next batch begins. The database's own cursor is there or further on, unless it has gone back.
 	taken atomic.Pointer[ferryv1.Cursor]
 }
@@ -111,13 +112,13 @@ func (t *term) takeVerdicts(ctx context.Context, decisions []*ferryv1.Decision, 
 	return t.take(ctx, &t.verdicts, &e, next)
 }
 
-// awaitTaken returns once the inbox has had all of a stream's past, up to the present block.
+// awaitTaken returns once the inbox has had all of a stream's events, up to the present block.
 func (t *term) awaitTaken(ctx context.Context, s *stream) error {
 	info, err := t.client.Info(ctx)
 	for err == nil {
 		var next uint64
 		from := s.taken.Load()
-		if next, err = t.Earliest(ctx, t.client, s.past, from); next == 0 || next > info.Height {
+		if next, err = t.Earliest(ctx, t.client, s.all, from); next == 0 || next > info.Height {
 			break
 		}
 		for s.taken.Load() == from && connect.Sleep(ctx, behindPause) {

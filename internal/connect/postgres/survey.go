@@ -49,6 +49,9 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 		}
 		return nil
 	})
+	if err == nil && earlier == nil {
+		err = t.noteLostRows(ctx, keys)
+	}
 	if err == nil {
 		suspects, err = t.unexplained(ctx, keys, earlier)
 	}

@@ -51,8 +51,8 @@ type term struct {
 	inbox, notices connect.Drains
 	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
 	replaying atomic.Bool
-	// caughtUp says that the inbox has had the outcomes from before the term.
-	caughtUp atomic.Bool
+	// caughtUp says that catchUp is over, and remaking that it waits for rows which are known to be lost.
+	caughtUp, remaking atomic.Bool
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
@@ -74,8 +74,8 @@ func (s *share) has(pair string) bool {
 func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *connect.Reporter) *term {
 	t := &term{
 		Config: cfg, id: rand.Text(), client: c, reporter: reporter, retries: connect.NewRetries(cfg.Connections),
-		verdicts: stream{name: "verdicts", past: connect.Accepted},
-		outcomes: stream{name: "outcomes", past: connect.Outcomes},
+		verdicts: stream{name: "verdicts", past: connect.Accepted, all: connect.Verdicts},
+		outcomes: stream{name: "outcomes", past: connect.Outcomes, all: connect.Outcomes},
 	}
 	t.database = t.sessions(database)
 	return t
@@ -121,7 +121,7 @@ func (t *term) run(ctx context.Context) error {
 			Commit: t.takeVerdicts, MaxRun: maxRun,
 		}
 		tasks.Go(func() error {
-			if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
+			if err := t.catchUp(ctx); err != nil {
 				t.end(err)
 			}
 			t.caughtUp.Store(ctx.Err() == nil)
@@ -182,7 +182,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		if t.replaying.Store(replaying); replaying {
+		if t.replaying.Store(replaying); replaying || t.remaking.Load() {
 			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
 		}
 		t.reporter.Set(problems...)

@@ -17,7 +17,7 @@ const behindPause = 20 * time.Millisecond
 // vote returns the votes on a run's first calls, once they are durable. It goes on trying until the run is void.
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	for ctx.Err() == nil {
-		// In a replay the database would reserve nothing, and needs its connections. Past outcomes may begin one.
+		// In a replay the database would reserve nothing, and needs its connections.
 		if t.replaying.Load() || !t.caughtUp.Load() {
 			connect.Sleep(ctx, behindPause)
 			continue

@@ -14,10 +14,14 @@ BEGIN
 END $$;
 UPDATE ferry.inbox e SET lost = true WHERE ferry.lacks_reservation(e);
 
+-- Code may choose any key but a handler's, and the random default of the app's own transactions.
+CREATE FUNCTION ferry.code_may_make(key text) RETURNS boolean LANGUAGE sql IMMUTABLE
+AS $$ SELECT left(key, 1) NOT IN ('', '~') AND NOT (octet_length(key) = 44 AND key ~ '^[0-9a-f]{11}-[0-9a-f]+$') $$;
+
 -- A cause is what was durable before the event could happen: a reservation, a completion or a row that code made.
 CREATE FUNCTION ferry.lacks_cause(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF ferry.is_drawn(e.key) AND NOT e.late THEN
+  IF ferry.code_may_make(e.key) AND NOT e.late THEN
     RETURN NOT EXISTS (SELECT FROM ferry.calls WHERE source = split_part(e.pair, ' ', 1) AND key = e.key);
   ELSIF e.key IS NULL AND e.late AND (e.verdict = 'executed' OR e.reason = 'refused' AND e.deal_id IS NULL) THEN
     RETURN NOT EXISTS (
@@ -32,12 +36,15 @@ BEGIN
   INSERT INTO ferry.pairs AS p (pair, decided, queued)
   SELECT pair, coalesce(max(index), 0), count(*) FROM unnest(events) GROUP BY pair
   ON CONFLICT (pair) DO UPDATE SET decided = greatest(p.decided, excluded.decided), queued = p.queued + excluded.queued;
-  INSERT INTO ferry.inbox
-  SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
-      - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
-    index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
-    ferry.lacks_cause(e), long
-  FROM unnest(events) e;
+  WITH entered AS (
+    INSERT INTO ferry.inbox
+    SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
+        - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
+      index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
+      ferry.lacks_cause(e), long
+    FROM unnest(events) e RETURNING pair, key, lost)
+  INSERT INTO ferry.lost_rows SELECT split_part(pair, ' ', 1), key FROM entered
+  WHERE lost AND key IS NOT NULL AND current_setting('ferry.serves', true) <> '' ORDER BY key ON CONFLICT DO NOTHING;
 END $$;
 
 -- Every copy gets every event, and the first to come stores it. A batch has all that lies between two cursors.

@@ -10,10 +10,27 @@ BEGIN
   RETURN EXISTS (SELECT FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND lost);
 END $$;
 
-CREATE FUNCTION ferry.is_failing(line text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+-- This says whether a pair's next event is an outcome whose row has not had its answer.
+CREATE FUNCTION ferry.awaits_answer(line text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM ferry.problems WHERE pair = line AND kind IN ('applying', 'sending'));
+  RETURN EXISTS (SELECT FROM ferry.calls c
+    WHERE c.source = split_part(line, ' ', 1) AND num_nonnulls(c.index, c.outcome, c.reason) = 0 AND c.key = (
+      SELECT i.key FROM ferry.inbox i WHERE i.pair = line AND i.ordinal > (SELECT applied FROM ferry.pairs WHERE pair = line)
+      ORDER BY i.ordinal LIMIT 1));
 END $$;
+
+-- A pair is failing if a problem from before some time keeps its next event from being applied. A row that cannot be
+-- sent holds up no outcome but its own.
+CREATE FUNCTION ferry.is_failing(line text, before timestamptz DEFAULT 'infinity') RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM ferry.problems WHERE pair = line AND since < before
+    AND CASE kind WHEN 'applying' THEN true WHEN 'sending' THEN ferry.awaits_answer(pair) END);
+END $$;
+
+-- A pair is stuck once it has failed for longer than a deadlock or the like would explain.
+CREATE FUNCTION ferry.is_stuck(line text) RETURNS boolean LANGUAGE sql STABLE
+AS $$ SELECT ferry.is_failing(line, now() - interval '10 seconds') $$;
 
 -- This gives the event whose turn it is in a replay, or NULL. A pair that fails is passed, but no lost event is.
 CREATE FUNCTION ferry.next_replayed(service text) RETURNS ferry.inbox LANGUAGE plpgsql STABLE AS $$
@@ -77,7 +94,7 @@ ALTER TABLE ferry.strays ADD passed boolean NOT NULL DEFAULT false;
 CREATE INDEX strays_in_turn ON ferry.strays (pair, index) WHERE NOT passed;
 
 -- This follows the writing of a row's outcome. One that was looked up for a row that came late may have been taken for
--- a stray. An operator who enters a row knows that it is late, but nobody would know that of a row that code made.
+-- a stray, whose problem now ends. A program may have entered that row, so nobody need have seen the problem.
 CREATE FUNCTION ferry.review_strays(e ferry.inbox, c ferry.calls) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   overtaken boolean;
@@ -89,8 +106,7 @@ BEGIN
       AND NOT EXISTS (SELECT FROM ferry.strays WHERE pair = e.pair);
     PERFORM ferry.report(e.pair, 'disorder', format('call %s had its outcome written after that of a later call, since '
       || 'its row was made again late: if a trigger counts on their order, check what it has booked', e.key))
-    WHERE overtaken AND ferry.is_drawn(e.key) AND NOT c.long AND c.legs IS NULL
-      AND NOT EXISTS (SELECT FROM ferry.doubts d WHERE d.source = c.source AND d.lost = c.key);
+    WHERE overtaken AND NOT c.long AND c.legs IS NULL;
   END IF;
 END $$;
 

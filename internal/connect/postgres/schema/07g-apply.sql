@@ -71,9 +71,8 @@ DECLARE
 BEGIN
   PERFORM ferry.fence(copy);
   SELECT applied, queued INTO reached, last FROM ferry.pairs WHERE pair = line;
-  -- Once a pair has failed for a while, only its lost reservations may keep other pairs waiting.
-  IF EXISTS (SELECT FROM ferry.problems WHERE pair = line AND kind IN ('applying', 'sending')
-    AND since < now() - interval '10 seconds') AND ferry.is_replaying(split_part(line, ' ', 1)) THEN
+  -- Once a pair is stuck, only its lost reservations may keep other pairs waiting.
+  IF ferry.is_stuck(line) AND ferry.is_replaying(split_part(line, ' ', 1)) THEN
     UPDATE ferry.inbox i SET lost = false WHERE pair = line AND ordinal > reached AND lost
       AND (key IS NOT NULL OR late AND NOT ferry.lacks_reservation(i));
     COMMIT;

@@ -1,0 +1,67 @@
+package postgres
+
+import (
+	"context"
+
+	"tidewater.example/ferry/internal/connect"
+)
+
+// idleRounds is how many backlogs in a row may make no lost row again, before the others are given up. A row's answer
+// can bring an outcome, which is part of the next backlog.
+const idleRounds = 2
+
+// catchUp returns once no new call can spend what a lost row has paid. The inbox then has had the events from
+// before the term, so any replay has begun. See schema/07k-remakes.sql.
+func (t *term) catchUp(ctx context.Context) error {
+	for _, s := range t.streams() {
+		if err := t.awaitTaken(ctx, s); err != nil {
+			return err
+		}
+	}
+	defer t.remaking.Store(false)
+	s := t.setback(t.Service, "waiting for lost rows")
+	for err := t.awaitRemakes(ctx); err != nil && ctx.Err() == nil; err = t.awaitRemakes(ctx) {
+		s.Note(t.Logger, err)
+		s.Wait(ctx)
+	}
+	return ctx.Err()
+}
+
+// awaitRemakes waits until the survey has shown that no row is lost, or nothing is left that could make one again.
+// Either may take long after a plain restart, so the first will do.
+func (t *term) awaitRemakes(ctx context.Context) error {
+	var backlog []byte
+	for idle, before := 0, 0; ; connect.Sleep(ctx, behindPause) {
+		var lost int
+		var left bool
+		surveyed := t.looks.Load() > 0
+		const look = "SELECT ferry.count_lost_rows($1), ferry.is_left($2)"
+		if err := t.own.QueryRow(ctx, look, t.Service, backlog).Scan(&lost, &left); err != nil {
+			return err
+		}
+		if lost != before {
+			idle, before = 0, lost
+		}
+		if surveyed && lost == 0 || !left && idle == idleRounds {
+			break
+		}
+		if t.remaking.Store(lost > 0); !left {
+			idle++
+			if err := t.own.QueryRow(ctx, "SELECT ferry.backlog($1)", t.Service).Scan(&backlog); err != nil {
+				return err
+			}
+		}
+	}
+	const forget = "WITH gone AS (DELETE FROM ferry.lost_rows WHERE source = $2) SELECT ferry.fence($1)"
+	_, err := t.own.Exec(ctx, forget, t.id, t.Service)
+	return err
+}
+
+// noteLostRows takes the keys of the calls that were open when the term began.
+func (t *term) noteLostRows(ctx context.Context, open []string) error {
+	if t.Serve == "" || t.caughtUp.Load() {
+		return nil
+	}
+	_, err := t.work.Exec(ctx, "SELECT ferry.note_lost_rows($1, $2, $3)", t.id, t.Service, open)
+	return err
+}

@@ -1,0 +1,123 @@
+package postgres_test
+
+import (
+	"errors"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
+)
+
+// After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
+func TestNoNewCallIsReservedBeforeALostRowOfAnOpenCallIsMadeAgain(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored (); CREATE TABLE reserved ()")
+	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
+	b.prefix("settle", `IF NEW.key = 'a' THEN
+		WHILE clock_timestamp() < now() + '25 seconds' LOOP
+			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE reserved); PERFORM pg_sleep(0.1);
+		END LOOP;
+		INSERT INTO steps SELECT count(*) FROM reserved;
+		INSERT INTO ferry.calls (destination) VALUES ('north/bank'); END IF;`)
+	b.connect()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1)")
+	b.becomes("SELECT count(index) FROM ferry.calls", "1")
+	backup := b.server.Backup()
+	b.exec("UPDATE ferry.calls SET cancel = true")
+	b.becomes("SELECT count(index) FROM ferry.calls", "2")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES")
+	b.send(payment(0, "bob", 300))
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "1")
+	b.is("TABLE steps", "0")
+}
+
+// loseAllOfAnns has a trigger pay all of ann's money once a column of the row a is written, and loses that. The trigger
+// then runs the obstacle first. A new call asks for the same money, and no connector runs.
+func (b *bank) loseAllOfAnns(column, key, payee, obstacle string) (ends func(string)) {
+	b.exec(`CREATE TABLE restored (); CREATE TABLE reserved ();
+		CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			IF EXISTS (TABLE restored) THEN ` + obstacle + `; END IF;
+			UPDATE bank.accounts SET cents = cents - 1000 WHERE name = 'ann';
+			INSERT INTO ferry.calls (key, destination) VALUES (` + key + `, '` + payee + `'); RETURN NULL; END $$;
+		CREATE TRIGGER pay AFTER UPDATE OF ` + column + ` ON ferry.calls FOR EACH ROW WHEN (NEW.key = 'a')
+			EXECUTE FUNCTION pay()`)
+	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/echo', 1)")
+	backup := b.server.Backup()
+	b.connect()
+	b.becomes("SELECT count(index) FROM ferry.calls", "2")
+	b.becomes(unended+" AND destination = 'north/echo'", "0")
+	b.fallBack(backup)
+	b.exec("INSERT INTO restored DEFAULT VALUES")
+	return b.send(payment(0, "ann", -1000))
+}
+
+const uncovered = "rolled_back refused no such account, or not enough money"
+
+func TestANewCallCannotSpendWhatALostTriggerHasPaid(t *testing.T) {
+	for name, c := range map[string]struct{ column, key, obstacle string }{
+		"the app's key": {"outcome", ownKey, linger("reserved")},
+		"on the index":  {"index", "DEFAULT", linger("reserved")},
+		"after a deadlock": {
+			"outcome", "DEFAULT", "IF nextval('tries') = 1 THEN RAISE deadlock_detected; END IF;" + linger("reserved"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := south(t)
+			// A slow machine must not make one failure look like a long one.
+			b.exec("CREATE SEQUENCE tries; ALTER TABLE ferry.problems ALTER since SET DEFAULT now() + '1 hour'")
+			ends := b.loseAllOfAnns(c.column, c.key, "north/bank", c.obstacle)
+			b.connect()
+			ends(uncovered)
+			b.is(accounts, "ann 0 0, bob 1000 0")
+		})
+	}
+}
+
+// The payment has ended, so only the stream of outcomes tells of it. That stream is slow.
+func TestVotesWaitForTheOutcomesFromBeforeTheirCopyBegan(t *testing.T) {
+	b := south(t)
+	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/echo", "NULL")
+	b.exec(`CREATE FUNCTION lag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + linger("reserved") + `;
+			RETURN NEW; END $$;
+		CREATE TRIGGER lag BEFORE INSERT ON ferry.inbox FOR EACH ROW WHEN (NEW.key = 'a' AND NOT NEW.late)
+			EXECUTE FUNCTION lag()`)
+	b.connect()
+	ends(uncovered)
+	b.is(accounts, "ann 0 0, bob 1000 0")
+}
+
+func TestARowThatNoCodeMakesAgainHoldsUpNoCall(t *testing.T) {
+	b := south(t)
+	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RETURN NULL")
+	b.connect()
+	ends("executed")
+	b.is("TABLE ferry.lost_rows", "")
+}
+
+func TestAPlainRestartTakesCallsBeforeItsBacklogIsApplied(t *testing.T) {
+	b := south(t)
+	b.exec("ALTER TABLE ferry.problems ALTER since SET DEFAULT now() + '1 hour'")
+	b.prefix("settle", "RAISE 'not yet';")
+	b.connect()
+	b.exec(insert("a") + "INSERT INTO ferry.calls (key, destination) VALUES ('open', 'north/bank')")
+	b.becomes(problems, "south/bank to north/echo lane 0 applying")
+	b.reconnect()
+	b.send(payment(0, "bob", 1))("executed")
+}
+
+func TestANewCallCannotSpendWhatALostTriggerThatIsStuckHasPaid(t *testing.T) {
+	b := south(t)
+	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RAISE 'not yet'")
+	b.exec("ALTER TABLE ferry.problems ALTER since SET DEFAULT now() - interval '1 minute'")
+	b.connect()
+	ends("")
+	var wrong error
+	if b.show("SELECT count(*) FROM reserved") != "0" {
+		b.becomes(problems, "south/bank to north/echo lane 1 applying")
+		wrong = errors.New("the new call has taken the money")
+	}
+	openbug.Shows(t, "After a restore, a new call can spend what a failing trigger had paid", wrong)
+}
