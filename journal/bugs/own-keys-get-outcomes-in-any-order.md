@@ -10,5 +10,6 @@ Each stray that a later outcome has passed is a `disorder` when its row comes, w
 
 **Cost.** Lost rows that the app itself entered under its own keys now begin a replay too, in which the service reserves nothing. An operator who enters such a row late has a problem to read and delete.
 
-**Tests.** `TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder`, `TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem`, `TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder` and `TestAReplayOfRowsWithTheAppsKeysWaitsForNoBlock`.
+**Tests.** `TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder`, `TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem`, `TestARowThatAReleaseMakesAgainHasItsOutcomeInTurn`,
+`TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder` and `TestAReplayOfRowsWithTheAppsKeysWaitsForNoBlock`.
 As an expected failure, the first had its trigger wait without end for the wrong order, which no fix could pass. It now waits 3 s.

@@ -115,6 +115,39 @@ func TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem(t *testing.T) {
 	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
 }
 
+// After the restore, the stream of verdicts is slow.
+func TestARowThatAReleaseMakesAgainHasItsOutcomeInTurn(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint)")
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.prefix("release", insert("refund"))
+	b.prefix("settle", `IF NEW.key = 'a' THEN `+insert("fee")+` ELSE INSERT INTO steps (index) VALUES (NEW.index);
+		END IF;`)
+	b.connect()
+	call := payment(0, "bob", 1)
+	call.Long = true
+	b.send(call)
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'north/bank')")
+	b.becomes("SELECT pending, c.index FROM ferry.incoming, ferry.calls c", "true 1")
+	backup := b.server.Backup()
+	b.exec("SELECT ferry.complete(id, ferry.refuse('no')) FROM ferry.incoming")
+	b.becomes(written, "1")
+	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = 'a'")
+	b.becomes(written, "1, 2")
+	b.fallBack(backup)
+	b.delay("NEW.key IS NULL", "steps")
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
+}
+
+// delay has some events linger on their way into the inbox.
+func (b *bank) delay(when, table string) {
+	b.exec(`CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + linger(table) + `;
+			RETURN NEW; END $$;
+		CREATE TRIGGER delay BEFORE INSERT ON ferry.inbox FOR EACH ROW WHEN (` + when + `) EXECUTE FUNCTION delay()`)
+}
+
 func TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder(t *testing.T) {
 	for keys, want := range map[[2]string]string{{"a", "b"}: "", {"b", "a"}: "disorder"} {
 		t.Run(keys[0]+" first", func(t *testing.T) {

@@ -80,10 +80,7 @@ func TestANewCallCannotSpendWhatALostTriggerHasPaid(t *testing.T) {
 func TestVotesWaitForTheOutcomesFromBeforeTheirCopyBegan(t *testing.T) {
 	b := south(t)
 	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/echo", "NULL")
-	b.exec(`CREATE FUNCTION lag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + linger("reserved") + `;
-			RETURN NEW; END $$;
-		CREATE TRIGGER lag BEFORE INSERT ON ferry.inbox FOR EACH ROW WHEN (NEW.key = 'a' AND NOT NEW.late)
-			EXECUTE FUNCTION lag()`)
+	b.delay("NEW.key = 'a' AND NOT NEW.late", "reserved")
 	b.connect()
 	ends(uncovered)
 	b.is(accounts, "ann 0 0, bob 1000 0")
