@@ -27,7 +27,7 @@ const (
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && l.needsCheck() }
 	needsLookUp := func(r row) bool { return doubtful(r) || r.ByHand }
-	if l.doubted == "" && !l.replaying.Load() && !slices.ContainsFunc(rows, needsLookUp) {
+	if l.doubted == "" && !l.mending() && !slices.ContainsFunc(rows, needsLookUp) {
 		return rows, nil
 	}
 	looks := l.looks.Load()

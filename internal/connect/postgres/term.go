@@ -81,6 +81,9 @@ func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *
 	return t
 }
 
+// mending reports whether new calls wait for something that the database has lost.
+func (t *term) mending() bool { return t.replaying.Load() || t.remaking.Load() }
+
 // steady reports whether the term worked for long enough that the next need not wait.
 func (t *term) steady() bool { return t.began && time.Since(t.beganAt) > time.Second }
 
@@ -182,7 +185,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		if t.replaying.Store(replaying); replaying || t.remaking.Load() {
+		if t.replaying.Store(replaying); t.mending() {
 			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
 		}
 		t.reporter.Set(problems...)
