@@ -43,7 +43,7 @@ func (t *term) awaitRemakes(ctx context.Context) error {
 			idle, before = 0, lost
 		}
 		if surveyed && lost == 0 || !left && idle == idleRounds {
-			break
+			return t.forgetLostRows(ctx)
 		}
 		if t.remaking.Store(lost > 0); !left {
 			idle++
@@ -52,16 +52,25 @@ func (t *term) awaitRemakes(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// forgetLostRows lets the votes begin, and leaves nothing that would hold up the next term's.
+func (t *term) forgetLostRows(ctx context.Context) error {
+	t.noting.Lock()
+	defer t.noting.Unlock()
 	const forget = "WITH gone AS (DELETE FROM ferry.lost_rows WHERE source = $2) SELECT ferry.fence($1)"
 	_, err := t.own.Exec(ctx, forget, t.id, t.Service)
+	t.caughtUp.Store(err == nil)
 	return err
 }
 
 // noteLostRows takes the keys of the calls that were open when the term began.
 func (t *term) noteLostRows(ctx context.Context, open []string) error {
+	t.noting.Lock()
+	defer t.noting.Unlock()
 	if t.Serve == "" || t.caughtUp.Load() {
 		return nil
 	}
-	_, err := t.work.Exec(ctx, "SELECT ferry.note_lost_rows($1, $2, $3)", t.id, t.Service, open)
+	_, err := t.own.Exec(ctx, "SELECT ferry.note_lost_rows($1, $2, $3)", t.id, t.Service, open)
 	return err
 }

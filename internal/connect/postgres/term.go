@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,8 @@ type term struct {
 	replaying atomic.Bool
 	// caughtUp says that catchUp is over, and remaking that it waits for rows which are known to be lost.
 	caughtUp, remaking atomic.Bool
+	// noting is held while lost rows are noted or forgotten.
+	noting sync.Mutex
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
@@ -127,7 +130,6 @@ func (t *term) run(ctx context.Context) error {
 			if err := t.catchUp(ctx); err != nil {
 				t.end(err)
 			}
-			t.caughtUp.Store(ctx.Err() == nil)
 			return nil
 		})
 		start(func() error { return server.Run(ctx, t.client) })
