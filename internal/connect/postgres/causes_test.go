@@ -47,6 +47,25 @@ func TestACommitWhoseCompletionIsLostForGoodIsAMismatch(t *testing.T) {
 	b.becomes(problems, "south/bank from north/bank lane 0 mismatch")
 }
 
+// The refusal has no reason, so its result is the same as the acceptance's.
+func TestACommitWhoseLostCompletionIsNowARefusalIsAMismatch(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.connect()
+	call := payment(0, "bob", 300)
+	call.Long = true
+	ends := b.send(call)
+	b.becomes("SELECT pending FROM ferry.incoming", "true")
+	backup := b.server.Backup()
+	b.is("SELECT ferry.complete(id, ferry.accept()) FROM ferry.incoming", "true")
+	ends("executed")
+	b.fallBack(backup)
+	b.is("SELECT ferry.complete(id, ferry.refuse('')) FROM ferry.incoming", "true")
+	b.connect()
+	b.becomes(accounts, "ann 1000 0, bob 1300 0")
+	b.is("SELECT index FROM ferry.misbookings", "1")
+}
+
 // loseTwoPayments has a trigger pay north/echo on the outcomes of a and then of b, and loses all four outcomes. After
 // that, the trigger runs the given statement for a. The payments take their keys from an expression.
 func (b *bank) loseTwoPayments(key, obstacle string) {

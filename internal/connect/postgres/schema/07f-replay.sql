@@ -79,7 +79,7 @@ CREATE TABLE ferry.misbookings (
 -- Nobody is told the result of a deal's leg.
 CREATE FUNCTION ferry.compare_results(e ferry.inbox, c ferry.incoming) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  uncompleted boolean := c.vote = 'defer' AND c.completion IS NULL;
+  uncompleted boolean := c.vote = 'defer' AND c.completion IS DISTINCT FROM 'accept';
 BEGIN
   IF e.verdict = 'executed' AND (uncompleted OR e.deal_id IS NULL AND coalesce(c.result, '') <> coalesce(e.result, ''))
   THEN
