@@ -184,8 +184,11 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 	if len(ordinals) == 0 {
 		return nil
 	}
-	_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9)",
-		l.id, l.name, ordinals, indexes, verdicts, reasons, details, results, l.checked.Load())
+	err := l.sending.Try(ctx, func(crowd int) error {
+		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
+			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results, l.checked.Load())
+		return err
+	})
 	if ended {
 		l.wake(l.name)
 	}

@@ -161,3 +161,37 @@ func TestMoreFailingPairsThanHandsHoldUpNoOther(t *testing.T) {
 	b.becomes("SELECT count(*) >= 256 FROM ferry.problems", "true")
 	b.send(payment(255, "bob", 1))("executed")
 }
+
+func TestPairsWhoseRowsAreLockedShareHalfOfTheConnections(t *testing.T) {
+	b := south(t)
+	b.connect().Kill()
+	b.exec("INSERT INTO ferry.calls (destination, lane) SELECT 'north/bank', generate_series(1, 8)")
+	tx := b.begin("SELECT FROM ferry.calls FOR UPDATE")
+	b.connect("--connections", "4")
+	const failures = " FROM ferry.problems WHERE message ~ 'lock timeout'"
+	b.becomes("SELECT count(*)"+failures, "8")
+	b.exec("UPDATE ferry.problems SET times = 0")
+	b.Until("they have failed again", func() bool {
+		b.is("SELECT count(*) <= 2 FROM pg_locks WHERE NOT granted", "true")
+		return b.show("SELECT sum(times) >= 8"+failures) == "true"
+	})
+	b.Must(tx.Commit(b.Ctx))
+	b.becomes("SELECT count(index) FROM ferry.calls", "8")
+}
+
+func TestAProblemThatIsLockedHoldsUpNoOtherPair(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE SEQUENCE tries")
+	b.prefix("settle", "PERFORM nextval('tries'); RAISE 'never';")
+	b.connect()
+	b.exec(insert("a"))
+	b.becomes(problems, "south/bank to north/echo lane 0 applying")
+	id := b.show("SELECT id FROM ferry.copies")
+	b.begin("DELETE FROM ferry.problems; SELECT setval('tries', 1)")
+	b.Until("the pair has failed again", func() bool {
+		b.is("SELECT count(*) > 0 FROM pg_stat_activity WHERE application_name = 'ferry "+id+"'", "true")
+		return b.show("SELECT last_value > 2 FROM tries") == "true"
+	})
+	b.reconnect()
+	b.send(payment(0, "bob", 1))("executed")
+}

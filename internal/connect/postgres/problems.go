@@ -18,9 +18,11 @@ func (t *term) fail(ctx context.Context, s *connect.Setback, failure error) {
 }
 
 // report records a failure where the app and doctor see it. If that cannot be done, the fault is not the pair's: the
-// database is gone, or this copy is fenced.
+// database is gone, or this copy is fenced. A problem that someone has locked is on show already, and is left alone.
 func (t *term) report(ctx context.Context, s *connect.Setback, failure error) {
-	const report = "SELECT ferry.fence($1), ferry.report($2, $3, $4)"
+	const report = `SELECT ferry.fence($1), (SELECT ferry.report($2, $3, $4)
+		WHERE EXISTS (SELECT FROM ferry.problems WHERE pair = $2 AND kind = $3 FOR UPDATE SKIP LOCKED)
+			OR NOT EXISTS (SELECT FROM ferry.problems WHERE pair = $2 AND kind = $3))`
 	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(failure.Error()))
 	switch {
 	case ctx.Err() != nil:

@@ -158,8 +158,9 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if err == nil {
 		// A replay would pass over these pairs. Any failure that is not over is soon reported again.
-		const forget = `DELETE FROM ferry.problems WHERE starts_with(pair, $1 || ' ')
-			AND kind IN ('applying', 'sending') AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1)`
+		const forget = `DELETE FROM ferry.problems WHERE ctid = ANY (ARRAY(
+			SELECT ctid FROM ferry.problems WHERE starts_with(pair, $1 || ' ') AND kind IN ('applying', 'sending')
+				AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1) FOR UPDATE SKIP LOCKED))`
 		_, err = conn.Exec(ctx, forget, t.Service)
 	}
 	return err

@@ -31,8 +31,6 @@ type endpoint struct {
 	url     string
 	client  http.Client
 	signers []*standardwebhooks.Webhook
-	// requests has a value for each one in flight.
-	requests chan struct{}
 }
 
 func newEndpoint(cfg *Config) (*endpoint, error) {
@@ -45,7 +43,7 @@ func newEndpoint(cfg *Config) (*endpoint, error) {
 		return nil, errors.New("without TLS, whoever is on the path can read calls and forge votes: " +
 			"use https, or give --allow-http")
 	}
-	e := &endpoint{url: cfg.URL, requests: make(chan struct{}, cfg.Connections), client: http.Client{
+	e := &endpoint{url: cfg.URL, client: http.Client{
 		Timeout:       requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
@@ -65,8 +63,6 @@ func newEndpoint(cfg *Config) (*endpoint, error) {
 
 // post makes one try, and passes the body of a successful answer to read. With no read, the status alone counts.
 func (e *endpoint) post(ctx context.Context, m message, read func([]byte) error) error {
-	e.requests <- struct{}{}
-	defer func() { <-e.requests }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	req, err := e.request(ctx, m)

@@ -23,6 +23,8 @@ type pair struct {
 	posting chan struct{}
 	// offered has the undecided indexes that this copy has offered, in order. It belongs to whoever is posting.
 	offered []uint64
+	// tries has what became of the last request of each kind, even if its call had ended. It belongs to the same.
+	tries map[string]*connect.Setback
 	// decided is the last index whose verdict has come.
 	decided atomic.Uint64
 	// owedSince is when the oldest request in the spool was made, or nil.
@@ -33,25 +35,9 @@ type pair struct {
 func (k *connector) pair(name string) *pair {
 	p, found := k.pairs.Load(name)
 	if !found {
-		p, _ = k.pairs.LoadOrStore(name, &pair{posting: make(chan struct{}, 1)})
+		p, _ = k.pairs.LoadOrStore(name, &pair{posting: make(chan struct{}, 1), tries: map[string]*connect.Setback{}})
 	}
 	return p.(*pair)
-}
-
-// inTurn makes a request once the pair has no other. It goes on if ctx ends, so that no later one overtakes it.
-func (p *pair) inTurn(ctx context.Context, request func() error) error {
-	done := make(chan error, 1)
-	select {
-	case p.posting <- struct{}{}:
-		go func() { done <- request(); <-p.posting }()
-	case <-ctx.Done():
-	}
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // admit notes an offer, or else says why the service must not see it. A gateway passes over calls that are about to
@@ -127,22 +113,4 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 		return nil, ctx.Err()
 	}
 	return []client.Vote{vote}, nil
-}
-
-// insist repeats a request until it succeeds or ctx ends, and reports which.
-func (k *connector) insist(ctx context.Context, s *connect.Setback, p *pair, request func() error) bool {
-	defer k.troubles.clear(s)
-	for ctx.Err() == nil {
-		err := s.Try(ctx, func(int) error { return p.inTurn(ctx, request) })
-		if err == nil {
-			return true
-		}
-		if ctx.Err() == nil {
-			s.Note(k.Logger, err)
-			k.troubles.note(s)
-			s.Wait(ctx)
-			connect.Sleep(ctx, time.Until(retryAt(err)))
-		}
-	}
-	return false
 }

@@ -61,8 +61,8 @@ END $$;
 -- Each row has a transaction of its own.
 DROP FUNCTION ferry.answer;
 CREATE PROCEDURE ferry.answer(
-  copy text, line text, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[], details text[],
-  results bytea[], line_checked boolean
+  copy text, line text, lock_ms integer, ordinals bigint[], indexes bigint[], verdicts text[], reasons text[],
+  details text[], results bytea[], line_checked boolean
 ) LANGUAGE plpgsql AS $$
 DECLARE
   answered record;
@@ -70,7 +70,7 @@ DECLARE
 BEGIN
   c.source := split_part(line, ' ', 1);
   FOR i IN 1 .. cardinality(ordinals) LOOP
-    PERFORM ferry.fence(copy);
+    PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true);
     DELETE FROM ferry.outbox WHERE pair = line AND ordinal = ordinals[i] RETURNING verb, key INTO answered;
     CONTINUE WHEN NOT FOUND OR answered.verb <> 'call';
     c.key := answered.key;
