@@ -6,4 +6,4 @@ An independent tester, a model, found it in the fix that has [a call wait for it
 
 **Fix.** Without spares, over a third of the nodes are now enough. **The rest is open.** An older program has no such word to give, and its manual already has nodes reach each other. A nonce would do without clocks, and is not built.
 
-**Tests.** `TestOverAThirdOfASourcesNodesAssureUnlessItHasSpares` shows the fix. `TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock` shows what is left.
+**Tests.** `TestASourceNeedsNoMoreNodesThanItsValidatorsQuorum` shows the fix. `TestARelayAloneCarriesTheCallsOfASourceWithAWrongClock` shows what is left.

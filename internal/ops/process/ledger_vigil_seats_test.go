@@ -21,6 +21,11 @@ func TestASourceNeedsNoMoreNodesThanItsValidatorsQuorum(t *testing.T) {
 		"a founder that has shrunk":     {"comet", 8, 7, 4, 3},
 		"a founder that has grown":      {"comet", 5, 1, 4, 3},
 		"a peer whose root is unknown":  {"comet", 5, 4, 0, 4},
+		"three validators":              {"comet", 3, 3, 3, 1},
+		"seven validators":              {"comet", 7, 7, 7, 3},
+		"ten validators":                {"comet", 10, 10, 10, 4},
+		"four beside five spares":       {"comet", 9, 4, 4, 3},
+		"seven beside a spare":          {"comet", 8, 7, 7, 5},
 		"a simulated ledger":            {"sim", 1, 0, 4, 1},
 		"a chain whose root is no list": {"cosmos", 3, 0, 9, 2},
 	} {

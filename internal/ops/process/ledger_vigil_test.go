@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -63,21 +61,4 @@ func TestADistantMemberDelaysNoOthersCalls(t *testing.T) {
 		}
 		openbug.Shows(t, "A distant member delays the first call after a quiet time", wrong)
 	})
-}
-
-// Any node may be a spare that lies, so beside spares it takes as many as make a block.
-func TestOverAThirdOfASourcesNodesAssureUnlessItHasSpares(t *testing.T) {
-	for _, c := range []struct{ seats, nodes, want int }{
-		{1, 1, 1}, {3, 3, 1}, {4, 4, 2}, {7, 7, 3}, {10, 10, 4}, {4, 5, 3}, {4, 9, 3}, {7, 8, 5},
-	} {
-		bank := netfile.Ledger{Name: "bank", Engine: "comet", Validators: make([]identity.PublicKey, c.seats)}
-		for i := range c.nodes {
-			bank.Nodes = append(bank.Nodes, netfile.Node{Name: fmt.Sprint("bank.node", i), ConsensusAddress: "set"})
-		}
-		p := &process{Latest: &latest{network: &netfile.Network{Ledgers: []netfile.Ledger{bank}}}}
-		v := &vigil{witnesses: witnesses{process: p}}
-		if nodes, enough := v.nodesOfSource("bank"); len(nodes) != c.nodes || enough != c.want {
-			t.Errorf("%d seats take %d of %d nodes, want %d of %d", c.seats, enough, len(nodes), c.want, c.nodes)
-		}
-	}
 }
