@@ -618,6 +618,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-insert-of-a-statement-leaves-first](second-insert-of-a-statement-leaves-first.md): The second insert of a statement left first.
 - [second-move-to-the-connector-pays-twice](second-move-to-the-connector-pays-twice.md): A second move to the connector paid twice.
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
+- [second-reseat-forgets-the-first](second-reseat-forgets-the-first.md): A second reseat dropped the calls confirmed after the first.
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
 - [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.

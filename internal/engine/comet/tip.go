@@ -24,6 +24,8 @@ type End struct {
 	Place
 	Tip    hindsight.Tip
 	TimeMs int64
+	// Registry is that of the last block. Its admins are the ones who can order a reseating.
+	Registry *registry.Registry
 }
 
 // atRest is the data of a node that is not running.
@@ -102,6 +104,7 @@ func EndOf(cfg Config) (end End, err error) {
 			return fmt.Errorf("this data of %s is under rules %d, %w", cfg.Ledger, rules, ErrNewerRules)
 		}
 		end.Height, end.Commitment, end.TimeMs = last.GetHeight(), event.CommitmentOf(last), last.GetTimeUnixMs()
+		end.Registry = view.Registry()
 		end.Tip = hindsight.Tip{
 			Height: end.Height, GenesisMs: cfg.GenesisTime.UnixMilli(), Root: view.Registry().Root,
 			Heads: hindsight.HeadsIn(view),

@@ -1,7 +1,7 @@
 package hindsight
 
-// weigh returns the proofs in one source's answer.
-func (s *Search) weigh(tip Tip, source string, untrusted [][]byte) (proofs []*Proof, _ error) {
+// Weigh returns the proofs in one source's answer.
+func (s *Search) Weigh(tip Tip, source string, untrusted [][]byte) (proofs []*Proof, _ error) {
 	for _, attestation := range untrusted {
 		if proof := s.Check(tip, source, attestation); proof != nil {
 			proofs = append(proofs, proof)

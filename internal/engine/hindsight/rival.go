@@ -84,7 +84,7 @@ func (s *Search) proofsAgainst(
 	}
 	for _, tip := range tips {
 		tip.GenesisMs = max(tip.GenesisMs, firstMs)
-		more, err := s.weigh(tip, source, untrusted)
+		more, err := s.Weigh(tip, source, untrusted)
 		proofs, failure = append(proofs, more...), cmp.Or(failure, err)
 	}
 	return proofs, failure

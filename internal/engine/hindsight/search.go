@@ -151,7 +151,7 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		}
 		select {
 		case r := <-p.replies:
-			proofs, err := s.weigh(tip, r.source, r.untrusted)
+			proofs, err := s.Weigh(tip, r.source, r.untrusted)
 			if err != nil {
 				return err
 			}

@@ -32,14 +32,22 @@ type inquiry struct {
 	archiveRead bool
 	// trustsArchive says that only the machine's `off_site` shows that the archive has every attested block.
 	trustsArchive bool
-	// gone is as in witnesses, and reseats says that new validators are to follow the data.
-	gone, reseats bool
+	// gone is as in witnesses.
+	gone bool
+	// order, if set, is to be carried out on the data.
+	order *Reseating
 	// lossy is as in a Generation.
 	lossy bool
 }
 
+// A finding is a search's, with the members that are toldOfAnotherOrder.
+type finding struct {
+	hindsight.Finding
+	reseated []hindsight.Unheard
+}
+
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
-func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
+func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	p := q.asker
 	past, err := historyOf(p)
 	if q.archiveRead || p.isAbsent(archiveName(p.Ledger)) && err != nil {
@@ -54,7 +62,8 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	own, _ := generation.Read(vfs.Default, state) // Without it, more blocks count against the data.
 	known := generation.Latest(q.data.Generation, own, q.named)
 	asked := witnesses{process: p, past: past, siblings: live.Of(siblings), generation: known, gone: q.gone}
-	search, err := hindsight.Open(vfs.Default, state, p.Verifiers, asked.list)
+	var heard transcript
+	search, err := hindsight.Open(vfs.Default, state, p.Verifiers, heard.of(asked.list))
 	if err != nil {
 		return last, err
 	}
@@ -63,14 +72,22 @@ func (q inquiry) ask(ctx context.Context) (last hindsight.Finding, _ error) {
 	tip := q.data.Tip
 	tip.GenesisMs = max(tip.GenesisMs, known.VouchedMs)
 	err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
-		last = found
+		last.Finding = found
 		return slices.ContainsFunc(found.Unheard, func(u hindsight.Unheard) bool {
 			return found.Proof == nil && u.Role == hindsight.Archive && errors.Is(u.Why, hindsight.ErrNotYet)
 		})
 	})
 	// Otherwise each gateway shows its blocks to validators that can take them up.
-	if last.Proof == nil && (q.gone || q.reseats && !q.lossy) {
+	if last.Proof == nil && (q.gone || q.order != nil && !q.lossy) {
 		last.Proof = notedByGateways(p, search, tip)
+	}
+	answers := heard.sofar()
+	if last.Proof == nil && err == nil {
+		last.Proof, err = q.provedBySuccessors(asked, search, tip, answers)
+	}
+	// An archive that may lack a confirmed call is refused anyway, until the operator has accepted that.
+	if !q.archiveRead {
+		last.reseated = q.toldOfAnotherOrder(asked, answers)
 	}
 	return last, errors.Join(err, ctx.Err())
 }
@@ -93,12 +110,18 @@ func notedByGateways(p *process, search *hindsight.Search, tip hindsight.Tip) *h
 	return nil
 }
 
+const findSuccessors = "restore from the data of one of those later validators, or from the archive; only if that is " +
+	"all lost for good, give up the calls that they confirmed with `ferry vouch` here, and run this again"
+
 // checkNoneSawPast refuses data that a witness has seen past, or that the archive may have. The nodes wait for the
 // members when they start, but new validators take no member's proof that the former ones signed. So before an order is
 // carried out, every member must answer too.
 func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 	found, err := q.ask(ctx)
-	if found.Proof != nil && strings.HasPrefix(found.Proof.Source, gatewayFile) {
+	if found.Proof != nil && !found.Proof.Root.Equal(q.data.Tip.Root) {
+		return hint.Next(fmt.Errorf("other validators have taken over: %s", found.Proof.Explain(q.data.Height)),
+			findSuccessors)
+	} else if found.Proof != nil && strings.HasPrefix(found.Proof.Source, gatewayFile) {
 		return hint.Next(errors.New(found.Proof.Explain(q.data.Height)),
 			findLater+"; only if that block is lost for good, stop the gateway and delete its file")
 	} else if found.Proof != nil {
@@ -107,13 +130,16 @@ func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 		return err
 	}
 	needed := hindsight.Only(found.Unheard, func(u hindsight.Unheard) bool {
-		return u.Role == hindsight.Archive || u.Role == hindsight.Member && q.reseats ||
+		return u.Role == hindsight.Archive || u.Role == hindsight.Member && q.order != nil ||
 			u.Role == hindsight.Sibling && u.Objects()
 	})
 	if objecting := hindsight.Only(needed, hindsight.Unheard.Objects); len(objecting) > 0 {
 		return hint.Next(fmt.Errorf("this data ends at block %d, and is called old by %s", q.data.Height,
 			hindsight.Describe(objecting)), "restore from that node's data, or from the archive by leaving out the "+
 			"directory; only if that is a lie, name the liar with --without")
+	} else if len(found.reseated) > 0 {
+		return hint.Next(fmt.Errorf("this data is from before a reseat, according to %s",
+			hindsight.Describe(found.reseated)), findSuccessors)
 	} else if len(needed) > 0 {
 		return hint.Next(fmt.Errorf("not every witness has said that it saw no later block: there is no such word "+
 			"from %s", hindsight.Describe(needed)),

@@ -112,7 +112,7 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	question.reseats = source.Order != nil
+	question.order = source.Order
 	question.lossy = named.Lossy || end.archived && source.AcceptLoss ||
 		end.Generation.Lossy && end.IsBaseOf(end.Generation)
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy

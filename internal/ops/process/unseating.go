@@ -77,7 +77,11 @@ func (p *process) signersOf(seated route.TrustRoot, shown []unseating) (signers 
 // have used an order, so it takes the word of more of the new validators than may lie. It spares a node that is in that
 // generation, and has yet to copy its block, or in a later one.
 func (w witnesses) unseatedIn(tip hindsight.Tip, untrusted [][]byte) Generation {
-	later := slices.DeleteFunc(unseatingsIn(untrusted), func(u unseating) bool {
+	return w.unseatedBy(tip, unseatingsIn(untrusted))
+}
+
+func (w witnesses) unseatedBy(tip hindsight.Tip, shown []unseating) Generation {
+	later := slices.DeleteFunc(shown, func(u unseating) bool {
 		return generation.Compare(w.generation, u.Generation) >= 0
 	})
 	for _, u := range later {

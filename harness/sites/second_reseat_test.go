@@ -1,0 +1,79 @@
+package sites_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater.example/ferry/internal/host/sighting"
+)
+
+func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	e.Must(err)
+	// The second machine has every block of the first validators, so nothing that they signed shows its data old.
+	e.loseSite()
+	m := e.machines[1]
+	m.OK("restore", "port")
+	e.machines = e.machines[:1]
+	e.carryOut(e.order())
+	e.startAll()
+	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
+	var saved struct {
+		Height uint64 `json:"saved_height"`
+	}
+	e.Decode(e.OK("call", "port/echo", "bank/echo", "--detach", "--json", "--key", "payment"), &saved)
+	e.until("bank has seen the call's block", func() bool {
+		return slices.ContainsFunc(objects(e.Layout.NodeData("bank.node0"), "handovers/port/*"), func(path string) bool {
+			list := sighting.ReadList(path).GetHandovers()
+			return filepath.Ext(path) == "" && len(list) > 0 && list[len(list)-1].GetHeight() >= saved.Height
+		})
+	})
+	e.killPort()
+	for _, folder := range objects(e.archive, reseatedFolders) {
+		e.Must(os.RemoveAll(folder))
+	}
+	e.Must(os.RemoveAll(filepath.Join(e.archive, "port")))
+
+	// Its network file is from before the reseat, so only the order that bank shows names those validators.
+	const refusal = "other validators have taken over"
+	e.Must(os.WriteFile(m.Layout.File, formerFile, 0o600))
+	m.Expect("restore port --accept-loss", 1, refusal)
+
+	e.machines = []*machine{m}
+	restore := "restore port " + m.Layout.NodeData(m.node) + " --order " + e.order()
+	m.Expect(restore, 1, refusal)
+	m.Expect(restore+" --without bank", 1, refusal)
+	m.OK("vouch", "port")
+	m.Expect(restore, 0)
+	e.goOnAlone()
+}
+
+func TestASecondOrderHeedsAFirstThatHasShownNoBlock(t *testing.T) {
+	e := newEstate(t)
+	e.loseSite()
+	all := e.machines
+	var first struct{ Generation string }
+	e.Decode(all[0].OK("restore", "port", "--json"), &first)
+	for _, m := range all[1:3] {
+		m.OK("restore", "port", "--generation", first.Generation)
+	}
+	restore := func(m *machine) string { return "restore port " + m.Layout.NodeData(m.node) + " --order " }
+
+	// A machine that carries out the same order is not held up by the first one's word.
+	e.machines = all[:2]
+	order := e.order()
+	for _, m := range e.machines {
+		m.Expect(restore(m)+order, 0)
+	}
+
+	m := all[2]
+	e.machines = []*machine{m}
+	order = e.order()
+	m.Expect(restore(m)+order, 1, "from before a reseat", "bank")
+	m.OK("vouch", "port")
+	m.Expect(restore(m)+order, 0)
+	e.goOnAlone()
+}

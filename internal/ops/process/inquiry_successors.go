@@ -1,0 +1,119 @@
+package process
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+// Validators attest the rotation by which they leave, so that proves any earlier data old. They attest nothing of a
+// reseating. So a command also weighs each answer under every set that may have followed the data's.
+
+// An answer is what one source has shown.
+type answer struct {
+	hindsight.Source
+	untrusted [][]byte
+}
+
+// A transcript keeps the answers of a search, whose requests may outlast it.
+type transcript struct {
+	mu      sync.Mutex
+	answers []answer
+}
+
+func (t *transcript) of(list hindsight.Sources) hindsight.Sources {
+	return func() []hindsight.Source {
+		sources := list()
+		for i, source := range sources {
+			sources[i].Ask = func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
+				untrusted, err := source.Ask(ctx, tip)
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				t.answers = append(t.answers, answer{source, untrusted})
+				return untrusted, err
+			}
+		}
+		return sources
+	}
+}
+
+func (t *transcript) sofar() []answer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.answers)
+}
+
+// successors lists the network file's sets after the data's, and those that the admins' orders lead to. It has
+// no earlier one, whose keys may be in other hands, nor the one to be seated, whose nodes weigh its blocks themselves.
+func (q inquiry) successors(w witnesses, answers []answer) []route.TrustRoot {
+	listed, roots := q.asker.Ledger.Roots(), []route.TrustRoot{q.data.Tip.Root}
+	for at, root := range slices.Backward(listed) {
+		if root.Equal(q.data.Tip.Root) {
+			roots = listed[at:]
+			break
+		}
+	}
+	var shown []unseating
+	for _, a := range answers {
+		shown = append(shown, unseatingsIn(a.untrusted)...)
+	}
+	for i := 0; i < len(roots); i++ {
+		for _, u := range shown {
+			if u.Order != nil && w.isReplacedBy(hindsight.Tip{Root: roots[i], Registry: q.data.Registry}, u.Order) {
+				if seated := seatedBy(q.asker, u.Order); !slices.ContainsFunc(roots, seated.Equal) {
+					roots = append(roots, seated)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(roots[1:], q.seats)
+}
+
+func (q inquiry) seats(root route.TrustRoot) bool {
+	return q.order != nil && seatedBy(q.asker, q.order).Equal(root)
+}
+
+// provedBySuccessors returns nil unless one of those sets has attested a block after the tip.
+func (q inquiry) provedBySuccessors(
+	w witnesses, search *hindsight.Search, tip hindsight.Tip, answers []answer,
+) (*hindsight.Proof, error) {
+	for _, tip.Root = range q.successors(w, answers) {
+		for _, a := range answers {
+			if proofs, err := search.Weigh(tip, a.Name, a.untrusted); err != nil {
+				return nil, err
+			} else if len(proofs) > 0 {
+				return proofs[0], nil
+			}
+		}
+		if givenUp := q.archiveRead && q.lossy; !givenUp {
+			if proof := notedByGateways(q.asker, search, tip); proof != nil {
+				return proof, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// toldOfAnotherOrder lists the members that show that one has been carried out since the data. Its validators may have
+// confirmed calls, and stopped before they showed those blocks to anybody.
+func (q inquiry) toldOfAnotherOrder(w witnesses, answers []answer) (told []hindsight.Unheard) {
+	tip := hindsight.Tip{Root: q.data.Tip.Root, Registry: q.data.Registry}
+	for _, a := range answers {
+		isListed := slices.ContainsFunc(told, func(u hindsight.Unheard) bool { return u.Witness == a.Of })
+		if isListed || a.Of.Role != hindsight.Member {
+			continue
+		}
+		others := slices.DeleteFunc(unseatingsIn(a.untrusted), func(u unseating) bool {
+			return u.Order != nil && w.isReplacedBy(tip, u.Order) && q.seats(seatedBy(q.asker, u.Order))
+		})
+		if in := w.unseatedBy(tip, others); !in.IsZero() {
+			why := fmt.Errorf("an order has replaced its validators in generation %s", in)
+			told = append(told, hindsight.Unheard{Witness: a.Of, Source: a.Name, Why: why})
+		}
+	}
+	return told
+}
