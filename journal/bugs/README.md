@@ -447,6 +447,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peer-calls-gives-up-on-a-full-pair](peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [peer-calls-lists-another-peers-legs](peer-calls-lists-another-peers-legs.md): The list of a peer's open calls named another peer's leg.
 - [peer-defeats-its-own-suspension](peer-defeats-its-own-suspension.md): A peer could void its own suspension.
+- [peers-answers-fill-a-running-nodes-memory](peers-answers-fill-a-running-nodes-memory.md): A peer's answers filled a running node's memory.
 - [peers-calls-fill-the-disk-past-its-reserve](peers-calls-fill-the-disk-past-its-reserve.md): A peer's calls filled a disk past its reserve.
 - [peers-deadline-ties-up-the-postgres-connector](peers-deadline-ties-up-the-postgres-connector.md): A peer's deadline tied up the PostgreSQL connector.
 - [peers-result-breaks-pg-dump](peers-result-breaks-pg-dump.md): A peer's JSON broke backups, and its errors halted the connector.
@@ -510,6 +511,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [removed-validators-never-stand-down](removed-validators-never-stand-down.md): Validators that were replaced and removed never stood down.
 - [renewed-root-voids-a-fingerprint](renewed-root-voids-a-fingerprint.md): A Cosmos chain's renewal voided the fingerprint that a newcomer was sent.
 - [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.

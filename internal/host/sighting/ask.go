@@ -47,8 +47,16 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	defer link.Close()
 	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
 		&sightingv1.AttestationsRequest{Next: q.Height + 1, Ledger: q.Ledger})
-	untrusted = bounded(seen.GetAttestations())
+	untrusted = Bounded(seen.GetAttestations())
 	stranger := connect.CodeOf(err) == connect.CodePermissionDenied
+	if stranger {
+		// An order may be why the caller is no longer listed.
+		var failure error
+		untrusted, failure = dismissalsAt(ctx, link, q.Ledger)
+		if !errors.Is(failure, ErrUnsure) && connect.CodeOf(failure) != connect.CodePermissionDenied {
+			return untrusted, cmp.Or(failure, err)
+		}
+	}
 	switch {
 	case seen.GetFounding() && q.Height == 0:
 		return untrusted, nil // Two founders have no state to go by.
@@ -138,6 +146,8 @@ func askOwn(ctx context.Context, nodes []ledger.Node, enough int, key ed25519.Pr
 }
 
 func dial(node ledger.Node, key ed25519.PrivateKey) (*rpc.Client, error) {
-	return rpc.NewMuxClient(
-		rpc.ClientConfig{Address: node.Address, Server: node.Key, Key: key, MaxMessageBytes: answerBytes})
+	return rpc.NewMuxClient(rpc.ClientConfig{
+		Address: node.Address, Server: node.Key, Key: key, MaxMessageBytes: answerBytes,
+		AnswerBytes: map[string]int{sightingv1connect.SightingServiceLendProcedure: lentBytes},
+	})
 }

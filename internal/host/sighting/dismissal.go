@@ -7,14 +7,19 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	sightingv1 "tidewater.example/ferry/api/ferry/sighting/v1"
 	"tidewater.example/ferry/api/ferry/sighting/v1/sightingv1connect"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/transport/rpcserver"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 // A dismissal is a member's own signed word that its validators are not to run again. Other members show it to them
@@ -28,11 +33,17 @@ var ErrUnsure = errors.New("it cannot deny a settlement")
 
 // Dismiss leaves one with a node of another member. The key is that of a node of the ledger that it is about.
 func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dismissal []byte) error {
-	return askOwn(ctx, []ledger.Node{node}, 1, key,
-		func(ctx context.Context, to sightingv1connect.SightingServiceClient) error {
-			_, err := to.Dismiss(ctx, &sightingv1.DismissRequest{Dismissal: dismissal})
-			return err
-		})
+	link, err := dial(node, key)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	_, err = sightingv1connect.NewSightingServiceClient(link.Client).Dismiss(ctx,
+		&sightingv1.DismissRequest{Dismissal: dismissal})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil // Its release keeps none.
+	}
+	return err
 }
 
 // Dismissals returns what a node of another member holds of a ledger that is after every block, among other things.
@@ -45,19 +56,51 @@ func Dismissals(
 		return nil, err
 	}
 	defer link.Close()
+	return dismissalsAt(ctx, link, of)
+}
+
+func dismissalsAt(ctx context.Context, link *rpc.Client, of string) (untrusted [][]byte, _ error) {
 	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
 		&sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
 	if seen.GetUnsure() {
 		err = ErrUnsure
 	}
-	return bounded(seen.GetAttestations()), err
+	return Bounded(seen.GetAttestations()), err
 }
+
+// answerStranger shows another ledger's orders to anyone, since its record may no longer list the nodes that they have
+// replaced. They have only public keys and signatures. A settlement has calls and results, and so may a sibling's note.
+func (s service) answerStranger(
+	ctx context.Context, request *sightingv1.AttestationsRequest,
+) (*sightingv1.AttestationsResponse, error) {
+	peer := request.GetLedger()
+	if request.GetNext() != math.MaxUint64 || peer == s.config.Ledger || !route.ValidName(peer) {
+		return nil, refuseStranger()
+	}
+	done, err := s.awaitReading(ctx, strangers)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	names := slices.DeleteFunc(s.listNames(peer), func(name string) bool { return !isDismissal(name) })
+	orders := s.firstOfEach(peer, names, math.MaxUint64)
+	if len(orders) == 0 {
+		return nil, refuseStranger()
+	}
+	return &sightingv1.AttestationsResponse{Attestations: orders, Unsure: true}, nil
+}
+
+func isDismissal(name string) bool { return strings.Contains(name, dismissalSuffix) }
 
 func (s service) Dismiss(
 	ctx context.Context, request *sightingv1.DismissRequest,
 ) (_ *sightingv1.DismissResponse, err error) {
 	caller, _ := rpcserver.Caller(ctx)
-	for _, peer := range s.ledgersOfCaller(ctx) {
+	peers := s.ledgersOfCaller(ctx)
+	if slices.Contains(peers, s.config.Ledger) {
+		peers = []string{s.config.Ledger} // A sibling's note is not for a member that lists its key too.
+	}
+	for _, peer := range peers {
 		err = errors.Join(err, s.keepDismissal(peer, caller, request.GetDismissal()))
 	}
 	return &sightingv1.DismissResponse{}, err
@@ -90,7 +133,7 @@ func (c Config) OwnDismissals() (untrusted [][]byte) {
 	dir := (&Book{config: c}).listsOf(c.Ledger)
 	lists, _ := os.ReadDir(dir) // Usually there is none, and the members are asked anyway.
 	for _, list := range lists {
-		if strings.Contains(list.Name(), dismissalSuffix) {
+		if isDismissal(list.Name()) {
 			untrusted = append(untrusted, lastOf(ReadList(filepath.Join(dir, list.Name()))).GetAttestation())
 		}
 	}

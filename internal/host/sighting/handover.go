@@ -2,6 +2,7 @@ package sighting
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,17 +60,31 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 	if err := os.MkdirAll(b.listsOf(peer), 0o700); err != nil {
 		return err
 	}
-	// The lists of nodes that have left make room.
-	lists, err := os.ReadDir(b.listsOf(peer))
-	for _, list := range lists {
-		if key, _ := identity.ParsePublicKey(authorOf(list.Name())); !slices.Contains(b.config.LedgersOf(key), peer) {
-			err = errors.Join(err, os.Remove(filepath.Join(b.listsOf(peer), list.Name())))
-		}
-	}
 	// The list's directory and the one above it may be new.
-	return errors.Join(err, files.Replace(vfs.Default, path, encoded),
+	return errors.Join(b.makeRoom(peer), files.Replace(vfs.Default, path, encoded),
 		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))),
 		files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
+}
+
+// makeRoom removes the lists of nodes that have left. A dismissal outlasts its author, so it spares an answer's worth.
+func (b *Book) makeRoom(peer string) (err error) {
+	spared := 0
+	for _, name := range b.listNames(peer) {
+		switch {
+		case !b.hasLeft(peer, name):
+		case isDismissal(name) && spared < mostAttestations:
+			spared++
+		default:
+			err = errors.Join(err, os.Remove(filepath.Join(b.listsOf(peer), name)))
+		}
+	}
+	return err
+}
+
+// hasLeft reports whether the author of a list is no longer a node of a ledger.
+func (b *Book) hasLeft(peer, list string) bool {
+	key, _ := identity.ParsePublicKey(authorOf(list))
+	return b.config.LedgersOf == nil || !slices.Contains(b.config.LedgersOf(key), peer)
 }
 
 // setAside keeps a list that a newer and no higher one is to replace. One of the two is of a false history, and only
@@ -89,20 +104,48 @@ func setAside(path string, list *sightingv1.KeepRequest) error {
 // handoversFrom returns the first handover from a height on, of each list that a ledger's nodes have left, until an
 // answer is full. A ledger chooses how many lists it has and how long they are, so its questions take turns.
 func (b *Book) handoversFrom(ctx context.Context, peer string, height uint64) (untrusted [][]byte, _ error) {
-	stored, _ := b.reading.LoadOrStore(peer, semaphore.NewWeighted(1))
-	turn := stored.(*semaphore.Weighted)
-	if err := turn.Acquire(ctx, 1); err != nil {
+	done, err := b.awaitReading(ctx, peer)
+	if err != nil {
 		return nil, err
 	}
-	defer turn.Release(1)
+	defer done()
+	return b.firstOfEach(peer, b.listNames(peer), height), nil
+}
+
+// strangers is no ledger's name. They share one turn, so that they hold up no ledger's questions.
+const strangers = ""
+
+func (b *Book) awaitReading(ctx context.Context, asker string) (done func(), _ error) {
+	stored, _ := b.reading.LoadOrStore(asker, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	return func() { turn.Release(1) }, turn.Acquire(ctx, 1)
+}
+
+// listNames puts the lists that their authors left before those that were lent. The dismissals of nodes that have left
+// come last, newest first, so that they crowd out nothing.
+func (b *Book) listNames(peer string) (names []string) {
 	lists, err := os.ReadDir(b.listsOf(peer))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		b.logger.Warn("cannot read the handovers of a ledger", "peer", peer, "error", err)
 	}
-	// Those that their authors left come before those that were lent.
-	slices.SortStableFunc(lists, func(a, b fs.DirEntry) int { return len(a.Name()) - len(b.Name()) })
+	var orphans []string
+	keptAt := map[string]int64{}
 	for _, list := range lists {
-		handovers := ReadList(filepath.Join(b.listsOf(peer), list.Name())).GetHandovers()
+		if name := list.Name(); isDismissal(name) && b.hasLeft(peer, name) {
+			orphans = append(orphans, name)
+			keptAt[name] = lastOf(ReadList(filepath.Join(b.listsOf(peer), name))).GetTimeUnixMs()
+		} else {
+			names = append(names, name)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return len(a) - len(b) })
+	slices.SortStableFunc(orphans, func(a, b string) int { return cmp.Compare(keptAt[b], keptAt[a]) })
+	return append(names, orphans...)
+}
+
+func (b *Book) firstOfEach(peer string, lists []string, height uint64) (untrusted [][]byte) {
+	for _, name := range lists {
+		handovers := ReadList(filepath.Join(b.listsOf(peer), name)).GetHandovers()
 		at := slices.IndexFunc(handovers, func(h *sightingv1.Handover) bool { return h.GetHeight() >= height })
 		if at < 0 {
 			continue
@@ -116,7 +159,7 @@ func (b *Book) handoversFrom(ctx context.Context, peer string, height uint64) (u
 			break
 		}
 	}
-	return untrusted, nil
+	return untrusted
 }
 
 // AnswerBytes bounds the handovers in one answer. It is small unless a node has left a long list. It does not block.

@@ -14,16 +14,14 @@ import (
 	"tidewater.example/ferry/internal/transport/rpcserver"
 )
 
-// mostAttestations bounds an answer: one for each kept root, and a handover from each of several nodes.
-const mostAttestations = 4 * keptRoots
-
 // Register adds the SightingService to a server, whose handlers must learn the caller's key by rpcserver.Caller.
 func (b *Book) Register(server *connect.Server) {
 	handlers := connect.NewServer()
 	sightingv1connect.RegisterSightingServiceHandler(handlers, service{b})
 	rpcserver.Guard(server, handlers, func(ctx context.Context, procedure string, serve func() error) error {
 		switch procedure {
-		case sightingv1connect.SightingServiceProceedProcedure:
+		case sightingv1connect.SightingServiceProceedProcedure, sightingv1connect.SightingServiceAttestationsProcedure:
+			// These judge their callers themselves.
 		case sightingv1connect.SightingServiceShowProcedure, sightingv1connect.SightingServiceKeptProcedure:
 			if key, shown := rpcserver.Caller(ctx); !shown || b.config.IsOwn == nil || !b.config.IsOwn(key) {
 				return connect.NewError(connect.CodePermissionDenied, "this is for the ledger's gateways and admins")
@@ -36,12 +34,15 @@ func (b *Book) Register(server *connect.Server) {
 			}
 		default:
 			if len(b.ledgersOfCaller(ctx)) == 0 {
-				return connect.NewError(connect.CodePermissionDenied,
-					"only a ledger's nodes may ask what was seen of it")
+				return refuseStranger()
 			}
 		}
 		return serve()
 	})
+}
+
+func refuseStranger() error {
+	return connect.NewError(connect.CodePermissionDenied, "only a ledger's nodes may ask what was seen of it")
 }
 
 func (b *Book) ledgersOfCaller(ctx context.Context) []string {
@@ -59,13 +60,13 @@ func (s service) Attestations(
 ) (*sightingv1.AttestationsResponse, error) {
 	subjects, named := s.ledgersOfCaller(ctx), request.GetLedger()
 	switch {
-	case named == "":
+	case named == "" && len(subjects) > 0:
 	case slices.Contains(subjects, named):
 		subjects = []string{named}
 	case slices.Contains(subjects, s.config.Ledger):
 		return &sightingv1.AttestationsResponse{Attestations: s.attestationsOf(named)}, nil
 	default:
-		return nil, connect.Errorf(connect.CodePermissionDenied, "the caller is no node of ledger %.64q", named)
+		return s.answerStranger(ctx, request)
 	}
 	response := new(sightingv1.AttestationsResponse)
 	// The cursor is read first, so that the book is no older than it.
@@ -86,7 +87,7 @@ func (s service) Attestations(
 		}
 		response.Attestations = append(response.Attestations, handovers...)
 	}
-	response.Attestations = bounded(response.GetAttestations())
+	response.Attestations = Bounded(response.GetAttestations())
 	return response, nil
 }
 
@@ -131,7 +132,7 @@ func (s service) Proceed(ctx context.Context, request *sightingv1.ProceedRequest
 
 func (s service) Show(ctx context.Context, request *sightingv1.ShowRequest) (*sightingv1.ShowResponse, error) {
 	if s.config.Weigh != nil {
-		if err := s.config.Weigh(ctx, Gateway, bounded(request.GetAttestations())); err != nil {
+		if err := s.config.Weigh(ctx, Gateway, Bounded(request.GetAttestations())); err != nil {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 	}
@@ -146,8 +147,4 @@ func (s service) Kept(_ context.Context, request *sightingv1.KeptRequest) (*sigh
 		}
 	}
 	return response, nil
-}
-
-func bounded(attestations [][]byte) [][]byte {
-	return attestations[:min(len(attestations), mostAttestations)]
 }

@@ -95,7 +95,7 @@ func (b *Book) borrowFrom(
 		if err != nil {
 			return err
 		}
-		for _, untrusted := range bounded(response.GetAttestations()) {
+		for _, untrusted := range Bounded(response.GetAttestations()) {
 			b.adopt(verifiers, r, untrusted)
 		}
 	}

@@ -186,7 +186,7 @@ func (t *teller) tell(
 		t.own.mu.Unlock()
 		seen, err := client.Attestations(ctx, request)
 		if err == nil {
-			err = t.config.Weigh(ctx, "node "+name, bounded(seen.GetAttestations()))
+			err = t.config.Weigh(ctx, "node "+name, Bounded(seen.GetAttestations()))
 		}
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ import (
 var discard = slog.New(slog.DiscardHandler)
 
 // serve answers from a book until the test ends.
-func serve(t testing.TB, book *Book) ledger.Node {
+func serve(t testing.TB, book interface{ Register(*connect.Server) }) ledger.Node {
 	services, key := connect.NewServer(), identity.NewKey()
 	book.Register(services)
 	listener, err := rpcserver.Listen(t.Context(), "127.0.0.1:0")

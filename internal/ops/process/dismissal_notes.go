@@ -68,7 +68,7 @@ func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal e
 		if !route.ValidName(note.Member) {
 			continue // No operator could name it, to overrule it.
 		}
-		if err := w.heed(tip, note.Member, note.Shown); err != nil {
+		if err := w.heed(tip, note.Member, sighting.Bounded(note.Shown)); err != nil {
 			dismissal = cmp.Or(dismissal, fmt.Errorf("%w, as a node of %.64q has shown", err, note.Member))
 		}
 	}
