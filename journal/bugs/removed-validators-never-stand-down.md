@@ -6,7 +6,7 @@ A tester, a model, paused three validators, reseated the ledger on the fourth, a
 
 **Fix.** Whether a node is shown an order no longer depends on any record.
 
-- A member shows another ledger's orders to anyone. They have only public keys and signatures, and a reseated node's greeting has the order too. That answer denies no settlement, and clears no start.
+- A member shows another ledger's orders to anyone. They have only a generation's name, the public keys of validators and of the admins who signed, and signatures. That answer denies no settlement, and clears no start.
 - A start that is refused asks for the orders.
 - The latest 32 dismissals of nodes that have left are kept. They come last in an answer.
 - `restore --order` names a node that has refused the order, and a running node tries again.
