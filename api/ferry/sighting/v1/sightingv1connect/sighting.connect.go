@@ -115,6 +115,7 @@ var (
 // SightingServiceClient is a client for the ferry.sighting.v1.SightingService service.
 type SightingServiceClient interface {
 	// Attestations returns the latest that this node has seen of the caller's ledger. For any ledger's nodes.
+	// Anyone else who names another ledger, with the highest next, gets only the orders that were left for it.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
 	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
@@ -143,6 +144,7 @@ func NewSightingServiceClient(client *connect.Client) SightingServiceClient {
 // SightingServiceHandler is an implementation of the ferry.sighting.v1.SightingService service.
 type SightingServiceHandler interface {
 	// Attestations returns the latest that this node has seen of the caller's ledger. For any ledger's nodes.
+	// Anyone else who names another ledger, with the highest next, gets only the orders that were left for it.
 	Attestations(context.Context, *v1.AttestationsRequest) (*v1.AttestationsResponse, error)
 	// Keep stores the caller's handovers, unless it has left later ones before. For any ledger's nodes.
 	Keep(context.Context, *v1.KeepRequest) (*v1.KeepResponse, error)
