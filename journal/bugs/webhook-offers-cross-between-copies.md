@@ -35,4 +35,9 @@ That was merged too. Another tester, a model, then found two bugs that took only
 
 A repair needs the ledger to date each lot's move, and a run to say that it is the first since one. It would still give up sound calls at each handover.
 
+[A fourth design](../../experiments/webhook-order/README.md) needs no clock and no change in the gateway, and covers cancelled calls. A copy offers a call only if it has voted on the one before, or has delivered all earlier verdicts.
+With one copy and a plain restart, a sound call then stalled behind 200 expired calls' verdicts, and another behind 400 verdicts that were being repeated. Two existing tests failed for that, so it was not merged.
+
+Any whole fix seems to need that wait. A paused copy may hold the offer of any call that the new copy skips, the new copy cannot tell which, and only a call's verdict makes the service refuse its offer.
+
 The bug is open. `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy` shows that two connectors pass on such runs. It has no gateway, so a fix there must replace it, as the patch does.
