@@ -29,6 +29,10 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | | Median excess | 853, 528 and 209 ms | 1,147, 644 and 859 ms |
 | | Calls refused | 186, 46,794 and none | None |
 | | CPU a call | 446, 379 and 377 µs | 424, 395 and 388 µs |
+| `relay-loss-comet` with workers, at `69f14c4f` | Catches up after 30 relays die | 12.1, 11.1 and 9.2 s | 11.9, 11.8 and 10.9 s |
+| | The same after 30 pause | 9.4, 10.0 and 9.3 s | 11.2, 9.8 and 11.1 s |
+| | Calls refused | 100,437 while short of CPU, and twice none | None |
+| | CPU a call | 440, 343 and 330 µs | 364, 366 and 363 µs |
 
 The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
 In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.

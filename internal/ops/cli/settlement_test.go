@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"tidewater.example/ferry/internal/ops/admin"
@@ -76,4 +77,20 @@ func TestASettlementVouchesOnlyForTheKeysThatWereSigned(t *testing.T) {
 	amend(bank, file, "trifle", "payment")
 	bank.Expect(signingOf(file), 0)
 	bank.Expect(verify, 0, "the admin of bank signed")
+}
+
+func TestTraceDoesNotSayThatAGoneLedgerDecidedACall(t *testing.T) {
+	port, bank := twoMembers(t)
+	port.Succeeds("call port/echo bank/echo", "executed")
+	bank.Must(bank.Group.Stop())
+	port.Expect("call port/echo bank/echo --detach --key late", 0, "saved")
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	port.OK("admin", "peer", "suspend", "port", "bank")
+	port.OK("admin", "settlement", "draft", "port", "bank", file)
+	bank.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest")
+	port.OK("admin", "settlement", "apply", "port", file)
+	port.Eventually("trace late", "by agreement")
+	if trace := port.OK("trace", "late"); len(regexp.MustCompile(`unknown +\w+ +on`).FindAllString(trace, -1)) != 4 {
+		t.Errorf("only the saving and the settling are known, but the trace is:\n%s", trace)
+	}
 }

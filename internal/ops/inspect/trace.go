@@ -20,7 +20,7 @@ const lookupBatch = 256
 // State says whether a call has passed a step.
 type State string
 
-// The states of a step. Unknown is for a step on a ledger that was not read.
+// The states of a step. Unknown is for a step on a ledger that was not read, or is gone.
 const (
 	Done    State = "done"
 	Waiting State = "waiting"
@@ -122,7 +122,7 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 		return nil
 	}
 	source, destination := t.Call.Pair.Source(), t.Call.Pair.Destination()
-	steps := stepsOf(t.Call.Pair)
+	steps := stepsOf(&t.Call)
 	if t.Call.Stage == "settled" {
 		t.Steps = steps
 		return nil
@@ -146,13 +146,19 @@ func (in *Inspector) follow(ctx context.Context, t *Trace) error {
 	return nil
 }
 
-// stepsOf lists the steps of a call that has passed them all.
-func stepsOf(pair Pair) []Step {
-	step := func(name, ledger string) Step { return Step{Name: name, Ledger: ledger, State: Done} }
-	source, destination := pair.Source(), pair.Destination()
+// stepsOf lists the steps of a settled call. A settlement's rollback does not say how far its call had come.
+func stepsOf(call *Call) []Step {
+	passage, receipt := Done, Done
+	if call.Agreed {
+		if receipt = Unknown; call.Verdict != "executed" {
+			passage = Unknown
+		}
+	}
+	step := func(name, ledger string, state State) Step { return Step{Name: name, Ledger: ledger, State: state} }
+	source, destination := call.Pair.Source(), call.Pair.Destination()
 	return []Step{
-		step("saved", source), step("sealed", source), step("delivered", destination),
-		step("decided", destination), step("receipt", source), step("settled", source),
+		step("saved", source, Done), step("sealed", source, passage), step("delivered", destination, passage),
+		step("decided", destination, passage), step("receipt", source, receipt), step("settled", source, Done),
 	}
 }
 

@@ -19,7 +19,7 @@ func TraceOwn(ctx context.Context, gateway *client.Client, service, key string) 
 	if t.Call.Deal != nil {
 		t.explainDeal(make([]farCall, len(t.Call.Deal.Legs)))
 	} else if t.Call.Index > 0 {
-		t.Steps = stepsOf(t.Call.Pair)
+		t.Steps = stepsOf(&t.Call)
 	}
 	t.setTime("saved", t.Call.Saved)
 	t.setTime("settled", t.Call.Settled)

@@ -1,0 +1,6 @@
+# `trace` said that a gone ledger had decided a call
+
+An independent tester, a model, saved a call after its destination had died, and had a settlement refund it. `trace` showed it as delivered and decided there.
+
+Every settled call was taken to have passed all six steps. For a settlement's rollback the four in the middle are now `unknown`, and for a call that it lists as executed, the receipt is.
+A deal's steps already go by what each leg has said. See `TestTraceDoesNotSayThatAGoneLedgerDecidedACall`.
