@@ -42,7 +42,7 @@ func TestDoctorAndTraceNameWithheldCalls(t *testing.T) {
 		}) {
 			t.Errorf("%s: found %+v", name, found)
 		}
-		trace := Trace{Call: Call{Pair: pair, Index: 3}, Steps: stepsOf(pair)}
+		trace := Trace{Call: Call{Pair: pair, Index: 3}, Steps: stepsOf(&Call{Pair: pair})}
 		end := &PairEnd{Outbound: 5, Received: 2, Callback: 2, Unsealed: 3, Withheld: 3}
 		if trace.explain(&PairStatus{Source: end}, look(60), farUnknown); !strings.Contains(trace.Next, c.next) {
 			t.Errorf("%s: the trace waits for %s; %s", name, trace.WaitsFor, trace.Next)
