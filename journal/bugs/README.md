@@ -208,9 +208,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
+- [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
@@ -371,7 +373,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
+- [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
@@ -380,6 +384,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
+- [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -417,6 +422,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
@@ -581,6 +587,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
 - [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
+- [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
 - [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
@@ -719,6 +726,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
+- [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
