@@ -42,9 +42,9 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N29 | The connector takes any `INVALID` for a result that is too large | Fixed | [Entry](bugs/any-invalid-completion-refuses-its-call.md), `TestACompletionThatIsInvalidForAnotherReasonDoesNotBecomeARefusal` |
 | N30 | A slow full node's queries are blamed on the contract | Fixed | [Entry](bugs/reads-of-a-millisecond-blame-the-contract.md), `TestReadsOfAMillisecondAreNotBlamedOnTheQueryHandler`. For a query that was never run: [entry](bugs/queued-query-blames-the-network.md) |
 | N31 | A waived `Commit` does not show | Fixed | Rules 6, in the leg's verdict. [Entry](bugs/waived-commit-is-proved-as-executed.md), the golden story "commits given up" |
-| N32 | An early member has other fingerprints | Not reached | The changelog has the step that ends it, `member publish` |
+| N32 | An early member has other fingerprints | Known issue | "A member that joined before the fourth release may show other fingerprints", `TestPublishingEndsADifferenceInFirstRecords`. [No fix was built](bugs/newcomer-has-other-fingerprints.md) |
 | N33 | `doctor` misses a dead worker and a new chain ID; a borrowed key | Fixed | `TestADeadWorkerIsNamedAfterItsFewCallsHaveExpired`, `TestEachMembersDoctorSaysHowAChainIsTrustedAgain`, `TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` |
-| N34 | Retired keys mislead a machine with no anchor after 14 days | Known issue | "A network file's validators never expire", `TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod`. No fix was built: released files have no date, and one that expired would stop every relay at its next start |
+| N34 | Retired keys mislead a machine with no anchor after 14 days | Known issue | "A network file's validators never expire", `TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod`. [Fixed for a fetched machine](bugs/files-validators-never-expire.md). For a file alone, no fix leaves released files working |
 | N35 | A node poses as the fourth release | Fixed | [That code is deleted](fourth-release-code.md), `TestANodeThatProvesNothingHasNoSeat` |
 | N36 | `--replace` seats a retired key | Fixed | [Entry](bugs/replace-seats-a-retired-key.md), `TestAMachineThatMissedEveryChangeOfNodesFindsItsLedgerAndSeatsNoRetiredKey` |
 | N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |

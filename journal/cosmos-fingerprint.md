@@ -14,3 +14,8 @@ It lists them in the order in which they were replaced. The newcomer takes back 
 
 A route that starts from a former root gets its next root at the chain's next renewal. After two renewals the former root would expire just then, so it is refused.
 No fingerprint can last much longer, since a root's stake may have unbonded by its expiry. A node also forgets the roots that its admin has replaced by hand.
+
+## Why the printed one still changes
+
+Suppose that it did not. A fingerprint from a year ago would then also fit the same set with today's expiry, and a node could serve that root after the set had unbonded. The newcomer has nothing else to go by, so it would trust keys that have no stake (R22).
+So whatever admits a newcomer must change within the unbonding time. A second digest that is only for comparing two members could last, and is not built.

@@ -718,6 +718,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
 - [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
 - [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
+- [files-validators-never-expire](files-validators-never-expire.md): A network file's validators never expire.
 - [trust-retired-takes-a-forgery](trust-retired-takes-a-forgery.md): `--trust-retired` took a forgery while the ledger was in reach.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
 - [two-leg-deal-commits-and-leaves-its-source-in-doubt](two-leg-deal-commits-and-leaves-its-source-in-doubt.md): A deal of two legs leaves its source in doubt while one leg is silent.

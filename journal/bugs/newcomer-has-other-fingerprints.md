@@ -10,6 +10,7 @@ A new file now keeps the record's order. Where it would still stand for another 
 `first_record`. Leaving the validators out of the fingerprint would have needed no field, but old and new commands would then refuse each other's fingerprints.
 
 It costs nothing in speed. The third release refuses a file with that field, so a newcomer that is sent one needs this release. A member that joined earlier keeps its other
-fingerprints until each founder has run `member publish`.
+fingerprints until each founder has run `member publish`. That stays a known issue. The two ledgers hold different unsigned records, and only the record key, which no node has, can say which is true.
+To sort the validators before hashing would change the fingerprints that released programs print, and would not cover a founder that had rotated.
 
 `TestANewcomerHasTheFoundersFingerprint` and `TestANewcomerHasTheFingerprintOfAFounderThatRotated` failed without the fix. The second's check of `export` was added afterwards.

@@ -100,7 +100,7 @@ func (s *session) checkAccepted(ctx context.Context, sender, peer string, send m
 	if len(send) == 0 {
 		return nil
 	}
-	theirs, err := findLedger(s.network, peer)
+	theirs, err := findLedger(s.inquiry(s.network, sender).Trusting(ctx), peer)
 	if err != nil {
 		return err
 	}

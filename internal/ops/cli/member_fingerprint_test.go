@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -107,9 +109,11 @@ func TestPublishingEndsADifferenceInFirstRecords(t *testing.T) {
 	port.Start()
 	bank.Start()
 	agree := func() bool { return strings.Fields(rollOf(port))[1] == strings.Fields(rollOf(bank))[1] }
-	if agree() {
-		t.Fatal("the two have the same first record of port")
+	var wrong error
+	if !agree() {
+		wrong = errors.New("members that know the same members show two fingerprints")
 	}
+	openbug.Shows(t, "A member that joined before the fourth release may show other fingerprints", wrong)
 	port.Expect("member publish port", 0)
 	waitUntil(port, "the fingerprints agree", agree)
 	var listed [2]struct {

@@ -220,8 +220,12 @@ func createFetched(cmd *cobra.Command, path string, roll *directory.Roll, reseat
 		network.Ledgers[i].Archive = netfile.WithheldArchive
 	}
 	l.Archive = archive.Place
-	_, err = create(path, network, roll)
-	return err
+	if _, err = create(path, network, roll); err != nil || !l.Traits().Consensus {
+		return err
+	}
+	// The file has the ledger's first validators, who may long have retired. The fingerprint covers the present ones.
+	own := slices.IndexFunc(roll.Entries, func(e directory.Entry) bool { return e.Record.Name == roll.Ledger })
+	return directory.Of(network, l).KeptIn(netfile.Layout{File: path}).Origin.Trust(roll.Entries[own].Root)
 }
 
 // networkOf makes a network of a roll, without the members whose records are garbled or clash with those before
