@@ -208,9 +208,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
+- [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
@@ -248,6 +250,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
@@ -306,6 +309,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
 - [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
+- [locked-problem-stops-every-pair](locked-problem-stops-every-pair.md): A locked problem stopped the PostgreSQL connector.
+- [locked-rows-take-every-connection](locked-rows-take-every-connection.md): Locked rows took every connection of the PostgreSQL connector.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
 - [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
@@ -357,6 +362,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
+- [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
@@ -367,7 +373,9 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
+- [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
 - [node-moves-halt-the-ledger-for-good](node-moves-halt-the-ledger-for-good.md): Two accepted moves halted a ledger beyond correction.
 - [node-that-missed-a-skip-rests-for-ever](node-that-missed-a-skip-rests-for-ever.md): A node that was down during a skip rested the service for ever.
@@ -376,6 +384,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [nodes-keep-their-retired-keys](nodes-keep-their-retired-keys.md): Nodes kept their retired keys.
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
+- [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -413,6 +422,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
@@ -425,6 +435,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
@@ -485,6 +496,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refusals-outlast-deferred-calls](refusals-outlast-deferred-calls.md): Refusals outlast an overload of long calls.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
 - [refused-announcement-keeps-out-the-sound-one](refused-announcement-keeps-out-the-sound-one.md): An announcement that blocks refuse kept out the sound one.
+- [refused-call-commits-with-no-mismatch](refused-call-commits-with-no-mismatch.md): After a failover, a call that the app had refused committed with no mismatch.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
@@ -531,6 +543,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [reset-all-gives-a-call-a-random-key](reset-all-gives-a-call-a-random-key.md): An app's `RESET ALL` gave its call a random key.
 - [reset-stalls-the-first-call-of-a-run](reset-stalls-the-first-call-of-a-run.md): One broken connection stalls the first call of a long run.
 - [rest-halts-a-ledger-whose-peers-are-away](rest-halts-a-ledger-whose-peers-are-away.md): A rest halted a ledger for as long as its peers were away.
+- [rest-outlasts-a-call-whose-delivery-was-lost](rest-outlasts-a-call-whose-delivery-was-lost.md): A rest outlasted a call whose delivery was lost.
 - [rest-outlasts-its-call](rest-outlasts-its-call.md): A service went on resting after the hung handler's call had ended.
 - [restart-forgets-a-peers-lead](restart-forgets-a-peers-lead.md): A restart made a node forget that a peer's clock was ahead.
 - [restart-forgets-proof-of-later-block](restart-forgets-proof-of-later-block.md): A restart made nodes forget that they had been shown a later block.
@@ -574,6 +587,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
 - [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
+- [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
 - [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
@@ -631,6 +645,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [shared-keys-multiply-accounts](shared-keys-multiply-accounts.md): Seven members that shared keys had 127 accounts of a node's memory.
 - [shared-reads-slow-a-lone-stream](shared-reads-slow-a-lone-stream.md): Shared reads kept a lone stream from catching up.
 - [shipment-cleared-twice](shipment-cleared-twice.md): The trade example cleared a shipment twice.
+- [short-disk-strands-a-long-call](short-disk-strands-a-long-call.md): A short disk left a long call overdue for good.
 - [short-false-history-halts-the-true-one](short-false-history-halts-the-true-one.md): A false history of one or two blocks more halted the true one.
 - [shrunk-set-leaves-a-spare-uncounted](shrunk-set-leaves-a-spare-uncounted.md): After the set shrank, a validator and a spare could mislead a node or a reader.
 - [sign-takes-a-paused-node-for-gone](sign-takes-a-paused-node-for-gone.md): `settlement sign` took a paused node for gone.
@@ -711,6 +726,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
+- [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
@@ -735,9 +751,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
+- [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
+- [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.

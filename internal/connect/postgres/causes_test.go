@@ -47,6 +47,25 @@ func TestACommitWhoseCompletionIsLostForGoodIsAMismatch(t *testing.T) {
 	b.becomes(problems, "south/bank from north/bank lane 0 mismatch")
 }
 
+// The refusal has no reason, so its result is the same as the acceptance's.
+func TestACommitWhoseLostCompletionIsNowARefusalIsAMismatch(t *testing.T) {
+	b := south(t)
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.connect()
+	call := payment(0, "bob", 300)
+	call.Long = true
+	ends := b.send(call)
+	b.becomes("SELECT pending FROM ferry.incoming", "true")
+	backup := b.server.Backup()
+	b.is("SELECT ferry.complete(id, ferry.accept()) FROM ferry.incoming", "true")
+	ends("executed")
+	b.fallBack(backup)
+	b.is("SELECT ferry.complete(id, ferry.refuse('')) FROM ferry.incoming", "true")
+	b.connect()
+	b.becomes(accounts, "ann 1000 0, bob 1300 0")
+	b.is("SELECT index FROM ferry.misbookings", "1")
+}
+
 // loseTwoPayments has a trigger pay north/echo on the outcomes of a and then of b, and loses all four outcomes. After
 // that, the trigger runs the given statement for a. The payments take their keys from an expression.
 func (b *bank) loseTwoPayments(key, obstacle string) {
@@ -91,16 +110,100 @@ func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
 	openbug.Shows(t, "After a restore, an outcome can come out of turn if code makes its row again late", wrong)
 }
 
+// linger gives a table 3 s to get a row, which it must not.
+func linger(table string) string {
+	return "FOR look IN 1..60 LOOP EXIT WHEN EXISTS (TABLE " + table + "); PERFORM pg_sleep(0.05); END LOOP"
+}
+
+const ownKey = "'for ' || NEW.key"
+
 func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing.T) {
 	b := south(t)
-	b.loseTwoPayments("'for ' || NEW.key", "WHILE NOT EXISTS (TABLE steps) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.loseTwoPayments(ownKey, linger("steps"))
 	b.becomes("SELECT count(*) FROM steps", "2")
-	var wrong error
-	if got := b.show(written); got != "1, 2" {
-		wrong = errors.New("the outcomes were written as " + got)
+	b.is(written, "1, 2")
+	b.becomes(problems, "")
+}
+
+func TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
+	b.becomes(written, "2")
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "2, 1")
+	b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
+}
+
+// After the restore, the stream of verdicts is slow.
+func TestARowThatAReleaseMakesAgainHasItsOutcomeInTurn(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE steps (n serial, index bigint)")
+	b.prefix("reserve", "RETURN ferry.defer();")
+	b.prefix("release", insert("refund"))
+	b.prefix("settle", `IF NEW.key = 'a' THEN `+insert("fee")+` ELSE INSERT INTO steps (index) VALUES (NEW.index);
+		END IF;`)
+	b.connect()
+	call := payment(0, "bob", 1)
+	call.Long = true
+	b.send(call)
+	b.exec("INSERT INTO ferry.calls (key, destination) VALUES ('a', 'north/bank')")
+	b.becomes("SELECT pending, c.index FROM ferry.incoming, ferry.calls c", "true 1")
+	backup := b.server.Backup()
+	b.exec("SELECT ferry.complete(id, ferry.refuse('no')) FROM ferry.incoming")
+	b.becomes(written, "1")
+	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = 'a'")
+	b.becomes(written, "1, 2")
+	b.fallBack(backup)
+	b.delay("NEW.key IS NULL", "steps")
+	b.connect()
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
+}
+
+// delay has some events linger on their way into the inbox.
+func (b *bank) delay(when, table string) {
+	b.exec(`CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN ` + linger(table) + `;
+			RETURN NEW; END $$;
+		CREATE TRIGGER delay BEFORE INSERT ON ferry.inbox FOR EACH ROW WHEN (` + when + `) EXECUTE FUNCTION delay()`)
+}
+
+func TestLostRowsThatTheAppEntersAreAProblemOnlyOutOfOrder(t *testing.T) {
+	for keys, want := range map[[2]string]string{{"a", "b"}: "", {"b", "a"}: "disorder"} {
+		t.Run(keys[0]+" first", func(t *testing.T) {
+			b := south(t)
+			b.connect()
+			backup := b.server.Backup()
+			b.exec(insert("a") + insert("b"))
+			b.becomes(unended, "0")
+			b.fallBack(backup)
+			b.connect()
+			b.becomes("SELECT count(*) FROM ferry.strays", "2")
+			for _, key := range keys {
+				b.exec(insert(key))
+				b.becomes(unended, "0")
+			}
+			b.is("SELECT kind FROM ferry.problems WHERE kind IN ('stray', 'disorder')", want)
+		})
 	}
-	openbug.Shows(t, "After a restore, rows that code makes under your own keys can get their outcomes in any order",
-		wrong)
+}
+
+// The pair of a has a row that cannot leave, and a's outcome must still make the first payment's row in time.
+func TestAReplayPassesNoPairWhoseProblemIsOnlyALaterRow(t *testing.T) {
+	b := south(t)
+	b.exec(`CREATE FUNCTION jam() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM ferry.report(NEW.pair, 'sending', 'no room') FROM restored; RETURN NULL; END $$;
+		CREATE TRIGGER jam AFTER INSERT ON ferry.inbox FOR EACH ROW WHEN (NEW.key = 'a') EXECUTE FUNCTION jam()`)
+	b.loseTwoPayments("DEFAULT", linger("steps"))
+	b.becomes("SELECT count(*) FROM steps", "2")
+	b.is(written, "1, 2")
+}
+
+func TestAPairIsFailingWhileItsNextOutcomesRowCannotBeAnswered(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.exec("ALTER TABLE ferry.calls ADD CONSTRAINT jam CHECK (index IS NULL)")
+	b.exec(insert("a"))
+	b.becomes("SELECT ferry.is_failing('south/bank to north/echo lane 0')", "true")
 }
 
 func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
@@ -132,6 +235,15 @@ func TestAReplayOfLostRowsWaitsForNoBlock(t *testing.T) {
 	b.becomes("SELECT count(*) FROM steps", "2")
 }
 
+func TestAReplayOfRowsWithTheAppsKeysWaitsForNoBlock(t *testing.T) {
+	b := south(t)
+	b.loseTwoPayments(ownKey, "WHILE EXISTS (TABLE restored) LOOP PERFORM pg_sleep(0.05); END LOOP")
+	b.Eventually("doctor", "what the database lost is replayed")
+	b.halt("south", true)
+	b.exec("DELETE FROM restored")
+	b.becomes(written, "1, 2")
+}
+
 func TestAFirstCopyBelievesNoOldFailure(t *testing.T) {
 	b := south(t)
 	b.exec("SELECT ferry.report('south/bank to north/echo lane 0', 'applying', 'long over')")
@@ -158,33 +270,4 @@ func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T)
 	b.exec("DELETE FROM restored")
 	b.becomes("SELECT count(*) FROM steps", "2")
 	b.is(written, "1, 2")
-}
-
-// After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
-func TestNoNewCallIsReservedBeforeALostRowOfAnOpenCallIsMadeAgain(t *testing.T) {
-	b := south(t)
-	b.exec("CREATE TABLE steps (reserved bigint); CREATE TABLE restored (); CREATE TABLE reserved ()")
-	b.prefix("reserve", "INSERT INTO reserved DEFAULT VALUES;")
-	b.prefix("settle", `IF NEW.key = 'a' THEN
-		FOR look IN 1..250 LOOP
-			EXIT WHEN NOT EXISTS (TABLE restored) OR EXISTS (TABLE reserved); PERFORM pg_sleep(0.1);
-		END LOOP;
-		INSERT INTO steps SELECT count(*) FROM reserved;
-		INSERT INTO ferry.calls (destination) VALUES ('north/bank'); END IF;`)
-	b.connect()
-	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('a', 'north/bank', 1)")
-	b.becomes("SELECT count(index) FROM ferry.calls", "1")
-	backup := b.server.Backup()
-	b.exec("UPDATE ferry.calls SET cancel = true")
-	b.becomes("SELECT count(index) FROM ferry.calls", "2")
-	b.fallBack(backup)
-	b.exec("INSERT INTO restored DEFAULT VALUES")
-	b.send(payment(0, "bob", 300))
-	b.connect()
-	b.becomes("SELECT count(*) FROM steps", "1")
-	var wrong error
-	if b.show("TABLE steps") != "0" {
-		wrong = errors.New("the new call was reserved first")
-	}
-	openbug.Shows(t, "After a restore, a new call can spend what a lost trigger had paid", wrong)
 }

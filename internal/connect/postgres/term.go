@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,8 +52,10 @@ type term struct {
 	inbox, notices connect.Drains
 	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
 	replaying atomic.Bool
-	// caughtUp says that the inbox has had the outcomes from before the term.
-	caughtUp atomic.Bool
+	// caughtUp says that catchUp is over, and remaking that it waits for rows which are known to be lost.
+	caughtUp, remaking atomic.Bool
+	// noting is held while lost rows are noted or forgotten.
+	noting sync.Mutex
 	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
 	fence     atomic.Uint64
 	hasFences atomic.Bool
@@ -74,12 +77,15 @@ func (s *share) has(pair string) bool {
 func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *connect.Reporter) *term {
 	t := &term{
 		Config: cfg, id: rand.Text(), client: c, reporter: reporter, retries: connect.NewRetries(cfg.Connections),
-		verdicts: stream{name: "verdicts", past: connect.Accepted},
-		outcomes: stream{name: "outcomes", past: connect.Outcomes},
+		verdicts: stream{name: "verdicts", past: connect.Accepted, all: connect.Verdicts},
+		outcomes: stream{name: "outcomes", past: connect.Outcomes, all: connect.Outcomes},
 	}
 	t.database = t.sessions(database)
 	return t
 }
+
+// mending reports whether new calls wait for something that the database has lost.
+func (t *term) mending() bool { return t.replaying.Load() || t.remaking.Load() }
 
 // steady reports whether the term worked for long enough that the next need not wait.
 func (t *term) steady() bool { return t.began && time.Since(t.beganAt) > time.Second }
@@ -121,10 +127,9 @@ func (t *term) run(ctx context.Context) error {
 			Commit: t.takeVerdicts, MaxRun: maxRun,
 		}
 		tasks.Go(func() error {
-			if err := t.awaitTaken(ctx, &t.outcomes); err != nil {
+			if err := t.catchUp(ctx); err != nil {
 				t.end(err)
 			}
-			t.caughtUp.Store(ctx.Err() == nil)
 			return nil
 		})
 		start(func() error { return server.Run(ctx, t.client) })
@@ -153,8 +158,9 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 	}
 	if err == nil {
 		// A replay would pass over these pairs. Any failure that is not over is soon reported again.
-		const forget = `DELETE FROM ferry.problems WHERE starts_with(pair, $1 || ' ')
-			AND kind IN ('applying', 'sending') AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1)`
+		const forget = `DELETE FROM ferry.problems WHERE ctid = ANY (ARRAY(
+			SELECT ctid FROM ferry.problems WHERE starts_with(pair, $1 || ' ') AND kind IN ('applying', 'sending')
+				AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1) FOR UPDATE SKIP LOCKED))`
 		_, err = conn.Exec(ctx, forget, t.Service)
 	}
 	return err
@@ -182,7 +188,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		if t.replaying.Store(replaying); replaying {
+		if t.replaying.Store(replaying); t.mending() {
 			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
 		}
 		t.reporter.Set(problems...)
