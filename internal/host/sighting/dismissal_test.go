@@ -29,7 +29,8 @@ func TestANodeThatIsNoLongerListedIsShownOrdersAndNothingElse(t *testing.T) {
 	author, removed := identity.PublicKey{1}, identity.NewKey()
 	book := listing(t, author, "port")
 	book.see("port", route.TrustRoot{}, []byte("sighting"))
-	must(t, book.keep("port", author, listOf(nil, &sightingv1.Handover{Height: math.MaxUint64, Attestation: []byte{1}})))
+	handover := &sightingv1.Handover{Height: math.MaxUint64, Attestation: []byte("handover")}
+	must(t, book.keep("port", author, listOf(nil, handover)))
 	must(t, book.keepDismissal("port", author, []byte("order")))
 	must(t, book.keepDismissal("customs", author, []byte("note")))
 	node := serve(t, book)
@@ -42,7 +43,8 @@ func TestANodeThatIsNoLongerListedIsShownOrdersAndNothingElse(t *testing.T) {
 		t.Errorf("a starting node got %q, %v", shown, err)
 	}
 	for _, of := range []string{"", "bank", "customs", "port/../customs"} {
-		if shown, err := Dismissals(t.Context(), node, removed, of); connect.CodeOf(err) != connect.CodePermissionDenied {
+		shown, err := Dismissals(t.Context(), node, removed, of)
+		if connect.CodeOf(err) != connect.CodePermissionDenied {
 			t.Errorf("asking about %q: %q, %v", of, shown, err)
 		}
 	}
