@@ -201,6 +201,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [files-validators-never-expire](files-validators-never-expire.md): A network file's validators never expire.
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
 - [first-answer-outruns-the-dismissal](first-answer-outruns-the-dismissal.md): A near member's answer outran a far one's dismissal.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
@@ -385,6 +386,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
+- [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -732,9 +734,6 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
 - [true-copy-with-no-summary-is-called-wrong](true-copy-with-no-summary-is-called-wrong.md): A true archived copy was called wrong because it had no summary.
 - [true-data-makes-no-block](true-data-makes-no-block.md): A ledger whose true data was put back made no block.
-- [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
-- [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
-- [files-validators-never-expire](files-validators-never-expire.md): A network file's validators never expire.
 - [trust-retired-takes-a-forgery](trust-retired-takes-a-forgery.md): `--trust-retired` took a forgery while the ledger was in reach.
 - [twin-block-crashes-a-validator](twin-block-crashes-a-validator.md): A proposer could crash a validator with a twin of its block.
 - [two-leg-deal-commits-and-leaves-its-source-in-doubt](two-leg-deal-commits-and-leaves-its-source-in-doubt.md): A deal of two legs leaves its source in doubt while one leg is silent.
