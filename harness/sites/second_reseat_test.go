@@ -26,7 +26,8 @@ func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
 	}
 	e.Decode(e.OK("call", "port/echo", "bank/echo", "--detach", "--json", "--key", "payment"), &saved)
 	e.until("bank has seen the call's block", func() bool {
-		return slices.ContainsFunc(objects(e.Layout.NodeData("bank.node0"), "handovers/port/*"), func(path string) bool {
+		lists := objects(e.Layout.NodeData("bank.node0"), "handovers/port/*")
+		return slices.ContainsFunc(lists, func(path string) bool {
 			list := sighting.ReadList(path).GetHandovers()
 			return filepath.Ext(path) == "" && len(list) > 0 && list[len(list)-1].GetHeight() >= saved.Height
 		})
