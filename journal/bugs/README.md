@@ -201,6 +201,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [files-validators-never-expire](files-validators-never-expire.md): A network file's validators never expire.
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
 - [first-answer-outruns-the-dismissal](first-answer-outruns-the-dismissal.md): A near member's answer outran a far one's dismissal.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
@@ -208,9 +209,11 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [first-long-call-is-refused-for-good](first-long-call-is-refused-for-good.md): A long call to a silent peer was refused for good.
 - [first-read-passes-over-a-slow-node](first-read-passes-over-a-slow-node.md): A client's first read could come from a liar and a node that was behind.
 - [first-release-block-on-one-word](first-release-block-on-one-word.md): A last block of the first release was taken on one node's word.
+- [forged-rotation-seats-a-forger](forged-rotation-seats-a-forger.md): Retired keys forged a proof by forging a rotation first.
 - [forgotten-sessions-lock-out-a-ledger-that-is-ahead](forgotten-sessions-lock-out-a-ledger-that-is-ahead.md): A clock that was wrong for a day locked out every gateway and the admin.
 - [former-archive-passes-for-the-present-one](former-archive-passes-for-the-present-one.md): A former place of the archive passed for the present one.
 - [former-pin-is-published-last](former-pin-is-published-last.md): A span's former manifest could be published after its new one.
+- [fourth-broken-connection-stalls-a-call](fourth-broken-connection-stalls-a-call.md): Several broken connections stall a slow call.
 - [free-handler-gets-long-runs](free-handler-gets-long-runs.md): A worker's handler with no cost for each run got long runs.
 - [free-runs-keep-a-workers-runs-short](free-runs-keep-a-workers-runs-short.md): Runs that cost nothing kept a worker's others short.
 - [full-disk-is-taken-for-damage](full-disk-is-taken-for-damage.md): A full disk was taken for a damaged table.
@@ -248,6 +251,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [hung-copy-that-inherits-a-call-keeps-its-pairs](hung-copy-that-inherits-a-call-keeps-its-pairs.md): A hung copy that inherited a call kept its pairs.
 - [hung-heir-keeps-its-pairs](hung-heir-keeps-its-pairs.md): A copy that hung on an inherited call kept its pairs.
 - [hung-large-write-goes-unnoticed](hung-large-write-goes-unnoticed.md): A disk that hung during a large block went unnoticed.
+- [hung-offers-take-every-connection](hung-offers-take-every-connection.md): Offers that hung took every connection of the webhook connector.
 - [hung-pairs-roll-back-a-sound-pairs-call](hung-pairs-roll-back-a-sound-pairs-call.md): Pairs that hung rolled back a sound pair's call.
 - [hung-peer-is-waited-for-at-every-step](hung-peer-is-waited-for-at-every-step.md): One hung validator stopped a ledger for over a minute.
 - [hung-write-holds-the-archiver](hung-write-holds-the-archiver.md): A write to an archive directory could hang for good.
@@ -306,6 +310,8 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [listing-omits-call-that-lookup-showed-settled](listing-omits-call-that-lookup-showed-settled.md): A listing left out a call that the same gateway had shown as settled.
 - [lock-without-its-prevotes](lock-without-its-prevotes.md): A lock came back without its prevotes.
 - [locked-account-holds-up-other-pairs](locked-account-holds-up-other-pairs.md): A locked account held up pairs that did not need it.
+- [locked-problem-stops-every-pair](locked-problem-stops-every-pair.md): A locked problem stopped the PostgreSQL connector.
+- [locked-rows-take-every-connection](locked-rows-take-every-connection.md): Locked rows took every connection of the PostgreSQL connector.
 - [log-reader-goes-away](log-reader-goes-away.md): A process died when its log's reader did.
 - [logical-move-reorders-waiting-rows](logical-move-reorders-waiting-rows.md): A logical move reordered the rows that waited.
 - [lone-copy-after-a-keep-halts-the-ledger](lone-copy-after-a-keep-halts-the-ledger.md): A worker's vote halted its ledger for good.
@@ -357,6 +363,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [moved-witness-forgets-later-blocks](moved-witness-forgets-later-blocks.md): A ledger that moved forgot its peers' blocks.
 - [network-file-takes-a-field-twice](network-file-takes-a-field-twice.md): The network file took a field twice.
 - [new-call-overtakes-a-replayed-verdict](new-call-overtakes-a-replayed-verdict.md): A new call took the money of a verdict that was being replayed.
+- [new-call-spends-a-lost-payment](new-call-spends-a-lost-payment.md): After a restore, a new call spent what a lost trigger had paid.
 - [new-chain-id-voids-proofs-of-outcomes](new-chain-id-voids-proofs-of-outcomes.md): A restart under a new chain ID voided the proofs of a Cosmos chain's outcomes.
 - [new-connector-waits-beside-old-gateways](new-connector-waits-beside-old-gateways.md): A new PostgreSQL connector waits beside old gateways or nodes.
 - [new-disks-forget-the-former-archive](new-disks-forget-the-former-archive.md): New disks forgot the archive's former place.
@@ -367,6 +374,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [newcomer-has-other-fingerprints](newcomer-has-other-fingerprints.md): A newcomer showed other fingerprints than the founders.
 - [newcomer-on-a-retired-members-address-is-refused](newcomer-on-a-retired-members-address-is-refused.md): A newcomer could join where nobody could approve it.
 - [newcomer-shifts-a-founders-phase](newcomer-shifts-a-founders-phase.md): A newcomer shifted a founder's phase.
+- [newcomers-call-waits-for-its-spares](newcomers-call-waits-for-its-spares.md): A newcomer's call waited for its spares.
 - [nine-missed-rotations-shut-a-route](nine-missed-rotations-shut-a-route.md): Nine missed rotations each way shut a route.
 - [node-beside-the-fourth-release-advises-a-restore](node-beside-the-fourth-release-advises-a-restore.md): A node beside the fourth release waited for ever, and advised a restore.
 - [node-from-another-ledgers-file-never-joins](node-from-another-ledgers-file-never-joins.md): A node that was made from another ledger's file never joined.
@@ -378,6 +386,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
+- [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -415,6 +424,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [one-slow-call-takes-out-every-shared-copy](one-slow-call-takes-out-every-shared-copy.md): One slow call took out every shared copy in turn.
 - [one-stuck-pair-holds-up-every-trigger](one-stuck-pair-holds-up-every-trigger.md): One stuck pair held up every trigger's call.
 - [one-validators-vote-time-spoils-proofs](one-validators-vote-time-spoils-proofs.md): One Cosmos validator's vote time spoiled every proof.
+- [only-live-copy-is-not-heard](only-live-copy-is-not-heard.md): Calls stalled while the only live shared copy finished a long run.
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
@@ -427,6 +437,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
 - [oversized-second-vote-overrides-first](oversized-second-vote-overrides-first.md): A second vote with an oversized result overrode the first.
+- [own-keys-get-outcomes-in-any-order](own-keys-get-outcomes-in-any-order.md): After a restore, rows with the app's keys got their outcomes in any order.
 - [package-gives-away-any-directory](package-gives-away-any-directory.md): An upgrade of the package could give any directory to the user `ferry`.
 - [pairs-pass-from-one-dead-copy-to-the-next](pairs-pass-from-one-dead-copy-to-the-next.md): Pairs passed from one dead copy to the next.
 - [parallel-uploads-are-all-cut-as-stalled](parallel-uploads-are-all-cut-as-stalled.md): Uploads that shared a link were all cut as stalled.
@@ -439,6 +450,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peer-calls-gives-up-on-a-full-pair](peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [peer-calls-lists-another-peers-legs](peer-calls-lists-another-peers-legs.md): The list of a peer's open calls named another peer's leg.
 - [peer-defeats-its-own-suspension](peer-defeats-its-own-suspension.md): A peer could void its own suspension.
+- [peers-answers-fill-a-running-nodes-memory](peers-answers-fill-a-running-nodes-memory.md): A peer's answers filled a running node's memory.
 - [peers-calls-fill-the-disk-past-its-reserve](peers-calls-fill-the-disk-past-its-reserve.md): A peer's calls filled a disk past its reserve.
 - [peers-deadline-ties-up-the-postgres-connector](peers-deadline-ties-up-the-postgres-connector.md): A peer's deadline tied up the PostgreSQL connector.
 - [peers-result-breaks-pg-dump](peers-result-breaks-pg-dump.md): A peer's JSON broke backups, and its errors halted the connector.
@@ -487,6 +499,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refusals-outlast-deferred-calls](refusals-outlast-deferred-calls.md): Refusals outlast an overload of long calls.
 - [refusals-that-hide-a-saved-call](refusals-that-hide-a-saved-call.md): Two causes that may hide a saved call were called refusals.
 - [refused-announcement-keeps-out-the-sound-one](refused-announcement-keeps-out-the-sound-one.md): An announcement that blocks refuse kept out the sound one.
+- [refused-call-commits-with-no-mismatch](refused-call-commits-with-no-mismatch.md): After a failover, a call that the app had refused committed with no mismatch.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
@@ -501,6 +514,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [removed-validators-never-stand-down](removed-validators-never-stand-down.md): Validators that were replaced and removed never stood down.
 - [renewed-root-voids-a-fingerprint](renewed-root-voids-a-fingerprint.md): A Cosmos chain's renewal voided the fingerprint that a newcomer was sent.
 - [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
@@ -577,6 +591,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [retire-overlooks-a-peer](retire-overlooks-a-peer.md): `member retire` overlooked a peer.
 - [retire-waits-for-a-settled-member](retire-waits-for-a-settled-member.md): `member retire` waited for a settled member.
 - [retired-keys-on-disk](retired-keys-on-disk.md): `admin rotate` left the retired keys on disk.
+- [retired-keys-redate-a-proof](retired-keys-redate-a-proof.md): Retired keys gave a true outcome a false time.
 - [retired-keys-stay-after-a-passing-failure](retired-keys-stay-after-a-passing-failure.md): A node kept retired keys after a passing failure.
 - [retired-name-is-given-to-another](retired-name-is-given-to-another.md): A retired member's name was given to another.
 - [retirement-strands-a-locked-leg](retirement-strands-a-locked-leg.md): A retirement left another ledger's leg locked for good.
@@ -715,6 +730,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [timers-block-is-left-unwitnessed](timers-block-is-left-unwitnessed.md): A timer's block was left with no keeper.
 - [too-many-committed-deals-to-settle](too-many-committed-deals-to-settle.md): No settlement held over 3,897 committed deals.
 - [trace-misses-the-end-of-a-long-call](trace-misses-the-end-of-a-long-call.md): A trace missed the ends of long calls and legs.
+- [trace-says-a-gone-ledger-decided-a-call](trace-says-a-gone-ledger-decided-a-call.md): `trace` said that a gone ledger had decided a call.
 - [trace-takes-a-mistyped-service-for-an-unsaved-call](trace-takes-a-mistyped-service-for-an-unsaved-call.md): `trace` took a mistyped service for an unsaved call.
 - [trickle-of-receipts-hides-a-stalled-route](trickle-of-receipts-hides-a-stalled-route.md): Receipts for old calls hid a route that nobody carried.
 - [trigger-on-several-pairs-pays-twice](trigger-on-several-pairs-pays-twice.md): A trigger that waited for several pairs paid twice after a restore.
@@ -736,6 +752,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [unread-refusals-exhaust-memory](unread-refusals-exhaust-memory.md): Refusals that nobody read took a node's or a gateway's memory.
 - [unreadable-key-file-keeps-gateways-out](unreadable-key-file-keeps-gateways-out.md): A key file that validators could not read kept every gateway from starting.
 - [unseated-validators-go-on-confirming-calls](unseated-validators-go-on-confirming-calls.md): Unseated validators came back, and confirmed calls.
+- [unsent-row-costs-its-pair-its-turn](unsent-row-costs-its-pair-its-turn.md): A row that could not leave cost its pair its turn in a replay.
 - [unused-order-holds-up-every-restart](unused-order-holds-up-every-restart.md): An unused order held up every restart.
 - [up-restarts-a-removed-gateway](up-restarts-a-removed-gateway.md): `up` restarted a removed gateway for ever.
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
