@@ -239,19 +239,26 @@ func TestNoCallIsSavedWhileTheArchiveIsDown(t *testing.T) {
 func TestNodesThatStartWhileABlockWaitsForTheArchiveSaySo(t *testing.T) {
 	t.Parallel()
 	w, archive := inDirectory(t, true)
-	nodes := portNodes
 	w.Eventually("call port/echo bank/echo", "executed")
 	w.Must(os.Rename(archive, archive+".away"))
+	key := "held"
 	w.Until("every node waits for the archive", func() bool {
-		w.Try("call", "port/echo", "bank/echo", "--detach", "--key", "held", "--wait", "1s")
+		w.Try("call", "port/echo", "bank/echo", "--detach", "--key", key, "--wait", "1s")
 		said, _, _ := w.Try("doctor")
-		return strings.Count(said, "to copy block") == len(nodes)
+		waiting := strings.Count(said, "to copy block")
+		if waiting > 0 && waiting < len(portNodes) { // The archive may have gone between two copies of one block.
+			w.Must(os.Rename(archive+".away", archive))
+			w.Eventually("call port/echo bank/echo --key "+key, "executed")
+			w.Must(os.Rename(archive, archive+".away"))
+			key += "-again"
+		}
+		return waiting == len(portNodes)
 	})
-	w.Stop(nodes...)
-	w.Start(nodes...)
+	w.Stop(portNodes...)
+	w.Start(portNodes...)
 	w.Eventually("doctor", "does not answer: it has waited since", "to copy block", "the archive's object")
 	w.Must(os.Rename(archive+".away", archive))
-	w.Eventually("call port/echo bank/echo --key held", "executed")
+	w.Eventually("call port/echo bank/echo --key "+key, "executed")
 }
 
 func TestABackupIsRefusedIfOnlyTheArchiveHasSeenALaterCall(t *testing.T) {
