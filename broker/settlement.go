@@ -171,14 +171,19 @@ func (b *Block) isAgreed(p *pair, index uint64, deal *event.Deal) bool {
 			return b.routesWith(leg.To.Ledger).gone()
 		})
 	}
-	return p.routes.gone() && b.store.Get(b.agreedKey(p, index)) != nil
+	return b.awaitsAgreed(p, index)
 }
 
-func (b *Block) agreedKey(p *pair, index uint64) []byte {
+// awaitsAgreed reports whether a settlement has given a call an outcome that has yet to be applied.
+func (s *state) awaitsAgreed(p *pair, index uint64) bool {
+	return p.routes.gone() && s.reader.Get(s.agreedKey(p, index)) != nil
+}
+
+func (s *state) agreedKey(p *pair, index uint64) []byte {
 	if p.early != nil {
 		p = p.early
 	}
-	return b.keys.numbered(tagAgreed, p.id, index)
+	return s.keys.numbered(tagAgreed, p.id, index)
 }
 
 // witnessesOf is how many of a committing deal's legs must end alike. One that is gone will say no more once a

@@ -288,3 +288,14 @@ func settleEveryLeg(t *testing.T, cutShort int) {
 		f.tidy(f.source)
 	}
 }
+
+func TestR29AnOutcomeThatWaitsForItsHandlerIsShownAsAgreed(t *testing.T) {
+	f := newFixture(t, brokertest.Terms())
+	f.failing = true
+	f.a.Do(f.calls(0, "heard")...)
+	f.roundTrip()
+	f.a.Do(f.calls(0, "undelivered")...)
+	f.settle(f.a, "b", agreed(2, 1, contract.Cancelled))
+	heard, refunded := f.a.View().LookupKey("app", "k1"), f.a.View().LookupKey("app", "k2")
+	f.equal([]any{heard.Agreed, refunded.Agreed, refunded.SettledHeight}, []any{false, true, uint64(0)})
+}

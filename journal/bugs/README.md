@@ -501,6 +501,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-announcement-keeps-out-the-sound-one](refused-announcement-keeps-out-the-sound-one.md): An announcement that blocks refuse kept out the sound one.
 - [refused-call-commits-with-no-mismatch](refused-call-commits-with-no-mismatch.md): After a failover, a call that the app had refused committed with no mismatch.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
+- [refused-copy-drags-its-app-to-a-hung-gateway](refused-copy-drags-its-app-to-a-hung-gateway.md): A refused copy dragged its app to a hung gateway.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.

@@ -79,7 +79,12 @@ func (s *stream) makeRoom(ctx context.Context, refused submit.Reply) *ferryv1.Fa
 	if failure == nil {
 		_, failure = s.cast(ctx, s.summonAll(lots, excess(refused.Height, patience(s.limits))), func() {})
 	}
-	return cmp.Or(failure, cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, fullCrewRetry, refused.Failure.Message))
+	return cmp.Or(failure, noPlace(refused.Failure.Message))
+}
+
+// noPlace refuses a copy for now. Every gateway would, so it gives a client no cause to try another.
+func noPlace(why string) *ferryv1.Failure {
+	return cause.Retryable(ferryv1.Cause_CAUSE_BACKPRESSURE, fullCrewRetry, why)
 }
 
 // hear takes a block that shows a copy at work.

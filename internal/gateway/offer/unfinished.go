@@ -9,7 +9,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
-	"tidewater.example/ferry/internal/gateway/cause"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -79,8 +78,8 @@ func (s *stream) leaveToOthers(ctx context.Context) *ferryv1.Failure {
 	if slices.Contains(copiesOf(lots), s.replaces) {
 		_, failure = s.cast(ctx, []txn.Op{s.crewOp(txn.Leave, s.replaces)}, func() {})
 	}
-	return cmp.Or(failure, s.signFromOutside(ctx), cause.Retryable(ferryv1.Cause_CAUSE_UNAVAILABLE, fullCrewRetry,
-		"unfinished runs take up all of this copy's concurrency, so others have the pairs"))
+	return cmp.Or(failure, s.signFromOutside(ctx),
+		noPlace("unfinished runs take up all of this copy's concurrency, so others have the pairs"))
 }
 
 // signFromOutside shows the ledger that a copy which is refused is at work, in case the others are dead. The sign is

@@ -127,3 +127,13 @@ func TestACopyWithNoFreeHandIsHeardBesideTheDeadW6(t *testing.T) {
 		}
 	})
 }
+
+// A client leaves a gateway that is unavailable, and takes all of its app's requests along.
+func TestACopyWithNoFreeHandIsNotSentToAnotherGatewayA16(t *testing.T) {
+	s, _ := streamWith(t, &ferryv1.OffersRequest{Concurrency: 1, Unfinished: []*ferryv1.UnfinishedRun{{}}}, 1)
+	s.gateway = crewed{recording{}, txn.Baton{}.Joined(otherCopy), nil}
+	refusal := s.leaveToOthers(t.Context())
+	if refusal.GetCause() != ferryv1.Cause_CAUSE_BACKPRESSURE || refusal.GetRetry() != ferryv1.Retry_RETRY_SAME_KEY {
+		t.Errorf("it is refused with %v", refusal)
+	}
+}
