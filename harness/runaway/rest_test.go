@@ -3,6 +3,7 @@ package runaway_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -111,8 +112,17 @@ func TestARestEndsOnANodeThatWasDownDuringTheSkip(t *testing.T) {
 	absent := skipWhileOneIsDown(o)
 	o.Start("customs.gateway0")
 	o.Expect(hungSend, 1, "skipped")
+	// As once the order has lapsed, no block carries it any more.
+	for _, node := range nodes(o)[:3] {
+		o.Stop(node.Name)
+		o.Must(os.Remove(filepath.Join(o.Layout.NodeState(node.Name), "skip-orders")))
+		o.Start(node.Name)
+	}
 	for range 20 { // A node that is only a few blocks behind would run them.
 		o.Expect("call customs/echo port/echo x", 0, "executed")
+	}
+	if strings.Contains(logOf(o, o.Group.Process(absent)), "no longer rests") {
+		t.Fatalf("%s had ended its rest before it went down", absent)
 	}
 	o.Must(os.RemoveAll(o.Layout.NodeData(absent)))
 	o.Start(absent)
