@@ -8,15 +8,16 @@ import (
 )
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
-// last try also hung share another. So neither kind holds up a sound pair, and one lost request waits for none that
-// hang.
-type Retries struct{ all, failed, hung ration }
+// last try also hung share another. Those that hung and then got no turn there share a third. So no kind holds up a
+// sound pair, and one lost request waits for no pair whose last try hung.
+type Retries struct{ all, failed, hung, missed ration }
 
 // NewRetries returns those of a connector with so many connections.
 func NewRetries(connections int) *Retries {
 	r, quarter := new(Retries), max(connections/4, 1)
 	r.all.places = make(chan struct{}, connections)
 	r.failed.places, r.hung.places = make(chan struct{}, quarter), make(chan struct{}, quarter)
+	r.missed.places = make(chan struct{}, quarter)
 	return r
 }
 
@@ -50,6 +51,8 @@ type Setback struct {
 	Held atomic.Bool
 	// hung says that the last try took longer than any pause between tries.
 	hung bool
+	// missed takes the place of hung once the pair has waited in vain for its next try.
+	missed bool
 }
 
 // Try runs a step that needs a connection, and tells it how many pairs want each of those that it could have had.
@@ -57,18 +60,20 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 	timed := func(retrying int) error {
 		return s.Retries.all.with(ctx, func(crowd int) error {
 			began := time.Now()
-			defer func() { s.hung = time.Since(began) > longestPause }()
+			defer func() { s.hung, s.missed = time.Since(began) > longestPause, false }()
 			return step(max(crowd, retrying))
 		})
 	}
 	switch {
 	case s.hung:
-		s.hung = false // A pair that gets no turn here must not stay here.
+		s.hung, s.missed = false, true // A pair that gets no turn here must not stay here.
 		err = s.Retries.hung.with(ctx, timed)
-	case s.Last != "":
-		err = s.Retries.failed.with(ctx, timed)
-	default:
+	case s.Last == "":
 		err = timed(1)
+	case s.missed:
+		err = s.Retries.missed.with(ctx, timed)
+	default:
+		err = s.Retries.failed.with(ctx, timed)
 	}
 	if err == nil {
 		s.Clear()
@@ -77,7 +82,7 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 }
 
 // Clear follows a success, after which a failure is new again, and its pause is short.
-func (s *Setback) Clear() { s.Last, s.hung, s.Backoff = "", false, Backoff{} }
+func (s *Setback) Clear() { s.Last, s.hung, s.missed, s.Backoff = "", false, false, Backoff{} }
 
 // Note records a failure, and logs it if it is a new one.
 func (s *Setback) Note(logger *slog.Logger, failure error) {

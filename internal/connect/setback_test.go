@@ -33,3 +33,45 @@ func TestAPairThatFailedOnceWaitsForNoneThatHang(t *testing.T) {
 		}
 	})
 }
+
+// Hung offers leave the queue when their calls stall, and hung verdicts never do.
+func TestPairsThatHangShutOutNoPairThatFailedOnce(t *testing.T) {
+	const connections, pairs, hang, stall = 16, 60, 30 * time.Second, 7 * time.Second
+	for name, c := range map[string]struct{ othersWait, failsAfter, mostWait time.Duration }{
+		"a quick failure beside hung offers": {stall, 0, 0},
+		"one hang beside hung verdicts":      {time.Hour, hang, stall},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				retries, logger := NewRetries(connections), slog.New(slog.DiscardHandler)
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				try := func(s *Setback, waits, takes time.Duration, result error) bool {
+					call, end := context.WithTimeout(ctx, waits)
+					defer end()
+					err := s.Try(call, func(int) error { Sleep(ctx, takes); return result })
+					if err != nil && !errors.Is(call.Err(), err) { // No connector counts a wait as a failure.
+						s.Note(logger, err)
+					}
+					return err == nil
+				}
+				failure := errors.New("no good answer")
+				for range pairs {
+					go func() {
+						for s := (&Setback{Retries: retries}); ctx.Err() == nil; {
+							try(s, c.othersWait, hang, failure)
+						}
+					}()
+				}
+				time.Sleep(10*hang + time.Second)
+				sound := &Setback{Retries: retries}
+				try(sound, stall, c.failsAfter, failure)
+				for began, done := time.Now(), false; !done; {
+					if done = try(sound, stall, 0, nil); time.Since(began) > c.mostWait {
+						t.Fatalf("the sound pair has waited for %v", time.Since(began))
+					}
+				}
+			})
+		})
+	}
+}
