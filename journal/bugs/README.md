@@ -60,6 +60,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [backup-obeys-a-former-admin](backup-obeys-a-former-admin.md): A backup obeyed an admin who had since been replaced.
 - [backups-lack-the-records](backups-lack-the-records.md): The listed backups could not restore a ledger whose nodes had been replaced.
 - [bad-vote-races-with-checked-signatures](bad-vote-races-with-checked-signatures.md): A bad signature could crash the node that refused it.
+- [bare-mount-point-spoils-the-archive](bare-mount-point-spoils-the-archive.md): Six seconds of a bare mount point spoiled the archive.
 - [batch-of-payments-is-stalled-by-its-own-commits](batch-of-payments-is-stalled-by-its-own-commits.md): A batch's own commits stalled the next payment.
 - [booted-ledger-waits-for-peer-that-moved](booted-ledger-waits-for-peer-that-moved.md): A ledger that booted never found a peer that had moved.
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
@@ -395,6 +396,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
 - [older-workers-were-taken-to-await-void-runs](older-workers-were-taken-to-await-void-runs.md): Workers of the last release were taken to wait for void runs.
+- [one-503-shuts-a-pair-out](one-503-shuts-a-pair-out.md): One 503 shut a pair out while other pairs' offers hung.
 - [one-admin-spreads-an-unapproved-record](one-admin-spreads-an-unapproved-record.md): One admin could give peers a record that was never approved.
 - [one-apps-reads-stop-every-app](one-apps-reads-stop-every-app.md): One app's look-ups or reads of pairs stopped every app at its gateway.
 - [one-asking-node-stops-ledger](one-asking-node-stops-ledger.md): One node stopped its ledger by asking for an old block.

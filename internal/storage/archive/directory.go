@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
@@ -36,11 +37,12 @@ type directory struct {
 	turns chan struct{}
 	// writing is held until a write has ended, even one that was abandoned, so that it lands on no later one.
 	writing chan struct{}
+	known   *atomic.Pointer[landmark]
 }
 
 func openDirectory(path string) directory {
 	turns, _ := directories.LoadOrStore(path, make(chan struct{}, mostFileOperations))
-	return directory{path, turns.(chan struct{}), make(chan struct{}, 1)}
+	return directory{path, turns.(chan struct{}), make(chan struct{}, 1), new(atomic.Pointer[landmark])}
 }
 
 // run returns the first result that an operation reports, or the end of ctx. An operation keeps its turn to its end.
@@ -105,7 +107,7 @@ func (d directory) list(ctx context.Context, prefix string, _ bool, each func(ob
 	var entries []fs.DirEntry
 	folder, start := path.Split(prefix)
 	err := run(ctx, d.turns, func(report chan<- error) {
-		root, err := os.OpenRoot(d.path)
+		root, err := d.openRoot(prefix)
 		if err == nil {
 			defer root.Close()
 			if entries, err = fs.ReadDir(root.FS(), path.Clean(folder)); errors.Is(err, fs.ErrNotExist) {
@@ -127,7 +129,7 @@ func (d directory) list(ctx context.Context, prefix string, _ bool, each func(ob
 
 func (d directory) remove(ctx context.Context, name string) error {
 	return run(ctx, d.turns, func(report chan<- error) {
-		root, err := os.OpenRoot(d.path)
+		root, err := d.openRoot(name)
 		if err == nil {
 			defer root.Close()
 			err = root.RemoveAll(name)
@@ -143,7 +145,7 @@ func (directory) probe(context.Context, string) error {
 }
 
 func (d directory) write(name string, content []byte, progress func()) error {
-	root, err := os.OpenRoot(d.path)
+	root, err := d.openRoot(name)
 	if err != nil {
 		return err
 	}
@@ -172,7 +174,7 @@ func (d directory) write(name string, content []byte, progress func()) error {
 }
 
 func (d directory) openFile(name string) (*os.File, int64, error) {
-	root, err := os.OpenRoot(d.path)
+	root, err := d.openRoot(name)
 	if err != nil {
 		return nil, 0, err
 	}
