@@ -7,7 +7,7 @@ Validators wrote their copies to the empty directory, and signed. The archive ca
 A process now remembers the directory in which it has seen one of the ledger's folders. Another directory without that folder counts as an archive that is down, for reads as for writes.
 An archive that is emptied in place, or mounted again, works as before.
 
-**Cost:** one more `stat` for each operation. If a lost archive is replaced by an empty directory under running nodes, they wait until the operator makes the folder that their error names.
+**Cost:** one more `stat` for each operation. If a lost archive is replaced by an empty directory under running nodes, they wait until the operator makes the folder that their error names. As before, a lost archive gets a new checkpoint only at the next survey or restart.
 
 `TestABareMountPointIsAnArchiveThatIsDown` fails without the fix.
 

@@ -45,7 +45,7 @@ func (d directory) recognize(root *os.Root, folder string) error {
 		return nil // A new archive has no folder yet.
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s is another directory than before, and has no folder %s: mount the archive again, or "+
-			"make that folder if the archive is lost for good", d.path, folder)
+			"if it is lost for good, make that folder and then restart the nodes one at a time", d.path, folder)
 	}
 	return err
 }
