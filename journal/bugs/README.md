@@ -603,6 +603,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [rotation-loses-waitlisted-calls](rotation-loses-waitlisted-calls.md): A rotation or a suspension lost the waitlisted calls of a new route.
 - [rotations-outgrow-small-terms](rotations-outgrow-small-terms.md): With many validators and small terms, the seventh rotation shut a route.
 - [row-and-survey-wait-for-each-other](row-and-survey-wait-for-each-other.md): A trigger's row and the survey waited for each other.
+- [row-behind-a-doubt-never-gets-its-outcome](row-behind-a-doubt-never-gets-its-outcome.md): A row behind a doubt never got the outcome of its call.
 - [rows-cancelled-before-they-leave-are-executed](rows-cancelled-before-they-leave-are-executed.md): Rows that were cancelled before they left were executed.
 - [rows-cancelled-in-an-outage-are-executed](rows-cancelled-in-an-outage-are-executed.md): Rows that were cancelled during an outage were executed.
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.

@@ -63,6 +63,8 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
+		} else {
+			l.kept[r.Key] = true
 		}
 	}
 	if neverLost != nil {
@@ -74,17 +76,21 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 }
 
 // review ends the line's doubt, or else reports it. A doubt from before the survey's look ends too, so that its rows
-// are sifted again: their calls may have been saved since, and the survey would wait for their answers.
+// are sifted again: their calls may have been saved since, and the survey would wait for their answers. So would
+// the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all.
 func (l *line) review(ctx context.Context) error {
 	var why *string
-	err := l.work.QueryRow(ctx, "SELECT ferry.doubt($1)", l.id).Scan(&why)
+	var ended string
+	const query = `SELECT ferry.doubt($1), coalesce((SELECT key FROM ferry.inbox WHERE pair = $2
+		AND ordinal > (SELECT applied FROM ferry.pairs WHERE pair = $2) ORDER BY ordinal LIMIT 1), '')`
+	err := l.work.QueryRow(ctx, query, l.id, l.name).Scan(&why, &ended)
 	if err == nil && why == nil && l.needsCheck() {
 		why, err = l.check(ctx)
 		l.checked.Store(err == nil && why == nil)
 	}
 	switch {
 	case err != nil:
-	case why == nil, l.doubtedAfter != l.looks.Load():
+	case why == nil, l.doubtedAfter != l.looks.Load(), l.kept[ended]:
 		l.doubted = ""
 	case *why != "":
 		l.report(ctx, l.doubt, fmt.Errorf("call %s and the later rows wait, since %s", l.doubted, *why))

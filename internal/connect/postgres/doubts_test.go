@@ -3,6 +3,8 @@ package postgres_test
 import (
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/client"
 )
 
 const drawn = " FROM ferry.calls WHERE ferry.is_drawn(key)"
@@ -104,4 +106,18 @@ func TestARowThatIsCancelledBeforeItLeavesRaisesNoDoubt(t *testing.T) {
 	b.connect()
 	b.becomes("SELECT outcome FROM ferry.calls", "not_saved")
 	b.is("TABLE ferry.doubts", "")
+}
+
+// No fence bars a call with the app's key, so an earlier attempt may save it after its row was put behind a doubt.
+func TestARowBehindADoubtGetsTheOutcomeOfACallThatIsSavedLate(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.becomes(surveyed, "true")
+	b.exec("INSERT INTO ferry.strays VALUES ('south/bank to north/bank lane 0', 1, $1, 'executed')", lostCall.Key)
+	b.exec(insert("first") + draw("north/echo") + insert("late"))
+	b.becomes("SELECT times > 2 FROM ferry.problems WHERE kind = 'doubt'", "true")
+	_, err := b.Client("south").Send(b.Ctx, client.Call{From: "bank", To: "north/echo", Key: "late"})
+	b.Must(err)
+	b.becomes("SELECT outcome FROM ferry.calls WHERE key = 'late'", "executed")
+	b.keepsBack(lostCall.Key, "may repeat call "+lostCall.Key)
 }

@@ -51,6 +51,8 @@ type line struct {
 	doubted string
 	doubt   *connect.Setback
 	reviews *time.Ticker
+	// kept has the keys of that row and of those behind it.
+	kept map[string]bool
 	// doubtedAfter is how many looks the survey had finished when that row was found to have no call.
 	doubtedAfter uint64
 	// checked says that the pair had no suspect when its first drawn key was to make a new call.
@@ -156,7 +158,7 @@ func (l *line) run(ctx context.Context) {
 		chained, interrupt := context.WithCancelCause(ctx)
 		recalls := newRecalls()
 		l.recalls.Store(recalls)
-		l.flying, l.unsent, l.doubted = map[int64]bool{}, nil, ""
+		l.flying, l.unsent, l.doubted, l.kept = map[int64]bool{}, nil, "", map[string]bool{}
 		l.lines.Go(func() { interrupt(l.awaitStuckRecall(chained, recalls)) })
 		fence := l.fence.Load()
 		interrupt(l.chain(chained, growth))
