@@ -201,6 +201,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [fetched-file-has-no-archive](fetched-file-has-no-archive.md): A fetched network file had no archive.
 - [fetched-file-of-another-ledger-has-no-archive](fetched-file-of-another-ledger-has-no-archive.md): A node whose file was fetched from another ledger ran with no archive.
 - [few-slow-sends-hold-up-ledger](few-slow-sends-hold-up-ledger.md): A few slow `Send` handlers were never limited.
+- [files-validators-never-expire](files-validators-never-expire.md): A network file's validators never expire.
 - [finishing-run-deletes-the-new-record-key](finishing-run-deletes-the-new-record-key.md): `member publish --new-key` lost the new key, or published a leaked one.
 - [first-answer-outruns-the-dismissal](first-answer-outruns-the-dismissal.md): A near member's answer outran a far one's dismissal.
 - [first-deal-loses-its-vote](first-deal-loses-its-vote.md): A route's first deal lost a leg's vote.
@@ -385,6 +386,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [notarys-salts-are-public](notarys-salts-are-public.md): The example notary's salts were constants.
 - [note-that-nobody-can-overrule](note-that-nobody-can-overrule.md): A faulty validator left a dismissal that no operator could overrule.
 - [old-apps-cannot-read-the-new-network-file](old-apps-cannot-read-the-new-network-file.md): An app of the fourth release could not read a later network file.
+- [old-calls-wait-for-validators-that-have-left](old-calls-wait-for-validators-that-have-left.md): Old calls wait for validators that have left.
 - [old-large-record-still-ends-state-sync](old-large-record-still-ends-state-sync.md): A large record from before rules 4 still ended state sync.
 - [old-objects-counted-as-archived](old-objects-counted-as-archived.md): The manual's sign to delete the old archive came too early.
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
@@ -448,6 +450,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [peer-calls-gives-up-on-a-full-pair](peer-calls-gives-up-on-a-full-pair.md): `peer calls` gave up on a full pair.
 - [peer-calls-lists-another-peers-legs](peer-calls-lists-another-peers-legs.md): The list of a peer's open calls named another peer's leg.
 - [peer-defeats-its-own-suspension](peer-defeats-its-own-suspension.md): A peer could void its own suspension.
+- [peers-answers-fill-a-running-nodes-memory](peers-answers-fill-a-running-nodes-memory.md): A peer's answers filled a running node's memory.
 - [peers-calls-fill-the-disk-past-its-reserve](peers-calls-fill-the-disk-past-its-reserve.md): A peer's calls filled a disk past its reserve.
 - [peers-deadline-ties-up-the-postgres-connector](peers-deadline-ties-up-the-postgres-connector.md): A peer's deadline tied up the PostgreSQL connector.
 - [peers-result-breaks-pg-dump](peers-result-breaks-pg-dump.md): A peer's JSON broke backups, and its errors halted the connector.
@@ -498,6 +501,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [refused-announcement-keeps-out-the-sound-one](refused-announcement-keeps-out-the-sound-one.md): An announcement that blocks refuse kept out the sound one.
 - [refused-call-commits-with-no-mismatch](refused-call-commits-with-no-mismatch.md): After a failover, a call that the app had refused committed with no mismatch.
 - [refused-cancel-is-never-acked](refused-cancel-is-never-acked.md): A cancel that the peer's service refused was never acked.
+- [refused-copy-drags-its-app-to-a-hung-gateway](refused-copy-drags-its-app-to-a-hung-gateway.md): A refused copy dragged its app to a hung gateway.
 - [refused-invoke-takes-effect](refused-invoke-takes-effect.md): An invocation that was reported as refused took effect.
 - [refused-legs-count-as-cancelled](refused-legs-count-as-cancelled.md): Deferred legs that were refused counted as cancelled.
 - [refused-skip-waives-callback-later](refused-skip-waives-callback-later.md): An order that was reported as refused waived a callback later.
@@ -511,6 +515,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [remembered-start-outruns-a-paused-witness](remembered-start-outruns-a-paused-witness.md): A remembered start went on beside a paused witness.
 - [removed-node-counts-as-a-witness](removed-node-counts-as-a-witness.md): A removed node counts as a witness until its reader hears of the removal.
 - [removed-node-gets-new-key-from-spare](removed-node-gets-new-key-from-spare.md): A removed node got the ledger's new decryption key.
+- [removed-validators-never-stand-down](removed-validators-never-stand-down.md): Validators that were replaced and removed never stood down.
 - [renewed-root-voids-a-fingerprint](renewed-root-voids-a-fingerprint.md): A Cosmos chain's renewal voided the fingerprint that a newcomer was sent.
 - [repeat-reports-a-change-that-has-lost-its-effect](repeat-reports-a-change-that-has-lost-its-effect.md): A repeated command reported a change that had lost its effect.
 - [repeated-backup-fails-once-nodes-let-go](repeated-backup-fails-once-nodes-let-go.md): A backup could not be brought up to date once the nodes had let go of its last block.
@@ -621,6 +626,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [second-insert-of-a-statement-leaves-first](second-insert-of-a-statement-leaves-first.md): The second insert of a statement left first.
 - [second-move-to-the-connector-pays-twice](second-move-to-the-connector-pays-twice.md): A second move to the connector paid twice.
 - [second-release-node-panics-after-upgrade](second-release-node-panics-after-upgrade.md): A node of the second release crashed if it started after its ledger had left rules 2.
+- [second-reseat-forgets-the-first](second-reseat-forgets-the-first.md): A second reseat dropped the calls confirmed after the first.
 - [second-reseat-undoes-peer-trust](second-reseat-undoes-peer-trust.md): A second reseat led a peer back to the first one's validators.
 - [second-restore-forgets-an-accepted-loss](second-restore-forgets-an-accepted-loss.md): A second restore forgot a loss that had been accepted.
 - [second-rotation-spoils-the-bucket](second-rotation-spoils-the-bucket.md): `restore` refused a sound archive after two changes of validators.
