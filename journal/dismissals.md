@@ -18,7 +18,7 @@ Every start that is not warm asks the other members. So they show it a **dismiss
 | Who is spared an order? | A node in its generation, or in a later one. | One whose network file has the new set. Three such nodes on old data would still be a quorum. |
 | How does it travel? | Among the attestations. | A field of its own. Earlier askers pass over what they cannot check anyway. |
 
-An order that was given up holds up the former validators' starts until they rotate, or are vouched for. A member's node that loses its disk forgets an order, and any one other is enough.
+An order that was given up holds up the former validators' starts until they rotate, or are vouched for. A member's node that loses its disk [copies orders from its siblings](bugs/new-disks-forget-an-order.md).
 
 ## Nodes that make no start
 

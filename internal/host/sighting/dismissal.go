@@ -82,8 +82,7 @@ func (s service) answerStranger(
 		return nil, err
 	}
 	defer done()
-	names := slices.DeleteFunc(s.listNames(peer), func(name string) bool { return !isDismissal(name) })
-	orders := s.firstOfEach(peer, names, math.MaxUint64)
+	orders, _ := s.ordersOf(peer, s.listNames(peer))
 	if len(orders) == 0 {
 		return nil, refuseStranger()
 	}

@@ -1,12 +1,12 @@
 package sighting
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,11 +57,15 @@ func (b *Book) keepAs(peer, name string, untrusted *sightingv1.KeepRequest) erro
 		}
 		return addVersion(path, encoded, room)
 	}
+	return errors.Join(b.makeRoom(peer), b.writeList(peer, name, encoded))
+}
+
+func (b *Book) writeList(peer, name string, encoded []byte) error {
 	if err := os.MkdirAll(b.listsOf(peer), 0o700); err != nil {
 		return err
 	}
 	// The list's directory and the one above it may be new.
-	return errors.Join(b.makeRoom(peer), files.Replace(vfs.Default, path, encoded),
+	return errors.Join(files.Replace(vfs.Default, filepath.Join(b.listsOf(peer), name), encoded),
 		files.SyncDir(vfs.Default, filepath.Dir(b.listsOf(peer))),
 		files.SyncDir(vfs.Default, filepath.Dir(b.config.File)))
 }
@@ -71,7 +75,7 @@ func (b *Book) makeRoom(peer string) (err error) {
 	spared := 0
 	for _, name := range b.listNames(peer) {
 		switch {
-		case !b.hasLeft(peer, name):
+		case isBundle(name) || !b.hasLeft(peer, name):
 		case isDismissal(name) && spared < mostAttestations:
 			spared++
 		default:
@@ -109,7 +113,12 @@ func (b *Book) handoversFrom(ctx context.Context, peer string, height uint64) (u
 		return nil, err
 	}
 	defer done()
-	return b.firstOfEach(peer, b.listNames(peer), height), nil
+	names := b.listNames(peer)
+	orders, _ := b.ordersOf(peer, names)
+	if height == math.MaxUint64 {
+		return orders, nil
+	}
+	return withNew(b.firstOfEach(peer, slices.DeleteFunc(names, isBundle), height), orders...), nil
 }
 
 // strangers is no ledger's name. They share one turn, so that they hold up no ledger's questions.
@@ -150,11 +159,7 @@ func (b *Book) firstOfEach(peer string, lists []string, height uint64) (untruste
 		if at < 0 {
 			continue
 		}
-		next := handovers[at].GetAttestation()
-		isNext := func(other []byte) bool { return bytes.Equal(other, next) }
-		if len(next) <= limit.AttestationBytes && !slices.ContainsFunc(untrusted, isNext) {
-			untrusted = append(untrusted, next)
-		}
+		untrusted = withNew(untrusted, handovers[at].GetAttestation())
 		if len(untrusted) == mostAttestations {
 			break
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,35 +36,53 @@ func (s service) Lend(ctx context.Context, request *sightingv1.LendRequest) (*si
 	return new(sightingv1.LendResponse), nil
 }
 
-// lendable yields the newest list of each node of another ledger, by ledger and then by node, after any that is named.
+// lendable yields what is kept for other ledgers, by ledger and then by node or bundle, after any that is named.
 func (b *Book) lendable(after ...string) iter.Seq[*sightingv1.LendResponse] {
 	return func(yield func(*sightingv1.LendResponse) bool) {
-		var next *sightingv1.LendResponse
-		for _, path := range b.allLists() {
-			peer, node := filepath.Base(filepath.Dir(path)), authorOf(filepath.Base(path))
-			isLent := peer != b.config.Ledger && !strings.Contains(filepath.Base(path), dismissalSuffix)
-			if !isLent || slices.Compare([]string{peer, node}, after) <= 0 {
+		peers, _ := os.ReadDir(b.listsOf("")) // What cannot be listed cannot be read either.
+		for _, entry := range peers {
+			peer := entry.Name()
+			isDue := func(node string) bool { return slices.Compare([]string{peer, node}, after) > 0 }
+			if peer == b.config.Ledger || !isDue(otherOrders) {
 				continue
 			}
-			if next != nil && (peer != next.GetLedger() || node != next.GetNode()) {
-				if !yield(next) {
+			lend := func(node string, list *sightingv1.KeepRequest) bool {
+				return lastOf(list) == nil || yield(&sightingv1.LendResponse{Ledger: peer, Node: node, List: list})
+			}
+			names, copies := b.listNames(peer), map[string][]string{}
+			for _, name := range names {
+				if node := authorOf(name); isDue(node) && !isDismissal(name) && !isBundle(name) {
+					copies[node] = append(copies[node], filepath.Join(b.listsOf(peer), name))
+				}
+			}
+			for _, node := range slices.Sorted(maps.Keys(copies)) {
+				if !lend(node, newestOf(copies[node])) {
 					return
 				}
-				next = nil
 			}
-			list := ReadList(path)
-			if next == nil && list != nil || lastOf(list).GetTimeUnixMs() > lastOf(next.GetList()).GetTimeUnixMs() {
-				next = &sightingv1.LendResponse{Ledger: peer, Node: node, List: list}
+			orders, vouched := b.ordersOf(peer, names)
+			if isDue(vouchedOrders) && !lend(vouchedOrders, bundleOf(orders[:vouched])) ||
+				!lend(otherOrders, bundleOf(orders[vouched:])) {
+				return
 			}
-		}
-		if next != nil {
-			yield(next)
 		}
 	}
 }
 
+func newestOf(paths []string) (newest *sightingv1.KeepRequest) {
+	for _, path := range paths {
+		if list := ReadList(path); newest == nil || lastOf(list).GetTimeUnixMs() > lastOf(newest).GetTimeUnixMs() {
+			newest = list
+		}
+	}
+	return newest
+}
+
 // keepLent puts a list in a file of its own, where a lying lender spoils no other.
 func (b *Book) keepLent(lender identity.PublicKey, lent *sightingv1.LendResponse) error {
+	if isBundle(lent.GetNode()) {
+		return b.keepBundle(lender, lent)
+	}
 	// Only a listed node's ledger is a name that is safe in a path.
 	author, _ := identity.ParsePublicKey(lent.GetNode())
 	if !slices.Contains(b.config.LedgersOf(author), lent.GetLedger()) {
