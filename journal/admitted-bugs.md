@@ -53,7 +53,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N40 | Memory that no bound covers | Partly fixed | [Entry](bugs/app-that-reads-nothing-fills-its-gateway.md), `TestAKnownCallerThatReadsNoAnswerIsRefusedAndKeepsNoOtherOut`. A ledger's gateways and admin are trusted. Not reached: answers being built and outboxes count in each relay's charge, and not in the sum of all |
 | N41 | Seven faulty members cost a sound relay its connections | Partly fixed | [Entry](bugs/shared-keys-multiply-accounts.md), `TestMembersThatListEachOthersKeysCostNoSoundRelayItsStream`. Open: "Over sixty faulty members together", `TestManyFaultyAccountsCostNoSoundRelayItsStream` |
 | N42 | A proposer passes by the ration on records | Partly fixed | Rules 6. [Entry](bugs/proposer-passes-by-the-ration-of-records.md), `TestR20ABlockKeepsToTheRationOfRecords`. A garbled record can still be entered, if its own member has signed it. It cost only that member's relay its place: calls ran both ways, even after a rotation and a restart, and `doctor`, `status`, `proof`, `publish` and the listings worked. `TestR20AnUnfitRecordIsRefusedAndStopsNoOtherMembersMachine` has `fetch`, `join` and `drop` |
-| N43 | An early record shows the bucket's address | Not fixed | `TestPublishingReplacesARecordThatShowsTheArchive` reproduces it, and the changelog's step that ends it. No automatic step was tried |
+| N43 | An early record shows the bucket's address | Known issue | "A record from an early release shows", `TestAnEarlyRecordShowsNoStrangerTheArchive`. `TestPublishingReplacesARecordThatShowsTheArchive` has the changelog's step that ends it. No automatic step was tried |
 | N44 | The console's address holds its secret; metrics and profiles are open | Not a bug | The manual states each, so no promise is broken |
 | N45 | A cold start waits for a stranger | Known issue | "A member that only a peer has approved", `TestAStrangerThatIsDownHaltsNoColdStart` |
 | N46 | A handler that hangs stops its ledger | Partly fixed | [Entry](bugs/one-call-halts-every-pair-of-its-destination.md), `TestAHandlerThatHangsHoldsUpOnlyItsServiceUntilItIsSkipped`. Open: "A handler that hangs holds up its whole service", `TestAHandlerThatHangsHoldsUpOnlyItsPair` |
@@ -78,7 +78,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N65 | An old large record ends state sync | Fixed | [Entry](bugs/old-large-record-still-ends-state-sync.md), `TestALiftSplitsARecordThatStateSyncWouldRefuse` |
 | N66 | A clock that jumps expires calls | Not a bug | The fault model allows it, and both ends agree (N142) |
 | N67 | A restarted relay reaches nothing | Partly fixed | [Entry](bugs/restarted-relay-reaches-nothing.md), `TestR20ARestartedRelayFindsNodesThatHaveAllMoved`. Open: "A gateway that was down while", `TestAGatewayFindsItsOnlyNodeAfterANewKeyThatItMissed`. Not reached: a relay that lacks the record key of a ledger which is not on CometBFT |
-| N68 | A ledger that stopped with a locked block cannot be lifted | Not fixed | `TestR17NoNodeLiftsItsLedgerOverALockedBlock` reproduces the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
+| N68 | A ledger that stopped with a locked block cannot be lifted | Known issue | "A ledger under rules 4 or older cannot be lifted", `TestR17ALedgerThatStoppedWithALockedBlockIsLifted`. A ledger of `31ec329` under load met it in four of seven stops that followed the manual. `TestR17NoNodeLiftsItsLedgerOverALockedBlock` requires the refusal, which loses nothing. To finish that block under the new rules [is unsafe](lifting.md), and the manual has the way through each release |
 | N69 | Long silences on a starved machine | Speed | |
 | N70 | A surge's first seconds are saved and expire | Known issue | "The first seconds of a surge", `TestASurgeAtASlowWorkerIsRefusedBeforeItsCallsExpire` |
 | N71 | Refusals outlast a flood | Speed | |

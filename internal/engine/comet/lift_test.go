@@ -2,6 +2,7 @@ package comet_test
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/engine/comet"
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // older is a ledger whose genesis names rules that are no longer run.
@@ -95,6 +97,35 @@ func TestR17NoNodeLiftsItsLedgerOverALockedBlock(t *testing.T) {
 	o.heal()
 	o.start(o.all()...)
 	o.audit(0, o.save(0))
+}
+
+func TestR17ALedgerThatStoppedWithALockedBlockIsLifted(t *testing.T) {
+	o := stoppedOlder(t)
+	locked := false
+	o.drop(func(p *comet.Packet) bool {
+		forBlock := p.Kind() == "precommit" && !p.ForNothing()
+		locked = locked || forBlock
+		return forBlock
+	})
+	o.start(o.all()...)
+	o.await("a node is locked", func() bool { return locked })
+	o.stop(o.all()...)
+	for _, node := range o.all() {
+		// An earlier release leaves its lock with no note of a lift.
+		o.check(os.RemoveAll(filepath.Join(o.data(node), "consensus", "lift")))
+	}
+	o.heal()
+	o.start(o.all()...)
+	var wrong error
+	o.until("the ledger answers, or a node refuses to lift it", func() bool {
+		for _, node := range o.all() {
+			if reason := o.waiting[node].Load().(string); strings.Contains(reason, "block 1 was begun under them") {
+				wrong = errors.New(reason)
+			}
+		}
+		return wrong != nil || o.answers(0)
+	})
+	openbug.Shows(t, "A ledger under rules 4 or older cannot be lifted if it stopped in the middle of a block", wrong)
 }
 
 func TestR17AnEmptyNodeJoinsALedgerThatHasLeftTheRulesOfItsGenesis(t *testing.T) {

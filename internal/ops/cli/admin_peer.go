@@ -104,7 +104,7 @@ func (s *session) checkAccepted(ctx context.Context, sender, peer string, send m
 	if err != nil {
 		return err
 	}
-	answers, err := directory.Exchange(ctx, directory.Of(s.network, theirs), nil,
+	answers, err := new(directory.Of(s.network, theirs)).Seek(ctx, s.network, nil,
 		&memberv1.ExchangeRequest{Sender: sender, Held: directory.Held(s.network)})
 	if err != nil {
 		return hint.Next(fmt.Errorf("ask %s what it accepts: %w", peer, err),

@@ -121,7 +121,7 @@ func (s *session) awaitHandover(ctx context.Context, ledger string, validators [
 		return !isPeer || bytes.Equal(held, root)
 	}
 	if lagging := directory.Survey(ctx, s.inquiry(s.network, ledger).Trusting(ctx), ledger, nil,
-		&memberv1.ExchangeRequest{Roots: true, DigestOnly: true}, hasRoot); len(lagging) > 0 {
+		&memberv1.ExchangeRequest{Roots: true, Held: directory.Held(s.network)}, hasRoot); len(lagging) > 0 {
 		s.result.Details["not_yet_at"] = lagging
 	}
 }

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
+	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -81,8 +83,8 @@ func learnsTheArchive(t *testing.T, source string) {
 }
 
 // The fourth release put the archive into a member's record, and only that member can sign another.
-func TestPublishingReplacesARecordThatShowsTheArchive(t *testing.T) {
-	o, place := soleMember(t), t.TempDir()
+func withArchiveInRecord(t *testing.T) (o *testnet.Operator, place string) {
+	o, place = soleMember(t), t.TempDir()
 	part := o.Network().Part("port")
 	record := part.Describe("port")
 	record.Number = 1
@@ -92,10 +94,27 @@ func TestPublishingReplacesARecordThatShowsTheArchive(t *testing.T) {
 	o.Must(err)
 	record.Sign(key)
 	enter(o, record)
+	return o, place
+}
+
+func strangerSees(t *testing.T, o *testnet.Operator, place string) bool {
+	stranger := testnet.New(t)
+	stranger.Expect("member fetch "+rollOf(o), 0)
+	return bytes.Contains(netfile.Kept(stranger.Layout.File, "port").Description, []byte(place))
+}
+
+func TestAnEarlyRecordShowsNoStrangerTheArchive(t *testing.T) {
+	var wrong error
+	if o, place := withArchiveInRecord(t); strangerSees(t, o, place) {
+		wrong = errors.New("a stranger has fetched the archive's address")
+	}
+	openbug.Shows(t, "A record from an early release shows anyone the archive's address", wrong)
+}
+
+func TestPublishingReplacesARecordThatShowsTheArchive(t *testing.T) {
+	o, place := withArchiveInRecord(t)
 	for _, shown := range []bool{true, false} {
-		stranger := testnet.New(t)
-		stranger.Expect("member fetch "+rollOf(o), 0)
-		if got := bytes.Contains(netfile.Kept(stranger.Layout.File, "port").Description, []byte(place)); got != shown {
+		if got := strangerSees(t, o, place); got != shown {
 			t.Errorf("that a stranger sees the archive is %v", got)
 		}
 		o.Expect("member publish port", 0)

@@ -56,6 +56,10 @@ func (a *app) inquiry(network *netfile.Network, own string) directory.Inquiry {
 	return directory.Inquiry{Network: network, Layout: a.layout(), Ledger: own}
 }
 
+func (a *app) views(ctx context.Context, network *netfile.Network, l *netfile.Ledger) directory.Views {
+	return directory.ViewsOf(ctx, network, a.layout(), l, admin.Held(network, a.layout()))
+}
+
 // upToDate is refreshed for a command that has so long for all its work. It asks the ledger in the first argument if
 // that one's key is here, and else the first whose key is.
 func (a *app) upToDate(

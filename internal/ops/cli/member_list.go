@@ -36,6 +36,7 @@ func (a *app) memberListCommand() *cobra.Command {
 		Short: "Show the members that a ledger has approved, with their fingerprints",
 		Args:  Arguments(0, 1),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
+			named := len(args) > 0
 			if held := admin.Held(network, a.layout()); len(held) > 0 {
 				args = append(args, held[0].Name)
 			} else if len(args) == 0 {
@@ -45,7 +46,11 @@ func (a *app) memberListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			roll, err := rollOf(cmd.Context(), directory.Of(network, l).KeptIn(a.layout()))
+			asked := directory.Of(network, l).KeptIn(a.layout())
+			if named {
+				asked = a.views(cmd.Context(), network, l).Answering(cmd.Context(), network)
+			}
+			roll, err := rollOf(cmd.Context(), asked)
 			if err != nil {
 				return hint.Next(err, "see whether the ledger runs with `ferry doctor%s`", a.pathFlags())
 			}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -59,7 +58,7 @@ func (a *app) trustCommand() *cobra.Command {
 		if cmd.Flags().Changed("fingerprint") {
 			root, err = trustByFingerprint(cmd.Context(), asked, *fingerprint, given)
 		} else {
-			root, err = rootInOffice(cmd.Context(), network, asked)
+			root, err = rootInOffice(cmd.Context(), network, a.views(cmd.Context(), network, l))
 		}
 		if err != nil {
 			return err
@@ -73,12 +72,14 @@ func (a *app) trustCommand() *cobra.Command {
 	return cmd
 }
 
-func rootInOffice(ctx context.Context, network *netfile.Network, asked directory.Ledger) (route.TrustRoot, error) {
+func rootInOffice(ctx context.Context, network *netfile.Network, views directory.Views) (route.TrustRoot, error) {
+	asked := views[0]
 	name := asked.Origin.Ledger
-	answers, err := directory.Exchange(ctx, asked, nil,
-		&memberv1.ExchangeRequest{Roots: true, Held: directory.Held(network)})
-	if root, named := answers.InOffice(name); named {
-		return root, nil
+	roots, err := views.InOffice(ctx, network)
+	if len(roots) > 1 {
+		err = errors.New("this machine and your ledger trust different sets, and both answer")
+	} else if err == nil {
+		return roots[0], nil
 	}
 	advice := "run this on a machine that is in touch with them, and give its answer here as --fingerprint"
 	if anchor, unreadable := asked.Origin.Anchor(); unreadable != nil {

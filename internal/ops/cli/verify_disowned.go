@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -28,18 +29,18 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 		return nil
 	}
 	vouched := trustsRetired(cmd) || known.named && block.Root.Equal(known.roots[0])
-	asked := directory.Of(known.network, l).KeptIn(a.layout())
+	asked := a.viewsOf(ctx, known)
 	signed := route.Credential{
 		Root: block.Root, Attestation: route.ReadProof(new(codec.NewReader(statement))).Attestation,
 	}
 	for began := time.Now(); ; {
-		switch said := askOwned(ctx, asked, signed); {
+		switch said := askOwned(ctx, known.network, asked, signed); {
 		case said == memberv1.Block_BLOCK_OWN:
 			return nil
 		case said == memberv1.Block_BLOCK_DISOWNED:
 			return hint.Next(fmt.Errorf("NOT proven: %w: keys of %s signed it, but its validators disown that block %d",
 				proof.ErrDisowned, l.Name, block.Height), disownedAdvice)
-		case vouched && said == memberv1.Block_BLOCK_UNKNOWN && disownsAny(ctx, asked, block.Rotations):
+		case vouched && said == memberv1.Block_BLOCK_UNKNOWN && disownsAny(ctx, known.network, asked, block.Rotations):
 			return hint.Next(fmt.Errorf("NOT proven: %w: the validators of %s disown a rotation that leads to its "+
 				"signers", proof.ErrDisowned, l.Name), disownedAdvice)
 		case vouched:
@@ -53,10 +54,30 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 	}
 }
 
-// askOwned returns what enough validators say of a block, or BLOCK_UNSPECIFIED if too few answer.
-func askOwned(ctx context.Context, l directory.Ledger, block route.Credential) memberv1.Block {
-	answers, err := directory.Exchange(ctx, l, nil, &memberv1.ExchangeRequest{
-		DigestOnly: true, Attestation: block.Attestation, Signers: block.Root.Encode(),
+// askOwned returns that a block is disowned if any view says so, and that it is the ledger's own only if all do.
+func askOwned(
+	ctx context.Context, network *netfile.Network, views directory.Views, block route.Credential,
+) memberv1.Block {
+	var said []memberv1.Block
+	for i := range views {
+		said = append(said, askView(ctx, network, &views[i], block))
+	}
+	for _, word := range []memberv1.Block{
+		memberv1.Block_BLOCK_DISOWNED, memberv1.Block_BLOCK_UNKNOWN, memberv1.Block_BLOCK_UNSPECIFIED,
+	} {
+		if slices.Contains(said, word) {
+			return word
+		}
+	}
+	return memberv1.Block_BLOCK_OWN
+}
+
+// askView returns what enough validators say of a block, or BLOCK_UNSPECIFIED if too few answer.
+func askView(
+	ctx context.Context, network *netfile.Network, l *directory.Ledger, block route.Credential,
+) memberv1.Block {
+	answers, err := l.Seek(ctx, network, nil, &memberv1.ExchangeRequest{
+		Held: directory.Held(network), Attestation: block.Attestation, Signers: block.Root.Encode(),
 	})
 	if err != nil {
 		return memberv1.Block_BLOCK_UNSPECIFIED
@@ -71,8 +92,10 @@ func askOwned(ctx context.Context, l directory.Ledger, block route.Credential) m
 
 // disownsAny is for signers whom a ledger does not know. The first false rotation on the way to them is signed by a set
 // that it does.
-func disownsAny(ctx context.Context, l directory.Ledger, rotations []route.Credential) bool {
+func disownsAny(
+	ctx context.Context, network *netfile.Network, views directory.Views, rotations []route.Credential,
+) bool {
 	return slices.ContainsFunc(rotations, func(rotation route.Credential) bool {
-		return askOwned(ctx, l, rotation) == memberv1.Block_BLOCK_DISOWNED
+		return askOwned(ctx, network, views, rotation) == memberv1.Block_BLOCK_DISOWNED
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	memberv1 "tidewater.example/ferry/api/ferry/member/v1"
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
@@ -28,6 +27,8 @@ type validators struct {
 	reseated []route.TrustRoot
 	flag     string
 	named    bool
+	// views are found when the ledger is first asked.
+	views directory.Views
 }
 
 // validatorsOf reads the flags "validators" and "root", with a prefix.
@@ -107,15 +108,21 @@ func (a *app) standingOf(ctx context.Context, known *validators, signer route.Tr
 		return retired
 	}
 	// No file and no other ledger can tell that there has been no rotation since it last heard.
-	asked := directory.Of(known.network, known.ledger).KeptIn(a.layout())
-	answers, err := directory.Exchange(ctx, asked, nil, &memberv1.ExchangeRequest{Roots: true})
-	switch root, named := answers.InOffice(known.ledger.Name); {
+	roots, err := a.viewsOf(ctx, known).InOffice(ctx, known.network)
+	switch {
 	case errors.Is(err, light.ErrExpired):
 		return forgotten
-	case !named:
+	case slices.ContainsFunc(roots, func(root route.TrustRoot) bool { return !root.Equal(signer) }):
+		return retired
+	case err != nil:
 		return unheardOf
-	case root.Equal(signer):
-		return inOffice
 	}
-	return retired
+	return inOffice
+}
+
+func (a *app) viewsOf(ctx context.Context, known *validators) directory.Views {
+	if known.views == nil {
+		known.views = a.views(ctx, known.network, known.ledger)
+	}
+	return known.views
 }

@@ -33,7 +33,7 @@ func askOthers(ctx context.Context, network *netfile.Network, own string, key ed
 ) {
 	eachLedger(network, func(i int, l *netfile.Ledger) {
 		if l.Name != own && !l.Retired {
-			answers, err := Exchange(ctx, Of(network, l), key, request)
+			answers, err := new(Of(network, l)).Seek(ctx, network, key, request)
 			hear(i, answers, err)
 		}
 	})
