@@ -13,3 +13,5 @@ A model that tested the operator's tools found it. Three of four validators went
 **Still open.** A machine with no admin key, or whose ledger is down, has only its anchor. Nothing there vouches for the new validators until `ferry trust`. The README lists it.
 
 **Tests.** `TestAPeerAsksTheValidatorsThatItsLedgerTrusts`, which also shows what is open, and `TestAPeerDoesNotBelieveValidatorsThatItsLedgerHasReplaced`.
+
+A second tester found that `ferry trust` then advised only `--fingerprint`, which cannot help while it is the own ledger that has missed the reseat. It now names `admin peer trust` too: `TestAPeerDoesNotBelieveValidatorsThatItsLedgerHasReplaced`.

@@ -87,6 +87,9 @@ func rootInOffice(ctx context.Context, network *netfile.Network, views directory
 	} else if anchor.Expired() {
 		advice += ". If you know that they have not changed, that is " + light.Fingerprint(anchor.Root)
 	}
+	if len(views) > 1 {
+		advice += ". If it is your ledger that has missed a reseat, run `ferry admin peer trust`"
+	}
 	return route.TrustRoot{}, hint.Next(
 		errors.Join(fmt.Errorf("nothing here shows who the validators of %s are", name), err), "%s", advice)
 }

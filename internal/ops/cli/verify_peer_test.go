@@ -58,7 +58,7 @@ func TestAPeerDoesNotBelieveValidatorsThatItsLedgerHasReplaced(t *testing.T) {
 	o.Succeeds(verify, "tea")
 	o.Expect("admin peer trust customs port --validators "+identity.Public(identity.NewKey()).String(), 0)
 	o.Eventually(verify, "NOT proven", "nothing here shows")
-	o.Eventually("trust port"+peer, "nothing here shows", "that your ledger trusts")
+	o.Eventually("trust port"+peer, "nothing here shows", "that your ledger trusts", "admin peer trust")
 }
 
 func TestVerifyFindsNodesThatHaveMoved(t *testing.T) {
