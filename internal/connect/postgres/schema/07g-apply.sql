@@ -3,6 +3,49 @@
 DROP FUNCTION ferry.apply_outcome, ferry.apply_verdict, ferry.announce;
 DROP PROCEDURE ferry.apply;
 
+CREATE FUNCTION ferry.add_strays(events ferry.inbox[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO ferry.strays SELECT pair, index, key, verdict, reason, result FROM unnest(events) ON CONFLICT DO NOTHING;
+  PERFORM ferry.report(pair, 'stray', format('call %s was %s, but no row of ferry.calls says so', key, verdict))
+  FROM (SELECT DISTINCT ON (pair) pair, key, verdict FROM unnest(events) ORDER BY pair, ordinal DESC) newest;
+END $$;
+
+-- An outcome with no row runs none of the app's code. So when one has its turn in a replay, those that follow it in the
+-- ledger's order become strays with it, up to the first event that is of another kind, or behind one of its own pair.
+-- This returns whether it took any out of the inbox.
+CREATE FUNCTION ferry.replay_strays(e ferry.inbox, heard bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  service text := split_part(e.pair, ' ', 1);
+  due ferry.inbox := ferry.next_replayed(service);
+  n ferry.inbox;
+  run ferry.inbox[] := '{}';
+  size bigint := 0;
+BEGIN
+  IF (due.pair, due.ordinal) IS DISTINCT FROM (e.pair, e.ordinal) THEN
+    RETURN false;
+  END IF;
+  FOR n IN
+    (SELECT * FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND lost
+      AND (height, position) >= (e.height, e.position) ORDER BY height, position)
+    UNION ALL
+    (SELECT * FROM ferry.inbox WHERE split_part(pair, ' ', 1) = service AND NOT lost
+      AND (height, position) >= (e.height, e.position) ORDER BY height, position)
+    ORDER BY height, position LIMIT 256
+  LOOP
+    EXIT WHEN n.key IS NULL OR n.height > heard OR size > 1 << 20
+      OR EXISTS (SELECT FROM ferry.calls WHERE source = service AND key = n.key)
+      OR EXISTS (SELECT FROM ferry.inbox WHERE pair = n.pair AND ordinal = n.ordinal - 1
+        AND ((height, position) >= (e.height, e.position) AND (height, position) < (n.height, n.position)) IS NOT TRUE);
+    run := array_append(run, n);
+    size := size + coalesce(octet_length(n.result), 0);
+  END LOOP;
+  FOREACH n IN ARRAY run LOOP
+    DELETE FROM ferry.inbox WHERE pair = n.pair AND ordinal = n.ordinal;
+  END LOOP;
+  PERFORM ferry.add_strays(run);
+  RETURN cardinality(run) > 0;
+END $$;
+
 -- This returns early if the outcome has overtaken the answer that says whether its key's row is that call.
 CREATE FUNCTION ferry.apply_outcome(e ferry.inbox) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
@@ -22,9 +65,7 @@ BEGIN
     RETURN 'early';
   -- A look-up is made only for a row. If that is gone, the stream brought its outcome first.
   ELSIF NOT e.late AND (c.index, c.outcome) IS DISTINCT FROM (e.index, e.verdict) THEN
-    INSERT INTO ferry.strays VALUES (e.pair, e.index, e.key, e.verdict, e.reason, e.result) ON CONFLICT DO NOTHING;
-    PERFORM ferry.report(e.pair, 'stray',
-      format('call %s was %s, but no row of ferry.calls says so', e.key, e.verdict));
+    PERFORM ferry.add_strays(ARRAY[e]);
   END IF;
   RETURN 'done';
 END $$;
@@ -82,9 +123,12 @@ BEGIN
     PERFORM ferry.fence(copy), set_config('lock_timeout', lock_ms::text, true);
     SELECT * INTO e FROM ferry.inbox WHERE pair = line AND ordinal = reached + 1 FOR UPDATE;
     IF NOT FOUND THEN
-      state := 'done';
+      state := 'gone';
     ELSIF NOT ferry.has_turn(e, heard) THEN
       state := 'held';
+    ELSIF (CASE WHEN e.lost AND e.key IS NOT NULL THEN ferry.replay_strays(e, heard) END) THEN
+      state := 'gone';
+      moved := true;
     ELSIF e.lost AND NOT ferry.lacks_reservation(e) THEN
       state := 'reserved'; -- It has waited for all that could make its cause, and is now like any other.
     ELSE
@@ -94,6 +138,9 @@ BEGIN
     EXIT WHEN state IN ('held', 'early');
     IF state = 'reserved' THEN
       UPDATE ferry.inbox SET lost = false WHERE pair = line AND ordinal = e.ordinal;
+    ELSIF state = 'gone' THEN
+      SELECT coalesce(min(ordinal) - 1, last), 'done' INTO reached, state
+      FROM ferry.inbox WHERE pair = line AND ordinal > reached AND ordinal <= last;
     ELSE
       DELETE FROM ferry.inbox WHERE pair = line AND ordinal = e.ordinal;
       reached := reached + 1;
