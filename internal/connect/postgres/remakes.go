@@ -64,13 +64,28 @@ func (t *term) forgetLostRows(ctx context.Context) error {
 	return err
 }
 
-// noteLostRows takes the keys of the calls that were open when the term began.
-func (t *term) noteLostRows(ctx context.Context, open []string) error {
+// note runs a step that may enter lost rows. If it is told that the term is catching up, forgetLostRows comes after it.
+func (t *term) note(step func(catchingUp bool) error) error {
 	t.noting.Lock()
 	defer t.noting.Unlock()
-	if t.Serve == "" || t.caughtUp.Load() {
-		return nil
+	return step(t.Serve != "" && !t.caughtUp.Load())
+}
+
+// noteLostRows takes the keys of calls that were open. A row may have been deleted since, unless its call still is.
+func (t *term) noteLostRows(ctx context.Context, open []string) error {
+	var rowless []string
+	err := t.work.QueryRow(ctx, "SELECT ferry.rowless($1, $2)", t.Service, open).Scan(&rowless)
+	if err != nil || len(rowless) == 0 {
+		return err
 	}
-	_, err := t.own.Exec(ctx, "SELECT ferry.note_lost_rows($1, $2, $3)", t.id, t.Service, open)
-	return err
+	lost, err := t.openKeys(ctx, func(open *openCalls) error { t.askForKeys(ctx, open, rowless); return nil })
+	if err != nil {
+		return err
+	}
+	return t.note(func(catchingUp bool) (err error) {
+		if catchingUp {
+			_, err = t.own.Exec(ctx, "SELECT ferry.note_lost_rows($1, $2, $3)", t.id, t.Service, lost)
+		}
+		return err
+	})
 }

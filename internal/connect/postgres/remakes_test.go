@@ -2,8 +2,10 @@ package postgres_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
+	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -117,4 +119,37 @@ func TestANewCallCannotSpendWhatALostTriggerThatIsStuckHasPaid(t *testing.T) {
 		wrong = errors.New("the new call has taken the money")
 	}
 	openbug.Shows(t, "After a restore, a new call can spend what a failing trigger had paid", wrong)
+}
+
+func TestAStrayFromBeforeAPlainRestartIsNoLostRow(t *testing.T) {
+	b := south(t)
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	_, err := b.Client("south").Send(b.Ctx, client.Call{From: "bank", To: "north/echo", Key: "foreign"})
+	b.Must(err)
+	b.becomes("SELECT key FROM ferry.strays", "foreign")
+	b.is("TABLE ferry.lost_rows", "")
+}
+
+// The survey sees the call open, and looks for its row only once that has ended and been deleted.
+func TestARowThatIsDeletedDuringASurveyIsNotLost(t *testing.T) {
+	b := south(t)
+	b.exec("ALTER TABLE ferry.problems ALTER since SET DEFAULT now() + '1 hour'; CREATE SEQUENCE looks")
+	b.prefix("settle", "IF NEW.key = 'a' THEN RAISE 'not yet'; END IF; DELETE FROM ferry.calls WHERE key = NEW.key;")
+	p := b.connect()
+	b.exec(insert("a") + "INSERT INTO ferry.calls (key, destination) VALUES ('open', 'north/bank')")
+	b.becomes(problems, "south/bank to north/echo lane 0 applying")
+	b.becomes("SELECT count(index) FROM ferry.calls", "2")
+	p.Kill()
+	b.becomes("SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^ferry '", "0")
+	b.exec("DELETE FROM ferry.explained")
+	b.exec(strings.Replace(b.show("SELECT pg_get_functiondef('ferry.rowless'::regproc)"), "BEGIN", `BEGIN
+		WHILE keys = '{open}' AND current_query() !~ 'take' AND EXISTS (SELECT FROM ferry.calls WHERE key = 'open') LOOP
+			PERFORM nextval('looks'), pg_sleep(0.05); END LOOP;`, 1) + "; ALTER FUNCTION ferry.rowless VOLATILE")
+	b.connect()
+	b.becomes("SELECT is_called FROM looks", "true")
+	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = 'open'")
+	b.becomes(surveyed, "true")
+	b.is("TABLE ferry.lost_rows", "")
+	b.send(payment(0, "bob", 1))("executed")
 }

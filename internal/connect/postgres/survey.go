@@ -44,9 +44,7 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 		if earlier == nil {
 			return t.askForOpenCalls(ctx, open)
 		}
-		for _, key := range earlier {
-			open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
-		}
+		t.askForKeys(ctx, open, earlier)
 		return nil
 	})
 	if err == nil && earlier == nil {
@@ -104,6 +102,12 @@ func (t *term) openKeys(ctx context.Context, ask func(*openCalls) error) ([]stri
 		return nil, err
 	}
 	return open.keys, t.awaitTaken(ctx, &t.outcomes)
+}
+
+func (t *term) askForKeys(ctx context.Context, open *openCalls, keys []string) {
+	for _, key := range keys {
+		open.ask(func() (*ferryv1.CallStatus, error) { return t.client.Lookup(ctx, t.Service, key) })
+	}
 }
 
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {

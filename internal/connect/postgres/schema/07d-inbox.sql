@@ -36,15 +36,12 @@ BEGIN
   INSERT INTO ferry.pairs AS p (pair, decided, queued)
   SELECT pair, coalesce(max(index), 0), count(*) FROM unnest(events) GROUP BY pair
   ON CONFLICT (pair) DO UPDATE SET decided = greatest(p.decided, excluded.decided), queued = p.queued + excluded.queued;
-  WITH entered AS (
-    INSERT INTO ferry.inbox
-    SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
-        - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
-      index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
-      ferry.lacks_cause(e), long
-    FROM unnest(events) e RETURNING pair, key, lost)
-  INSERT INTO ferry.lost_rows SELECT split_part(pair, ' ', 1), key FROM entered
-  WHERE lost AND key IS NOT NULL AND current_setting('ferry.serves', true) <> '' ORDER BY key ON CONFLICT DO NOTHING;
+  INSERT INTO ferry.inbox
+  SELECT e.pair, (SELECT queued FROM ferry.pairs p WHERE p.pair = e.pair) + 1
+      - row_number() OVER (PARTITION BY e.pair ORDER BY e.ordinal DESC),
+    index, key, verdict, reason, detail, payload, result, late, deal_id, now(), height, position,
+    ferry.lacks_cause(e), long
+  FROM unnest(events) e;
 END $$;
 
 -- Every copy gets every event, and the first to come stores it. A batch has all that lies between two cursors.
@@ -52,7 +49,7 @@ DROP FUNCTION ferry.take;
 CREATE FUNCTION ferry.take(
   copy text, since_height bigint, since_position bigint, next ferry.cursors, heights bigint[], positions bigint[],
   pairs text[], indexes bigint[], keys text[], verdicts text[], reasons text[], details text[], payloads bytea[],
-  results bytea[], lates boolean[], deal_ids text[], longs boolean[]
+  results bytea[], lates boolean[], deal_ids text[], longs boolean[], catching_up boolean
 ) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   stored ferry.cursors;
@@ -69,6 +66,11 @@ BEGIN
         deal_ids, longs) WITH ORDINALITY
         e (height, position, pair, index, key, verdict, reason, detail, payload, result, late, deal_id, long, n)
       WHERE (e.height, e.position) >= (stored.height, stored.position)));
+    IF catching_up THEN
+      PERFORM ferry.note_lost_rows(copy, next.service, ARRAY(
+        SELECT key FROM unnest(heights, positions, keys) e (height, position, key)
+        WHERE (e.height, e.position) >= (stored.height, stored.position)));
+    END IF;
     UPDATE ferry.cursors SET height = next.height, position = next.position, mark = next.mark
     WHERE service = next.service AND stream = next.stream;
   END IF;

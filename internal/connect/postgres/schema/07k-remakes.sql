@@ -2,13 +2,20 @@
 -- to make that row again. A replay is not enough, since an open call has no event, and nor has a trigger on an index.
 
 -- These calls had no row when a survey found them open, or their outcome came. A later survey may begin beyond them.
+-- Only a copy that is catching up enters any, and it deletes them when it has caught up.
 CREATE TABLE ferry.lost_rows (source text COLLATE "C", key text COLLATE "C", PRIMARY KEY (source, key));
 
-CREATE FUNCTION ferry.note_lost_rows(copy text, service text, open text[]) RETURNS void LANGUAGE plpgsql AS $$
+-- This gives those keys that code may have made, and that have no row.
+CREATE FUNCTION ferry.rowless(service text, keys text[]) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT k FROM unnest(keys) k
+    WHERE ferry.code_may_make(k) AND NOT EXISTS (SELECT FROM ferry.calls WHERE source = service AND key = k));
+END $$;
+
+CREATE FUNCTION ferry.note_lost_rows(copy text, service text, keys text[]) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM ferry.fence(copy);
-  INSERT INTO ferry.lost_rows SELECT service, k FROM unnest(open) k
-  WHERE ferry.code_may_make(k) AND NOT EXISTS (SELECT FROM ferry.calls WHERE source = service AND key = k)
+  INSERT INTO ferry.lost_rows SELECT service, k FROM unnest(ferry.rowless(service, keys)) k
   ORDER BY k COLLATE "C" ON CONFLICT DO NOTHING;
 END $$;
 
