@@ -326,6 +326,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [long-round-trip-keeps-runs-of-one](long-round-trip-keeps-runs-of-one.md): A handler with a long round trip got one offer at a time.
 - [long-state-key-halts-the-chain](long-state-key-halts-the-chain.md): One call with a long name halted a Cosmos chain.
 - [look-up-fails-while-nodes-differ-in-what-they-hold](look-up-fails-while-nodes-differ-in-what-they-hold.md): An old call could not be looked up while nodes differed in what they held.
+- [lost-invoices-stop-the-service](lost-invoices-stop-the-service.md): Many lost rows with the app's keys stopped their service.
 - [lost-pins-and-a-hole](lost-pins-and-a-hole.md): Without pins, a hole or a lost manifest stopped the way back through the archive.
 - [lost-rows-entered-together-pay-twice](lost-rows-entered-together-pay-twice.md): Lost rows that were entered together paid twice.
 - [lost-span-fails-todays-listing](lost-span-fails-todays-listing.md): One lost span made today's listing HISTORY_LOST.
@@ -393,6 +394,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [old-outage-holds-a-prompt-pair](old-outage-holds-a-prompt-pair.md): A pair that was late long ago was held for another's sake.
 - [old-reads-fail-during-a-move](old-reads-fail-during-a-move.md): Old reads failed for as long as the archive moved.
 - [old-signer-splits-deals](old-signer-splits-deals.md): The last release signed settlements from rules 6, and split deals.
+- [old-stray-holds-a-plain-restart](old-stray-holds-a-plain-restart.md): An old stray made a plain restart wait for its backlog.
 - [old-watermark-waits-for-every-peer](old-watermark-waits-for-every-peer.md): A ledger whose watermarks alone went back waited for every peer.
 - [older-spooled-request-overtakes-a-replay](older-spooled-request-overtakes-a-replay.md): A request that the fifth release had spooled overtook a replay.
 - [older-workers-were-taken-to-await-void-runs](older-workers-were-taken-to-await-void-runs.md): Workers of the last release were taken to wait for void runs.
@@ -766,6 +768,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [up-stops-the-ledger-after-a-relay-is-replaced](up-stops-the-ledger-after-a-relay-is-replaced.md): `up` stopped a healthy ledger for a relay that had been replaced.
 - [upgrade-during-a-rest-spoils-the-skip](upgrade-during-a-rest-spoils-the-skip.md): After an upgrade during a rest, `doctor` printed a skip that matched nothing.
 - [upgrade-says-already-so](upgrade-says-already-so.md): `admin upgrade` said "already so" of an upgrade that was only planned.
+- [upgraded-connector-waits-for-its-backlog](upgraded-connector-waits-for-its-backlog.md): A connector that is upgraded before its gateway waits for its backlog.
 - [validator-names-a-silent-node-as-holder](validator-names-a-silent-node-as-holder.md): A faulty validator could pass for a spare.
 - [validator-that-missed-a-handover-stays-out](validator-that-missed-a-handover-stays-out.md): A validator that missed a handover stayed out.
 - [validator-that-missed-a-replacement-halts-the-ledger](validator-that-missed-a-replacement-halts-the-ledger.md): A validator that had missed a replacement kept its ledger halted.
