@@ -159,3 +159,14 @@ func TestR29ALiarsNeverDoesNotOutweighALateSureAfterASettlement(t *testing.T) {
 		f.tidy(slow)
 	})
 }
+
+func TestR29ADealThatIsStillOpenIsNotShownAsAgreed(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 2)
+	for _, leg := range f.legs {
+		leg.Receive(f.source)
+		f.source.Receive(leg)
+	}
+	f.settle(f.source, f.legs[0].Name, agreed(1, 1, contract.Cancelled))
+	open := f.source.View().LookupKey("app", "k1")
+	f.equal([]bool{open.GetDeal().GetCommitting(), open.Agreed}, []bool{true, false})
+}

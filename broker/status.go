@@ -119,7 +119,7 @@ func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.C
 		SettledHeight: record.settledHeight, SettledUnixMs: record.settledMs, Waived: record.waived,
 		Result:        record.result,
 		ContentDigest: record.digest[:], Parent: event.ParentOf(v.broker.config.Ledger, parent),
-		Token: token, Agreed: v.awaitsAgreed(p, index),
+		Token: token, Agreed: !record.leg && v.awaitsAgreed(p, index),
 	}
 }
 

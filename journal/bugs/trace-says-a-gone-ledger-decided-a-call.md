@@ -6,3 +6,4 @@ Every settled call was taken to have passed all six steps. For a settlement's ro
 A deal's steps already go by what each leg has said. See `TestTraceDoesNotSayThatAGoneLedgerDecidedACall`.
 
 A second tester found the same while the call's `Rollback` was failing, since a look-up said *agreed* only once the outcome was applied. It now says so from the settlement on: `TestR29AnOutcomeThatWaitsForItsHandlerIsShownAsAgreed`.
+A third found that this called an open deal agreed, since a gone leg has a note under the same key. A deal now says so only once it has settled: `TestR29ADealThatIsStillOpenIsNotShownAsAgreed`.

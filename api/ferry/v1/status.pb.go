@@ -420,7 +420,7 @@ type CallStatus struct {
 	Deal *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
 	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
-	// As in Outcome, and set once the call has settled.
+	// As in Outcome. It is set once a call has its verdict, or a deal has settled.
 	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
