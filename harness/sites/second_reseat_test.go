@@ -18,7 +18,8 @@ func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
 	m := e.machines[1]
 	m.OK("restore", "port")
 	e.machines = e.machines[:1]
-	e.carryOut(e.order())
+	first := e.order()
+	e.carryOut(first)
 	e.startAll()
 	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
 	var saved struct {
@@ -38,12 +39,15 @@ func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
 	}
 	e.Must(os.RemoveAll(filepath.Join(e.archive, "port")))
 
-	// Its network file is from before the reseat, so only the order that bank shows names those validators.
 	const refusal = "other validators have taken over"
+	e.machines = []*machine{m}
+	e.handOutFile()
+	m.Expect("restore port "+m.Layout.NodeData(m.node)+" --order "+first, 1, refusal)
+
+	// Its network file is from before the reseat, so only the order that bank shows names those validators.
 	e.Must(os.WriteFile(m.Layout.File, formerFile, 0o600))
 	m.Expect("restore port --accept-loss", 1, refusal)
 
-	e.machines = []*machine{m}
 	restore := "restore port " + m.Layout.NodeData(m.node) + " --order " + e.order()
 	m.Expect(restore, 1, refusal)
 	m.Expect(restore+" --without bank", 1, refusal)
@@ -77,4 +81,63 @@ func TestASecondOrderHeedsAFirstThatHasShownNoBlock(t *testing.T) {
 	m.OK("vouch", "port")
 	m.Expect(restore(m)+order, 0)
 	e.goOnAlone()
+}
+
+// reseatUnarchived leaves an archive that has nothing of an order which bank shows. It returns another machine.
+func (e *estate) reseatUnarchived() *machine {
+	e.loseSite()
+	other := e.machines[1]
+	e.machines = e.machines[:1]
+	e.carryOut(e.order())
+	return other
+}
+
+func TestAnArchiveFromBeforeAnOrderTakesAcceptLoss(t *testing.T) {
+	e := newEstate(t)
+	m := e.reseatUnarchived()
+	m.Expect("restore port", 1, "from before a reseat", "--accept-loss")
+	e.machines = []*machine{m}
+	restore := "restore port --order " + e.order()
+	m.Expect(restore, 1, "from before a reseat", "--accept-loss")
+	m.Expect(restore+" --accept-loss", 0, "-lossy")
+	e.goOnAlone()
+}
+
+func TestASettlementRollsNothingBackOnAnArchiveFromBeforeAnOrder(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	e.Must(err)
+	m := e.reseatUnarchived()
+	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.Must(os.Rename(m.Layout.ProcessKeys(m.node), e.Layout.ProcessKeys(m.node)))
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	e.Succeeds("call bank/echo port/echo --detach --key open", "saved")
+	e.OK("admin", "peer", "suspend", "bank", "port")
+	e.OK("admin", "settlement", "draft", "bank", "port", file)
+	e.Expect("admin settlement sign port "+file, 1, "from before a reseat")
+	e.Expect("admin settlement sign port "+file+" --roll-back-rest", 0)
+}
+
+func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
+	e := newEstate(t)
+	formerFile, err := os.ReadFile(e.Layout.File)
+	e.Must(err)
+	all := e.machines
+	e.killPortToRestore(all[0])
+	e.machines = all[:1]
+	e.carryOut(e.order())
+	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.machines = all[1:]
+	e.startAll()
+	e.expectDismissal()
+	for _, m := range e.machines {
+		m.Try("proceed", "port", "--without", "bank") // The last may have gone on by the others' word.
+	}
+	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
+	for _, m := range e.machines {
+		m.Stop(m.node)
+	}
+	m, kept := all[1], filepath.Join(t.TempDir(), "kept")
+	e.Must(os.Rename(m.Layout.NodeData(m.node), kept))
+	m.Expect("restore port "+kept+" --without port.archive", 0, "Restored port")
 }

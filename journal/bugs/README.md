@@ -65,6 +65,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [borrowed-key-hides-a-relay](borrowed-key-hides-a-relay.md): A borrowed key made a live relay look down.
 - [brief-survey-lags-its-block](brief-survey-lags-its-block.md): A brief survey could lack a head of the block that it named.
 - [broken-connections-use-up-a-calls-renewals](broken-connections-use-up-a-calls-renewals.md): Broken connections use up a call's renewals.
+- [bucket-from-before-a-shown-order](bucket-from-before-a-shown-order.md): A restore took a bucket from before a reseat.
 - [bulk-loaded-row-never-leaves](bulk-loaded-row-never-leaves.md): A loader's row never left.
 - [burst-passes-the-bound-on-unread-answers](burst-passes-the-bound-on-unread-answers.md): A burst of reads passes a gateway's bound on unread answers.
 - [busy-chain-strands-calls-in-a-full-nodes-mempool](busy-chain-strands-calls-in-a-full-nodes-mempool.md): A few busy seconds on a Cosmos chain stopped its calls for two minutes.
@@ -433,6 +434,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
+- [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
 - [overruling-deafens-a-node-to-its-member](overruling-deafens-a-node-to-its-member.md): An overruling made a node deaf to all that its member showed.
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
@@ -613,6 +615,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
+- [same-order-takes-older-data](same-order-takes-older-data.md): An order was carried out again on older data.
 - [seal-dated-ahead-turns-fresh](seal-dated-ahead-turns-fresh.md): A seal that was dated ahead turned fresh.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.
 - [search-path-sends-payments-to-other-books](search-path-sends-payments-to-other-books.md): A function's settings and role outlasted it.

@@ -6,7 +6,7 @@ An independent tester, a model, reseated a ledger on one node, had it confirm a 
 The last release refused only because its order named one set to replace. An order now names both, so that it can correct one that was never used.
 
 **Fix.** `restore` and `settlement sign` also weigh the answers, and the gateways' files, under each set that may have followed: the later ones in the network file, and those of the admins' orders that a witness shows.
-A restore from a directory also refuses if a member shows that another order was carried out, since its validators may have stopped before they showed a block. An archive needs no such rule: it has every confirmed call, or takes `--accept-loss`.
+A restore also refuses if a member shows that another order was carried out, since its validators may have stopped before they showed a block. That goes for [an archive too](bucket-from-before-a-shown-order.md).
 
 To count every attestation that cannot be verified was no fix, since any member could then hold up a recovery.
 

@@ -22,15 +22,23 @@ func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) er
 		reasons = append(reasons, "their member has signed a settlement with "+member)
 	}
 	if in := w.unseatedIn(tip, untrusted); !in.IsZero() {
-		reasons = append(reasons, "their admins' order has replaced them in generation "+in.String())
+		reasons = append(reasons, replacedIn(in))
 	}
 	for _, reason := range reasons {
-		if err := fmt.Errorf("%w, since %s", hindsight.ErrDismissed, reason); !w.isVoid(err.Error()) {
+		if err := dismissedSince(reason); !w.isVoid(err.Error()) {
 			w.Latest.shown.Store(member, err.Error())
 			return err
 		}
 	}
 	return nil
+}
+
+func dismissedSince(reason string) error {
+	return fmt.Errorf("%w, since %s", hindsight.ErrDismissed, reason)
+}
+
+func replacedIn(g Generation) string {
+	return "their admins' order has replaced them in generation " + g.String()
 }
 
 func (p *process) isVoid(sentence string) bool {

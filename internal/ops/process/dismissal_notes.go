@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -33,15 +35,24 @@ func (p *process) overrulingOf(sentences []string) []byte {
 		p.Network.Name, p.Ledger.Name, p.Ledger.GenesisUnixMS, sentences)
 }
 
-// heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
-// A word that it takes from the others becomes its own, since theirs counts only until they are replaced.
-func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
-	present := w.place().Ledger
-	nodes, notes := present.Nodes, make([]dismissalNote, len(untrusted))
-	told := map[string][]string{}
+func notesIn(untrusted [][]byte) []dismissalNote {
+	notes := make([]dismissalNote, len(untrusted))
 	for i, encoded := range untrusted {
-		_ = json.Unmarshal(encoded, &notes[i]) // What is no note proves nothing below.
-		note := notes[i]
+		_ = json.Unmarshal(encoded, &notes[i]) // What is no note proves nothing.
+	}
+	return notes
+}
+
+// notesAt returns those in any data directory of a node's ledger.
+func notesAt(p *process, dir string) (untrusted [][]byte) {
+	return sighting.Config{File: filepath.Join(dir, sightingsFile), Ledger: p.Ledger.Name}.OwnDismissals()
+}
+
+// overruledIn returns the sentences that this node or over a third of the nodes hold void, each with its signers.
+func (w witnesses) overruledIn(notes []dismissalNote) map[string][]string {
+	present := w.place().Ledger
+	nodes, told := present.Nodes, map[string][]string{}
+	for _, note := range notes {
 		at := slices.IndexFunc(nodes, func(node netfile.Node) bool { return node.Name == note.Node })
 		if at < 0 || !ed25519.Verify(nodes[at].Key[:], w.overrulingOf(note.Overruled), note.Signature) {
 			continue
@@ -52,12 +63,19 @@ func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal e
 			}
 		}
 	}
-	adopted := false
-	for sentence, by := range told {
-		if own := slices.Contains(by, w.Name); own || len(by) >= directory.EnoughSeats(present) {
-			_, known := w.Latest.void.LoadOrStore(sentence, true)
-			adopted = adopted || !own && !known
-		}
+	maps.DeleteFunc(told, func(_ string, by []string) bool {
+		return !slices.Contains(by, w.Name) && len(by) < directory.EnoughSeats(present)
+	})
+	return told
+}
+
+// heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
+// A word that it takes from the others becomes its own, since theirs counts only until they are replaced.
+func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
+	notes, adopted := notesIn(untrusted), false
+	for sentence, by := range w.overruledIn(notes) {
+		_, known := w.Latest.void.LoadOrStore(sentence, true)
+		adopted = adopted || !slices.Contains(by, w.Name) && !known
 	}
 	if adopted {
 		if err := w.leave(context.Background(), dismissalNote{}); err != nil {

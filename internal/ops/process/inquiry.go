@@ -38,7 +38,12 @@ type inquiry struct {
 	order *Reseating
 	// lossy is as in a Generation.
 	lossy bool
+	// notes are the dismissalNotes that came with the data.
+	notes [][]byte
 }
+
+// acceptsLoss reports whether the operator has given up what the archive lacks.
+func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy }
 
 // A finding is a search's, with the members that are toldOfAnotherOrder.
 type finding struct {
@@ -83,10 +88,9 @@ func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	}
 	answers := heard.sofar()
 	if last.Proof == nil && err == nil {
-		last.Proof, err = q.provedBySuccessors(asked, search, tip, answers)
+		last.Proof, err = q.provedBySuccessors(ctx, asked, search, tip, answers)
 	}
-	// An archive that may lack a confirmed call is refused anyway, until the operator has accepted that.
-	if !q.archiveRead {
+	if !q.acceptsLoss() {
 		last.reseated = q.toldOfAnotherOrder(asked, answers)
 	}
 	return last, errors.Join(err, ctx.Err())
@@ -113,6 +117,16 @@ func notedByGateways(p *process, search *hindsight.Search, tip hindsight.Tip) *h
 const findSuccessors = "restore from the data of one of those later validators, or from the archive; only if that is " +
 	"all lost for good, give up the calls that they confirmed with `ferry vouch` here, and run this again"
 
+// pastAnOrder says how to go on when members show an order, but no block of its validators.
+func (q inquiry) pastAnOrder() string {
+	const givenUp = "; if that order was given up and the ledger ran on without it, name those members with --without"
+	if q.archiveRead {
+		return "find the present archive, or the data of a validator that the order seated; only if there is none, " +
+			"give up any calls that they confirmed with --accept-loss" + givenUp
+	}
+	return findSuccessors + givenUp
+}
+
 // checkNoneSawPast refuses data that a witness has seen past, or that the archive may have. The nodes wait for the
 // members when they start, but new validators take no member's proof that the former ones signed. So before an order is
 // carried out, every member must answer too.
@@ -120,7 +134,7 @@ func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 	found, err := q.ask(ctx)
 	if found.Proof != nil && !found.Proof.Root.Equal(q.data.Tip.Root) {
 		return hint.Next(fmt.Errorf("other validators have taken over: %s", found.Proof.Explain(q.data.Height)),
-			findSuccessors)
+			"if they still make blocks, just start this node; if not, "+findSuccessors)
 	} else if found.Proof != nil && strings.HasPrefix(found.Proof.Source, gatewayFile) {
 		return hint.Next(errors.New(found.Proof.Explain(q.data.Height)),
 			findLater+"; only if that block is lost for good, stop the gateway and delete its file")
@@ -139,7 +153,7 @@ func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 			"directory; only if that is a lie, name the liar with --without")
 	} else if len(found.reseated) > 0 {
 		return hint.Next(fmt.Errorf("this data is from before a reseat, according to %s",
-			hindsight.Describe(found.reseated)), findSuccessors)
+			hindsight.Describe(found.reseated)), q.pastAnOrder())
 	} else if len(needed) > 0 {
 		return hint.Next(fmt.Errorf("not every witness has said that it saw no later block: there is no such word "+
 			"from %s", hindsight.Describe(needed)),

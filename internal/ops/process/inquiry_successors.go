@@ -48,7 +48,7 @@ func (t *transcript) sofar() []answer {
 }
 
 // successors lists the network file's sets after the data's, and those that the admins' orders lead to. It has
-// no earlier one, whose keys may be in other hands, nor the one to be seated, whose nodes weigh its blocks themselves.
+// no earlier one, whose keys may be in other hands.
 func (q inquiry) successors(w witnesses, answers []answer) []route.TrustRoot {
 	listed, roots := q.asker.Ledger.Roots(), []route.TrustRoot{q.data.Tip.Root}
 	for at, root := range slices.Backward(listed) {
@@ -70,45 +70,73 @@ func (q inquiry) successors(w witnesses, answers []answer) []route.TrustRoot {
 			}
 		}
 	}
-	return slices.DeleteFunc(roots[1:], q.seats)
+	return roots[1:]
 }
 
 func (q inquiry) seats(root route.TrustRoot) bool {
 	return q.order != nil && seatedBy(q.asker, q.order).Equal(root)
 }
 
-// provedBySuccessors returns nil unless one of those sets has attested a block after the tip.
+// provedBySuccessors returns nil unless one of those sets has attested a block after the last that is kept.
 func (q inquiry) provedBySuccessors(
-	w witnesses, search *hindsight.Search, tip hindsight.Tip, answers []answer,
+	ctx context.Context, w witnesses, search *hindsight.Search, tip hindsight.Tip, answers []answer,
 ) (*hindsight.Proof, error) {
 	for _, tip.Root = range q.successors(w, answers) {
-		for _, a := range answers {
-			if proofs, err := search.Weigh(tip, a.Name, a.untrusted); err != nil {
-				return nil, err
-			} else if len(proofs) > 0 {
-				return proofs[0], nil
-			}
+		proof, err := q.provedIn(search, tip, answers)
+		if proof != nil && q.seats(tip.Root) && proof.Height == tip.Height+1 {
+			proof, err = q.provedAfterSeating(ctx, search, tip, answers)
 		}
-		if givenUp := q.archiveRead && q.lossy; !givenUp {
-			if proof := notedByGateways(q.asker, search, tip); proof != nil {
-				return proof, nil
-			}
+		if proof != nil || err != nil {
+			return proof, err
 		}
 	}
 	return nil, nil
 }
 
+// provedIn weighs the answers and the gateways' files under one set.
+func (q inquiry) provedIn(search *hindsight.Search, tip hindsight.Tip, answers []answer) (*hindsight.Proof, error) {
+	for _, a := range answers {
+		if proofs, err := search.Weigh(tip, a.Name, a.untrusted); err != nil {
+			return nil, err
+		} else if len(proofs) > 0 {
+			return proofs[0], nil
+		}
+	}
+	if q.acceptsLoss() {
+		return nil, nil
+	}
+	return notedByGateways(q.asker, search, tip), nil
+}
+
+// provedAfterSeating passes over the block that the order itself adds. It asks again, since a witness may show only
+// the first block after the one that it is asked about.
+func (q inquiry) provedAfterSeating(
+	ctx context.Context, search *hindsight.Search, tip hindsight.Tip, answers []answer,
+) (*hindsight.Proof, error) {
+	tip.Height++
+	proof, err := q.provedIn(search, tip, answers)
+	if proof == nil && err == nil {
+		err = search.Run(ctx, tip, func(found hindsight.Finding) bool {
+			proof = found.Proof
+			return false
+		})
+	}
+	return proof, err
+}
+
 // toldOfAnotherOrder lists the members that show that one has been carried out since the data. Its validators may have
-// confirmed calls, and stopped before they showed those blocks to anybody.
+// confirmed calls, and stopped before they showed those blocks to anybody. An order that is overruled does not count.
 func (q inquiry) toldOfAnotherOrder(w witnesses, answers []answer) (told []hindsight.Unheard) {
 	tip := hindsight.Tip{Root: q.data.Tip.Root, Registry: q.data.Registry}
+	overruled := q.overruled(w, answers)
 	for _, a := range answers {
 		isListed := slices.ContainsFunc(told, func(u hindsight.Unheard) bool { return u.Witness == a.Of })
 		if isListed || a.Of.Role != hindsight.Member {
 			continue
 		}
 		others := slices.DeleteFunc(unseatingsIn(a.untrusted), func(u unseating) bool {
-			return u.Order != nil && w.isReplacedBy(tip, u.Order) && q.seats(seatedBy(q.asker, u.Order))
+			_, void := overruled[dismissedSince(replacedIn(u.Generation)).Error()]
+			return void || u.Order != nil && w.isReplacedBy(tip, u.Order) && q.seats(seatedBy(q.asker, u.Order))
 		})
 		if in := w.unseatedBy(tip, others); !in.IsZero() {
 			why := fmt.Errorf("an order has replaced its validators in generation %s", in)
@@ -116,4 +144,15 @@ func (q inquiry) toldOfAnotherOrder(w witnesses, answers []answer) (told []hinds
 		}
 	}
 	return told
+}
+
+// overruled goes by the notes that a node would have at its start: the data's, its own, and its siblings'.
+func (q inquiry) overruled(w witnesses, answers []answer) map[string][]string {
+	untrusted := slices.Concat(q.notes, bookOf(q.asker).OwnDismissals())
+	for _, a := range answers {
+		if a.Of.Role == hindsight.Sibling {
+			untrusted = append(untrusted, a.untrusted...)
+		}
+	}
+	return w.overruledIn(notesIn(untrusted))
 }

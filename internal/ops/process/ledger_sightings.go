@@ -18,11 +18,13 @@ import (
 	"tidewater.example/ferry/internal/transport/live"
 )
 
+const sightingsFile = "sightings.json"
+
 // bookOf says where a node keeps what it has seen of other ledgers, and how it knows their nodes.
 func bookOf(p *process) sighting.Config {
 	listers := derive(p.Latest, ledgersByNodeKey)
 	return sighting.Config{
-		File: filepath.Join(p.Layout.NodeData(p.Name), "sightings.json"), Ledger: p.Ledger.Name, Key: p.PrivateKey,
+		File: filepath.Join(p.Layout.NodeData(p.Name), sightingsFile), Ledger: p.Ledger.Name, Key: p.PrivateKey,
 		LedgersOf: func(key identity.PublicKey) []string { return listers()[key] },
 	}
 }

@@ -112,7 +112,8 @@ func Restore(
 	}
 	// A proof says more than a trace, which may be of a false history.
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
-	question.order = source.Order
+	copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
+	question.order, question.notes = source.Order, notesAt(reader, copied)
 	question.lossy = named.Lossy || end.archived && source.AcceptLoss ||
 		end.Generation.Lossy && end.IsBaseOf(end.Generation)
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
@@ -127,7 +128,6 @@ func Restore(
 		}
 	}
 	if source.Order != nil {
-		copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
 		if end.Place, err = reseat(reader, copied, source.Order, named); err != nil {
 			return nil, err
 		}

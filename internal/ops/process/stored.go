@@ -123,7 +123,7 @@ func ReadStored(
 	defer state.Release()
 	s.View = viewOf(p, state)
 	if noKey == nil {
-		s.question.asker, s.question.archiveRead = p, archived
+		s.question.asker, s.question.archiveRead, s.question.notes = p, archived, notesAt(p, from)
 	}
 	s.Height, s.logged = state.Height(), comet.AttestedInLog(s.blocks)
 	return use(s)
