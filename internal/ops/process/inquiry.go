@@ -153,7 +153,7 @@ func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
 			"directory; only if that is a lie, name the liar with --without")
 	} else if len(found.reseated) > 0 {
 		return hint.Next(fmt.Errorf("this data is from before a reseat, according to %s",
-			hindsight.Describe(found.reseated)), q.pastAnOrder())
+			hindsight.Describe(found.reseated)), "%s", q.pastAnOrder())
 	} else if len(needed) > 0 {
 		return hint.Next(fmt.Errorf("not every witness has said that it saw no later block: there is no such word "+
 			"from %s", hindsight.Describe(needed)),
