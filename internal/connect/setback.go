@@ -9,15 +9,16 @@ import (
 
 // Retries deals out a connector's connections. Pairs whose last try failed share a quarter of them, and those whose
 // last try also hung share another. Those that hung and then got no turn there share a third. So no kind holds up a
-// sound pair, and one lost request waits for no pair whose last try hung.
-type Retries struct{ all, failed, hung, missed ration }
+// sound pair, and one lost request waits for no pair whose last try hung. If there are too few for that, the three
+// kinds together still leave one.
+type Retries struct{ all, retrying, failed, hung, missed ration }
 
 // NewRetries returns those of a connector with so many connections.
 func NewRetries(connections int) *Retries {
 	r, quarter := new(Retries), max(connections/4, 1)
 	r.all.places = make(chan struct{}, connections)
 	r.failed.places, r.hung.places = make(chan struct{}, quarter), make(chan struct{}, quarter)
-	r.missed.places = make(chan struct{}, quarter)
+	r.missed.places, r.retrying.places = make(chan struct{}, quarter), make(chan struct{}, max(connections-1, 1))
 	return r
 }
 
@@ -64,16 +65,19 @@ func (s *Setback) Try(ctx context.Context, step func(crowd int) error) (err erro
 			return step(max(crowd, retrying))
 		})
 	}
+	again := func(crowd int) error {
+		return s.Retries.retrying.with(ctx, func(int) error { return timed(crowd) })
+	}
 	switch {
 	case s.hung:
 		s.hung, s.missed = false, true // A pair that gets no turn here must not stay here.
-		err = s.Retries.hung.with(ctx, timed)
+		err = s.Retries.hung.with(ctx, again)
 	case s.Last == "":
 		err = timed(1)
 	case s.missed:
-		err = s.Retries.missed.with(ctx, timed)
+		err = s.Retries.missed.with(ctx, again)
 	default:
-		err = s.Retries.failed.with(ctx, timed)
+		err = s.Retries.failed.with(ctx, again)
 	}
 	if err == nil {
 		s.Clear()

@@ -75,3 +75,21 @@ func TestPairsThatHangShutOutNoPairThatFailedOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestFailingPairsLeaveOneOfAFewConnections(t *testing.T) {
+	for connections := 2; connections <= 4; connections++ {
+		synctest.Test(t, func(t *testing.T) {
+			retries := NewRetries(connections)
+			for _, s := range []*Setback{{Last: "failed"}, {hung: true}, {Last: "failed", missed: true}} {
+				s.Retries = retries
+				go func() { _ = s.Try(t.Context(), func(int) error { <-t.Context().Done(); return nil }) }()
+			}
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if err := (&Setback{Retries: retries}).Try(ctx, func(int) error { return nil }); err != nil {
+				t.Errorf("a sound pair gets none of %d connections: %v", connections, err)
+			}
+		})
+	}
+}
