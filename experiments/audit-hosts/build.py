@@ -8,7 +8,7 @@ from machines import sh
 
 ROOT = Path(__file__).resolve().parents[2]
 # The release that each schedule of an upgrade begins with.
-RELEASES = {"--upgrade": "31ec329"}
+RELEASES = {"--upgrade": "3cac4e4d"}
 
 SHIFTER = """package main
 
@@ -74,7 +74,7 @@ PATHS = {
     "ending-a-group": (f"{STORE}/sieve.go", "s.deleted, s.ranged = append(s.deleted, key, last), true"),
     "cancelling-in-a-run": ("broker/runs.go", "from := b.runFrom(p, index)"),
     "refusing-for-the-ledger": ("internal/gateway/submit/admission.go", "return a.refusal(&a.ledger)"),
-    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "return a.refusal(&t.peer.flow,"),
+    "refusing-for-a-peer": ("internal/gateway/submit/admission.go", "refusal = a.refusal(&w.peer.flow,"),
     "collecting": (f"{COMET}/courier/courier.go", "c.passedOn[stage] = true"),
     "bypassing-a-collector": (f"{COMET}/courier/courier.go", "c.bypassCollector()\n\t}\n\tif c.waits()"),
 }
