@@ -118,8 +118,8 @@ func TestASettlementRollsNothingBackOnAnArchiveFromBeforeAnOrder(t *testing.T) {
 	e.Expect("admin settlement sign port "+file+" --roll-back-rest", 0)
 }
 
-func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
-	e := newEstate(t)
+// overruleAnOrder carries one out on the first machine, and has the other three run on without it.
+func (e *estate) overruleAnOrder() {
 	formerFile, err := os.ReadFile(e.Layout.File)
 	e.Must(err)
 	all := e.machines
@@ -134,10 +134,15 @@ func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
 		m.Try("proceed", "port", "--without", "bank") // The last may have gone on by the others' word.
 	}
 	e.Eventually("call port/echo bank/echo --detach --key payment", "index 2")
+}
+
+func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
+	e := newEstate(t)
+	e.overruleAnOrder()
 	for _, m := range e.machines {
 		m.Stop(m.node)
 	}
-	m, kept := all[1], filepath.Join(t.TempDir(), "kept")
+	m, kept := e.machines[0], filepath.Join(t.TempDir(), "kept")
 	e.Must(os.Rename(m.Layout.NodeData(m.node), kept))
 	m.Expect("restore port "+kept+" --without port.archive", 0, "Restored port")
 }

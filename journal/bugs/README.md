@@ -441,6 +441,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [outvoted-validator-never-exits](outvoted-validator-never-exits.md): A validator that was outvoted late never exited.
 - [overruled-dismissal-ends-every-warm-node](overruled-dismissal-ends-every-warm-node.md): A dismissal that was overruled ended every node that started warm.
 - [overruled-order-bars-later-restores](overruled-order-bars-later-restores.md): An overruled order held up later restores.
+- [overruled-order-holds-up-a-settlement](overruled-order-holds-up-a-settlement.md): An overruled order makes a settlement doubt a whole archive.
 - [overruling-deafens-a-node-to-its-member](overruling-deafens-a-node-to-its-member.md): An overruling made a node deaf to all that its member showed.
 - [overruling-lapses-when-a-node-is-replaced](overruling-lapses-when-a-node-is-replaced.md): An overruling lapsed when a node that had been told was replaced.
 - [oversized-delivery-takes-the-true-ones-place](oversized-delivery-takes-the-true-ones-place.md): On a Cosmos chain, an oversized delivery kept the true one out of a block.
@@ -624,6 +625,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [run-of-legs-is-over-4-mib](run-of-legs-is-over-4-mib.md): A run of legs was too large for a gRPC client.
 - [runbook-takes-reach-for-progress](runbook-takes-reach-for-progress.md): The runbook said that calls moved to a halted ledger.
 - [running-gateway-exits-without-showing-its-block](running-gateway-exits-without-showing-its-block.md): A gateway's block stopped nothing, if it came too early or too late.
+- [same-order-takes-longer-data](same-order-takes-longer-data.md): An order was carried out again on longer data.
 - [same-order-takes-older-data](same-order-takes-older-data.md): An order was carried out again on older data.
 - [seal-dated-ahead-turns-fresh](seal-dated-ahead-turns-fresh.md): A seal that was dated ahead turned fresh.
 - [search-and-archiver-wait-for-each-other](search-and-archiver-wait-for-each-other.md): The search for a second copy and the archiver waited for each other.

@@ -126,6 +126,7 @@ func (q inquiry) provedAfterSeating(
 
 // toldOfAnotherOrder lists the members that show that one has been carried out since the data. Its validators may have
 // confirmed calls, and stopped before they showed those blocks to anybody. An order that is overruled does not count.
+// This very order counts if it was carried out on shorter data, since the blocks that followed may be below the tip.
 func (q inquiry) toldOfAnotherOrder(w witnesses, answers []answer) (told []hindsight.Unheard) {
 	tip := hindsight.Tip{Root: q.data.Tip.Root, Registry: q.data.Registry}
 	overruled := q.overruled(w, answers)
@@ -136,7 +137,8 @@ func (q inquiry) toldOfAnotherOrder(w witnesses, answers []answer) (told []hinds
 		}
 		others := slices.DeleteFunc(unseatingsIn(a.untrusted), func(u unseating) bool {
 			_, void := overruled[dismissedSince(replacedIn(u.Generation)).Error()]
-			return void || u.Order != nil && w.isReplacedBy(tip, u.Order) && q.seats(seatedBy(q.asker, u.Order))
+			same := u.Order != nil && w.isReplacedBy(tip, u.Order) && q.seats(seatedBy(q.asker, u.Order))
+			return void || same && u.Generation.Height > q.data.Height
 		})
 		if in := w.unseatedBy(tip, others); !in.IsZero() {
 			why := fmt.Errorf("an order has replaced its validators in generation %s", in)

@@ -1,0 +1,72 @@
+package sites_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
+)
+
+func TestAnOrderIsNotCarriedOutAgainOnLongerDataUntilAVouch(t *testing.T) {
+	e := newEstate(t)
+	first, second := e.machines[0], e.machines[1]
+	// No witness is left that knows of the blocks between the two copies.
+	for _, p := range e.Group.Processes() {
+		if p.Name != "port.gateway0" {
+			e.Stop(p.Name)
+		}
+	}
+	short, long := filepath.Join(t.TempDir(), "short"), filepath.Join(t.TempDir(), "long")
+	backUpLater := func(dir string) int {
+		e.OK("admin", "peer", "suspend", "port", "bank")
+		e.OK("admin", "peer", "resume", "port", "bank")
+		first.OK("backup", "port", dir)
+		return lastBlock(first.Operator, dir)
+	}
+	end := backUpLater(short)
+	e.until("the second copy is longer", func() bool { return backUpLater(long) > end })
+	e.loseSite()
+	e.Must(errors.Join(os.RemoveAll(e.archive), os.Mkdir(e.archive, 0o700)))
+	e.Start("bank.node0")
+
+	e.machines = e.machines[:2]
+	order := " --order " + e.order()
+	e.until("bank answers the first restore", func() bool {
+		e.Try("proceed", "bank", "--without", "port") // Its start may be cold.
+		_, _, code := first.Try(strings.Fields("restore port " + short + order)...)
+		return code == 0
+	})
+
+	data := second.Layout.NodeData(second.node)
+	e.Must(os.CopyFS(data, os.DirFS(long)))
+	second.Expect("restore port "+data+order, 1, "from before a reseat", "ferry vouch")
+	second.OK("vouch", "port")
+	var done struct{ Generation string }
+	e.Decode(second.OK(strings.Fields("restore port --json "+data+order)...), &done)
+	first.OK("restore", "port", data, "--generation", done.Generation)
+	e.goOnAlone()
+}
+
+func TestAnOverruledOrderHoldsUpNoSettlement(t *testing.T) {
+	e := newEstate(t)
+	e.overruleAnOrder()
+	e.loseSite()
+	m := e.machines[0]
+	e.Must(os.Rename(m.Layout.ProcessKeys(m.node), e.Layout.ProcessKeys(m.node)))
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	e.Succeeds("call bank/echo port/echo --detach --key open", "saved")
+	e.OK("admin", "peer", "suspend", "bank", "port")
+	e.OK("admin", "settlement", "draft", "bank", "port", file)
+	var wrong error
+	if _, said, code := e.Try("admin", "settlement", "sign", "port", file); code != 0 {
+		if !strings.Contains(said, "unless that order was given up") || strings.Contains(said, "lacks later blocks") {
+			t.Fatalf("the refusal must leave open whether the archive is whole: %s", said)
+		}
+		wrong = errors.New(said)
+		e.OK("admin", "settlement", "sign", "port", file, "--roll-back-rest")
+	}
+	openbug.Shows(t, "An order that was given up makes a later settlement doubt a whole archive", wrong)
+}
