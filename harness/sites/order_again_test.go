@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
@@ -26,14 +27,14 @@ func TestAnOrderIsNotCarriedOutAgainOnLongerDataUntilAVouch(t *testing.T) {
 		first.OK("backup", "port", dir)
 		return lastBlock(first.Operator, dir)
 	}
-	end := backUpLater(short)
+	end := max(backUpLater(short), catalog.SpanBlocks) // Past that, an empty archive always has to be named.
 	e.until("the second copy is longer", func() bool { return backUpLater(long) > end })
 	e.loseSite()
 	e.Must(errors.Join(os.RemoveAll(e.archive), os.Mkdir(e.archive, 0o700)))
 	e.Start("bank.node0")
 
 	e.machines = e.machines[:2]
-	order := " --order " + e.order()
+	order := " --without port.archive --order " + e.order()
 	e.until("bank answers the first restore", func() bool {
 		e.Try("proceed", "bank", "--without", "port") // Its start may be cold.
 		_, _, code := first.Try(strings.Fields("restore port " + short + order)...)
@@ -46,8 +47,17 @@ func TestAnOrderIsNotCarriedOutAgainOnLongerDataUntilAVouch(t *testing.T) {
 	second.OK("vouch", "port")
 	var done struct{ Generation string }
 	e.Decode(second.OK(strings.Fields("restore port --json "+data+order)...), &done)
-	first.OK("restore", "port", data, "--generation", done.Generation)
-	e.goOnAlone()
+	first.OK("restore", "port", data, "--generation", done.Generation, "--without", "port.archive")
+	e.startAll()
+	e.until("the ledger saves a call", func() bool {
+		for _, m := range e.machines {
+			m.Try("proceed", "port", "--without", "port.archive") // It may have gone on already.
+		}
+		_, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--key", "payment", "--wait", "2s")
+		return code == 0
+	})
+	e.reconnect()
+	e.Eventually("call port/echo bank/echo --key payment", "executed", "index 2")
 }
 
 func TestAnOverruledOrderHoldsUpNoSettlement(t *testing.T) {
