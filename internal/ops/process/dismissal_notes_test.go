@@ -2,6 +2,7 @@ package process
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -159,6 +161,36 @@ func TestAnOverrulingIsNoWordOnTheMembersNextDismissal(t *testing.T) {
 	}
 	if w.heed(tip, "bank", [][]byte{signedAway(tip)}) == nil || w.isOverruled("bank") {
 		t.Error("the node is deaf to a settlement")
+	}
+}
+
+func TestAnOverruledOrderHidesNoOther(t *testing.T) {
+	nodes, tip, _ := fourShownAnOrder(t)
+	w, admin := nodes[0], identity.NewKey()
+	tip.Registry.Admin = registry.Key(identity.Public(admin))
+	carriedOut := func(in Generation) []byte {
+		key := identity.NewKey()
+		seat := identity.Public(key)
+		order := &Reseating{
+			Network: "test", Ledger: "port", From: light.Fingerprint(tip.Root), Validators: []identity.PublicKey{seat},
+		}
+		order.Sign(admin)
+		signature := ed25519.Sign(key, w.seatedIn(in, seatedBy(w.process, order)))
+		word, err := json.Marshal(unseating{order, in, map[identity.PublicKey][]byte{seat: signature}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return word
+	}
+	var shown [][]byte
+	for _, in := range []Generation{{Number: 1, Height: 5}, {Number: 1, Height: 9}} {
+		shown = append(shown, carriedOut(in))
+		if w.heed(tip, "bank", shown) == nil {
+			t.Fatalf("the node is deaf to order %d", len(shown))
+		}
+		if err := cmp.Or(w.proceed([]string{"bank"}), w.heed(tip, "bank", shown)); err != nil {
+			t.Fatalf("order %d cannot be overruled: %v", len(shown), err)
+		}
 	}
 }
 

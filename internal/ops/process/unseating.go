@@ -75,9 +75,15 @@ func (p *process) signersOf(seated route.TrustRoot, shown []unseating) (signers 
 
 // unseatedIn returns the generation in which an order has replaced a node's validators, or zero. The admins may never
 // have used an order, so it takes the word of more of the new validators than may lie. It spares a node that is in that
-// generation, and has yet to copy its block, or in a later one.
+// generation, and has yet to copy its block, or in a later one. It passes over an order that is overruled.
 func (w witnesses) unseatedIn(tip hindsight.Tip, untrusted [][]byte) Generation {
-	return w.unseatedBy(tip, unseatingsIn(untrusted))
+	shown := unseatingsIn(untrusted)
+	for i, u := range shown {
+		if w.isVoid(dismissedSince(replacedIn(u.Generation)).Error()) {
+			shown[i].Order = nil // Its signatures stay, since a validator leaves only one for each order.
+		}
+	}
+	return w.unseatedBy(tip, shown)
 }
 
 func (w witnesses) unseatedBy(tip hindsight.Tip, shown []unseating) Generation {

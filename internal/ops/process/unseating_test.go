@@ -24,7 +24,7 @@ func isDismissedBy(t *testing.T, kept int, signers ...int) bool {
 
 func shownAnOrder(t *testing.T, kept int, signers ...int) (witnesses, hindsight.Tip, [][]byte) {
 	w := witnesses{process: &process{Network: &netfile.Network{Name: "test"}}}
-	w.Ledger = new(netfile.Ledger)
+	w.Ledger, w.Latest = new(netfile.Ledger), new(latest)
 	w.Ledger.Name, w.Ledger.Engine = "port", comet.Name
 	var keys []ed25519.PrivateKey
 	var validators []identity.PublicKey
