@@ -164,8 +164,9 @@ func (e *estate) rotate() {
 	e.Must(os.RemoveAll(retired)) // Its node may have been quicker.
 }
 
-func (e *estate) replace() {
-	old, m := e.machines[0], e.newMachine()
+// addNode starts one on a new machine, which has a validator's key and no seat.
+func (e *estate) addNode() *machine {
+	m := e.newMachine()
 	fetch := func() {
 		var roll struct{ Address, Fingerprint string }
 		e.Decode(e.OK("member", "list", "port", "--json"), &roll)
@@ -177,6 +178,11 @@ func (e *estate) replace() {
 	fetch()
 	m.newKey()
 	m.Start()
+	return m
+}
+
+func (e *estate) replace() {
+	old, m := e.machines[0], e.addNode()
 	e.awaitHealth()
 	e.machines[0] = m
 	e.OK("admin", "rotate", "port", "--validators", e.validators())
