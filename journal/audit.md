@@ -613,6 +613,21 @@ Every schedule ran once on one build, which lacked only the last half hour's cha
 - **The other silences** fit faults that ran into each other. In `--snapshots`, the step that restores the ledgers lasted until the next fault was due. In `--liars`, an empty validator took 23 s to catch up while its vote was needed,
   and a power cut followed. In `--aimed`, the power failed every 8 s, and a start and a block took about as long. Only the longest silences were read, and the second runs point to starvation without proving it.
 
+## Under rules 6
+
+Eleven schedules ran once each on `ea87249a`, three at a time, while other work kept the 32 cores at a load of 50 to 180. None was run again, and `--large-blocks` was left out. They saved 3.6 million calls, and lost, repeated or split none.
+The overlay had to be mended first, and `--upgrade` now begins on `3cac4e4d`.
+
+| Schedule | Result |
+|---|---|
+| None, `--bad-disks`, `--bucket`, `--disks`, `--storm`, `--uneven`, `--overload` | Passed. |
+| `--snapshots` | **Failed:** a silence of 19 s. Two validators were put back, and took 10 s to copy 90 MB of state. |
+| `--liars` | **Failed:** silences of 25 and 28 s, around a power cut. |
+| `--aimed` | **Failed:** silences of 35, 37 and 16 s. |
+| `--upgrade` | **Failed:** one call's stall limit began again with no cause that the judge knows, as its ledger went to rules 6. |
+
+The long silences of `--liars` and `--aimed` fell in the same 40 s, in which even the simulated ledgers missed blocks. That points to the machine, and does not prove it. The renewal was not traced.
+
 ## Tests that changed since the fourth release
 
 A model that wrote none of them read every change to a test of `31ec329`, function by function, and the changes to the checkers and judges. About 160 tests had gone or were renamed, most of them with the mechanism that they tested.

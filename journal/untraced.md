@@ -1,0 +1,23 @@
+# Failures and leads that nobody has traced
+
+Each of these was seen by a model that tested the fixes since the fifth release, or was read in the code. None has a test, since none could be made to repeat or was tried.
+
+## Seen
+
+| What | How often |
+|---|---|
+| Three of four validators lost their disks, and the ledger was restored. After 45 s it listed 631 outcomes, and its peer 641 verdicts. Every confirmed call had its outcome, and `doctor` found nothing. | Once in 21 runs |
+| After a PostgreSQL restore, a replay stood still and incoming calls were rolled back. [One cause](bugs/row-behind-a-doubt-never-gets-its-outcome.md) is fixed, but may not be this one. | Twice in about 56 runs before that fix, and in none of seven since |
+| While a PostgreSQL connector was upgraded under load, two `reserve`s ran out of their pair's order. Both were released. Either release's copies may have done it. | Once in at least four runs |
+| While a webhook connector was upgraded under load, offer 112 came after 116. It resembles a known issue. | Once in at least two runs |
+| A timer fired a block later than a checker expected, though once and never early. A block's limits may explain it. | In four of nine storms |
+| One call did not settle in two minutes after a node was removed. | Once in 1,100 runs |
+
+## Read
+
+- The generation that comes with a shown order is not signed, so a faulty node might relabel an overruled order and halt the ledger again.
+- Four later dismissals from one node erase its first order.
+- An archive that ends exactly where an earlier generation accepted a loss is not checked against a later order.
+- An order that has reached only one node of a member can be crowded out by a lying sibling, once several disks have been replaced.
+- A hung `reserve` whose calls have short timeouts may escape the ration of connections.
+- A new archive that has no folder yet is not guarded against an unmount.
