@@ -10,6 +10,8 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | | CPU a call | 1,967, 1,807 and 1,866 µs | 1,879, 1,820 and 1,843 µs |
 | | Written for a call | 76.1, 75.6 and 75.5 KB | 75.7, 75.4 and 75.5 KB |
 | | Peak memory, less the shared program | 15,051, 15,028 and 14,748 MiB | 15,095, 14,950 and 14,618 MiB |
+| `trade-small`, at `ea87249a` | p99.9 latency | 3,222, 3,097 and 3,077 ms | 3,406, 3,125 and 3,245 ms |
+| | CPU a call | 2,060, 1,821 and 1,802 µs | **2,083, 2,066 and 2,074 µs** |
 | `quiet`, at `1d620378` | CPU a call | 139, 142 and 141 ms | 135, 137 and 136 ms |
 | | The gateways' part of that | 9.7, 10.0 and 9.4 ms | 10.4, 10.6 and 10.2 ms |
 | | Peak memory, less the shared program | 4,088, 4,017 and 4,050 MiB | 4,050, 4,051 and 3,986 MiB |
@@ -34,6 +36,7 @@ The release is `3cac4e4d`. No trial broke a promise. The figures are in the orde
 | | Calls refused | 100,437 while short of CPU, and twice none | None |
 | | CPU a call | 440, 343 and 330 µs | 364, 366 and 363 µs |
 
+By `ea87249a`, the median CPU of `trade-small` is 14% higher. That was not traced to a fix.
 The gateways take about 7% more CPU. Each now syncs a file for every block that does work, as a witness.
 In `patch-day` a restarted node also votes about 0.2 s later, and memory is 1% higher. Neither was traced to one fix.
 With contracts, no trial of `relay-loss-comet` or `hot-stall-comet` refused a call, and the median CPU of each is 6% higher. Some of their trials waited for the host's CPUs, above all the first of `relay-loss-comet` on each build.
