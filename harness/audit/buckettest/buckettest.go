@@ -1,11 +1,12 @@
 // Package buckettest is a directory that is served as an S3 bucket, for tests whose nodes must let go of blocks. It
-// keeps every version, refuses to delete one, and checks no credentials.
+// keeps every version, refuses to delete one, heeds the conditions of an upload, and checks no credentials.
 package buckettest
 
 import (
 	"bufio"
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -44,6 +46,8 @@ type Bucket struct {
 	MayPrune atomic.Bool
 	root     *os.Root
 	server   *httptest.Server
+	// changing makes one step of a condition and its write.
+	changing sync.Mutex
 }
 
 // URLAt returns that of a Bucket at an address.
@@ -98,6 +102,11 @@ func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
 	kept := path.Join(versionsDir, name, version)
 	content, err := bodyOf(r)
 	if err == nil {
+		b.changing.Lock()
+		defer b.changing.Unlock()
+		if !b.meetsConditions(w, r, name) {
+			return
+		}
 		link := path.Join(versionsDir, version)
 		err = errors.Join(b.root.MkdirAll(path.Dir(kept), 0o700), b.root.MkdirAll(path.Dir(name), 0o700),
 			b.root.WriteFile(link, content, 0o600), b.root.Link(link, kept), b.root.Rename(link, name))
@@ -106,12 +115,33 @@ func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 		return
 	}
-	w.Header().Set("ETag", version)
+	w.Header().Set("ETag", tagOf(content))
 	w.Header().Set("X-Amz-Version-Id", version)
+}
+
+func tagOf(content []byte) string { return fmt.Sprintf(`"%.16x"`, sha256.Sum256(content)) }
+
+// meetsConditions refuses an upload that does not.
+func (b *Bucket) meetsConditions(w http.ResponseWriter, r *http.Request, name string) bool {
+	tag, mustBeFree := r.Header.Get("If-Match"), r.Header.Get("If-None-Match") == "*"
+	if tag == "" && !mustBeFree {
+		return true
+	}
+	switch present, err := b.root.ReadFile(name); {
+	case err != nil && tag != "":
+		refuse(w, http.StatusNotFound, "NoSuchKey")
+	case err == nil && (mustBeFree || tag != tagOf(present)):
+		refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
+	default:
+		return true
+	}
+	return false
 }
 
 // remove keeps the object's versions.
 func (b *Bucket) remove(w http.ResponseWriter, name string) {
+	b.changing.Lock()
+	defer b.changing.Unlock()
 	if err := b.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 		return
@@ -147,6 +177,7 @@ func (b *Bucket) get(w http.ResponseWriter, r *http.Request, name string) {
 		refuse(w, http.StatusNotFound, "NoSuchKey")
 		return
 	}
+	w.Header().Set("ETag", tagOf(content))
 	http.ServeContent(w, r, "", time.Now(), bytes.NewReader(content))
 }
 

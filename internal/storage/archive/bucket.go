@@ -33,6 +33,10 @@ type object struct{ name, version string }
 type bucket interface {
 	// put returns once the object is durable. It appears whole or not at all.
 	put(ctx context.Context, name string, content []byte) error
+	// swap is put for a name that is at a version. It fails with ErrChanged if not, once what the name has is durable.
+	swap(ctx context.Context, name string, from Version, content []byte) error
+	// read returns an object's version, and up to one byte over mostSwappedBytes of it.
+	read(ctx context.Context, name string) ([]byte, Version, error)
 	// open fails with ErrMissing if there is no such object. The size is negative if the store does not say.
 	open(ctx context.Context, o object) (content io.ReadCloser, size int64, err error)
 	// list gives each the objects of one folder that have a prefix, and if asked every version that is kept of them. It

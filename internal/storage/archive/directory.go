@@ -66,18 +66,24 @@ func run(ctx context.Context, turns chan struct{}, operation func(report chan<- 
 }
 
 func (d directory) put(ctx context.Context, name string, content []byte) error {
-	return d.inOrder(ctx, len(content), func(progress func()) error { return d.write(name, content, progress) })
+	return d.inOrder(ctx, len(content), func(progress func()) error {
+		return d.write(name, content, (*os.Root).Rename, progress)
+	})
 }
 
-// inOrder abandons a write that reports no progress for too long.
 func (d directory) inOrder(ctx context.Context, size int, write func(progress func()) error) error {
+	return whileMoving(ctx, d.writing, size, write)
+}
+
+// whileMoving abandons a write that reports no progress for too long.
+func whileMoving(ctx context.Context, turns chan struct{}, size int, write func(progress func()) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := silenceLimit + time.Duration(size/slowestWrite)*time.Second
 	silence := time.AfterFunc(limit, func() { cancel(errSilent) })
 	defer silence.Stop()
 	progress := func() { silence.Reset(limit) }
-	return run(ctx, d.writing, func(report chan<- error) {
+	return run(ctx, turns, func(report chan<- error) {
 		progress()
 		report <- write(progress)
 	})
@@ -144,7 +150,10 @@ func (directory) probe(context.Context, string) error {
 	return fmt.Errorf("%w: a directory keeps no versions", ErrDestructible)
 }
 
-func (d directory) write(name string, content []byte, progress func()) error {
+// write has place give a whole file its name.
+func (d directory) write(
+	name string, content []byte, place func(root *os.Root, temporary, name string) error, progress func(),
+) error {
 	root, err := d.openRoot(name)
 	if err != nil {
 		return err
@@ -160,15 +169,16 @@ func (d directory) write(name string, content []byte, progress func()) error {
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = root.Rename(temporary, name)
+		err = place(root, temporary, name)
 	}
-	if err != nil {
-		_ = root.Remove(temporary)
-	}
-	for dir := name; err == nil && dir != "."; {
+	_ = root.Remove(temporary) // It is gone already if it was renamed.
+	// Whoever took the name may have died before these syncs.
+	for dir := name; (err == nil || errors.Is(err, ErrChanged)) && dir != "."; {
 		progress()
 		dir = path.Dir(dir)
-		err = identity.SyncDir(filepath.Join(d.path, dir))
+		if err := identity.SyncDir(filepath.Join(d.path, dir)); err != nil {
+			return err
+		}
 	}
 	return err
 }

@@ -117,7 +117,7 @@ func TestAWriteWhoseSyncsAreAllSlowSucceeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, began := openDirectory(path), time.Now()
 		must(t, d.inOrder(t.Context(), 0, func(progress func()) error {
-			return d.write("port/folder/object", nil, func() {
+			return d.write("port/folder/object", nil, (*os.Root).Rename, func() {
 				progress()
 				time.Sleep(silenceLimit - time.Second)
 			})

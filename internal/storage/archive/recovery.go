@@ -46,9 +46,13 @@ func (r Recovery) List(ctx context.Context, prefix string, versions bool) (found
 
 // Put returns once an object that the ledger's present nodes can open is durable.
 func (r Recovery) Put(ctx context.Context, name string, content []byte) error {
+	return r.put(ctx, name, r.wrap(name, content))
+}
+
+func (r Recovery) wrap(name string, content []byte) []byte {
 	key := make([]byte, keyBytes)
 	_, _ = rand.Read(key) // It never fails.
-	return r.put(ctx, name, r.archive.wrap(r.archive.readers.Load(), key, r.prefix+name, content))
+	return r.archive.wrap(r.archive.readers.Load(), key, r.prefix+name, content)
 }
 
 // PutUnder is Put for an object that whoever has a key can open.
@@ -77,12 +81,17 @@ func (r Recovery) unwrap(stored []byte) (sealed, key []byte) {
 
 // GetUnder reads what PutUnder wrote.
 func (r Recovery) GetUnder(ctx context.Context, o Object, key [keyBytes]byte) ([]byte, error) {
-	return r.get(ctx, o, mostHeavyBytes, func(stored []byte) (_, _ []byte) { return stored, key[:] })
+	return r.get(ctx, o, mostHeavyBytes, under(key))
 }
 
-func (r Recovery) get(
-	ctx context.Context, o Object, mostBytes int64, split func([]byte) (sealed, key []byte),
-) ([]byte, error) {
+// A splitter finds a stored object's sealed content, and its key.
+type splitter func(stored []byte) (sealed, key []byte)
+
+func under(key [keyBytes]byte) splitter {
+	return func(stored []byte) (_, _ []byte) { return stored, key[:] }
+}
+
+func (r Recovery) get(ctx context.Context, o Object, mostBytes int64, split splitter) ([]byte, error) {
 	content, err := getHeavy(ctx, r.archive.bucket, object{r.prefix + o.Name, o.version}, mostBytes)
 	if err == nil && !bytes.HasPrefix(content, []byte(wrappedLine)) && !bytes.HasPrefix(content, []byte(sealedLine)) {
 		err = ErrJunk

@@ -62,25 +62,30 @@ func credentialsInEnvironment() (*credentials.Credentials, error) {
 }
 
 func (b *s3) put(ctx context.Context, name string, content []byte) error {
-	_, err := b.putVersion(ctx, name, content)
+	_, err := b.upload(ctx, name, content, minio.PutObjectOptions{})
 	return err
 }
 
-func (b *s3) putVersion(ctx context.Context, name string, content []byte) (object, error) {
+func (b *s3) upload(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) (object, error) {
 	// A bucket with Object Lock refuses an upload that has no checksum.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, ServerSideEncryption: b.encryption}
+	options.DisableMultipart, options.SendContentMd5, options.ServerSideEncryption = true, true, b.encryption
 	info, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
 		int64(len(content)), options)
 	return object{name, info.VersionID}, err
 }
 
 func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
+	content, info, err := b.fetch(ctx, o)
+	return content, info.Size, err
+}
+
+func (b *s3) fetch(ctx context.Context, o object) (io.ReadCloser, minio.ObjectInfo, error) {
 	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, o.name),
 		minio.GetObjectOptions{VersionID: o.version})
 	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.NoSuchVersion {
-		return nil, 0, ErrMissing
+		return nil, info, ErrMissing
 	}
-	return content, info.Size, err
+	return content, info, err
 }
 
 func (b *s3) list(ctx context.Context, prefix string, versions bool, each func(object) error) error {
@@ -110,7 +115,7 @@ func (b *s3) remove(ctx context.Context, name string) error {
 
 func (b *s3) probe(ctx context.Context, name string) error {
 	const content = "Ferry has tried to destroy this object, to see whether the bucket would keep it.\n"
-	first, err := b.putVersion(ctx, name, []byte(content))
+	first, err := b.upload(ctx, name, []byte(content), minio.PutObjectOptions{})
 	if err != nil {
 		return err
 	} else if first.version == "" || first.version == "null" {
