@@ -36,8 +36,11 @@ type mark struct {
 }
 
 // marksPrefix starts the names of this ledger's marks, in every generation.
-func (s *Site) marksPrefix() string {
-	return fmt.Sprintf("%s%.8x.", markPrefix, sha256.Sum256(folder{Site: s}.signedBytes(ownerDomain, route.Hash{})))
+func (s *Site) marksPrefix() string { return markPrefix + s.owner() + "." }
+
+// owner tells this ledger from any other of its name.
+func (s *Site) owner() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(folder{Site: s}.signedBytes(ownerDomain, route.Hash{})))
 }
 
 // putMark writes a voucher, the time and the next Location.

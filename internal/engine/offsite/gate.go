@@ -1,0 +1,79 @@
+package offsite
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"tidewater.example/ferry/internal/storage/archive"
+)
+
+// A gate says whether one validator may sign in one generation. Every change to it is a compare-and-swap.
+type gate struct {
+	// Location is the archive's, as the validator knows it. A replica of the gate therefore names its original.
+	Location string `json:"location"`
+	// Floor is the first height of which no copy may have been deleted. A free name below it shows nothing.
+	Floor uint64 `json:"floor"`
+	Stop  *Stop  `json:"stop,omitempty"`
+}
+
+// fencesPrefix starts the names of the folders that hold this ledger's gates.
+func (s *Site) fencesPrefix() string { return "f" + s.owner() + "." }
+
+func (f folder) stopName() string    { return f.fencesPrefix() + f.generation.String() + "/stop" }
+func (f folder) gatesPrefix() string { return f.fencesPrefix() + f.generation.String() + "/v" }
+
+// getGate also gives the version of one that is damaged.
+func (f folder) getGate(ctx context.Context, name string) (gate, archive.Version, error) {
+	content, version, err := f.Read(ctx, name)
+	if err != nil {
+		return gate{}, version, err
+	}
+	var g gate
+	if json.Unmarshal(content, &g) != nil || g.Location == "" || g.Stop != nil && !f.isSignedStop(g.Stop) {
+		return gate{}, version, fmt.Errorf("the archive's object %s is no gate, so %w", name, archive.ErrDamaged)
+	}
+	return g, version, nil
+}
+
+// changeGate writes what change makes of a gate, and begins again if another has written first. lost is why there is
+// no gate to change, or nil.
+func (f folder) changeGate(ctx context.Context, name string, change func(g *gate, lost error) error) error {
+	for {
+		before, version, err := f.getGate(ctx, name)
+		if isSilence(err) || errors.Is(err, archive.ErrJunk) {
+			return err
+		}
+		after := before
+		if err := change(&after, err); err != nil || after == before {
+			return err
+		}
+		content, _ := json.Marshal(after) // It has only text and numbers.
+		if err := f.Swap(ctx, name, version, content); !errors.Is(err, archive.ErrChanged) {
+			return err
+		}
+	}
+}
+
+// changeGates is changeGate for each of the generation's.
+func (f folder) changeGates(ctx context.Context, change func(g *gate, lost error) error) error {
+	gates, err := f.List(ctx, f.gatesPrefix(), false)
+	for _, o := range gates {
+		err = errors.Join(err, f.changeGate(ctx, o.Name, change))
+	}
+	return err
+}
+
+// raiseFloors must succeed before any copy below a height is deleted. It fails once the generation is stopped, since a
+// recovery may be reading those copies.
+func (f folder) raiseFloors(ctx context.Context, height uint64) error {
+	return f.changeGates(ctx, func(g *gate, lost error) error {
+		if g.Stop != nil {
+			return g.Stop
+		} else if lost == nil {
+			g.Floor = max(g.Floor, height)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,127 @@
+package offsite
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const stopDomain = "ferry/off-site/stop/v1"
+
+// ErrStopped is what every Stop is.
+var ErrStopped = errors.New("a recovery has stopped these validators")
+
+// A Stop ends a generation for good. Its signature says who did that, and binds it to the one generation. Any key will
+// do, since whoever can write a stop could as well delete the gates.
+type Stop struct {
+	Reason string             `json:"reason"`
+	TimeMs int64              `json:"time_unix_ms"`
+	By     identity.PublicKey `json:"by"`
+	// Location is the archive's to which it was written.
+	Location  string `json:"location"`
+	Signature []byte `json:"signature"`
+}
+
+func (s *Stop) Error() string {
+	return fmt.Sprintf("%v: key %s wrote %.200q to %.200q at %s", ErrStopped, s.By, s.Reason, s.Location,
+		time.UnixMilli(s.TimeMs).UTC().Format(time.RFC3339))
+}
+
+func (s *Stop) Unwrap() error { return ErrStopped }
+
+func (s *Stop) digest() route.Hash {
+	said := codec.AppendBytes(codec.AppendUints(nil, uint64(s.TimeMs)), s.Reason)
+	return sha256.Sum256(codec.AppendBytes(said, s.Location))
+}
+
+func (f folder) isSignedStop(s *Stop) bool {
+	return f.isSigned(voucher{s.By, s.Signature}, stopDomain, s.digest())
+}
+
+// Stopped describes the gates that a stop reaches.
+type Stopped struct {
+	// Seats counts them. With none, the generation is not known to have been fenced here.
+	Seats int
+	// Elsewhere has the other Locations at which validators opened them. This archive may then be a replica.
+	Elsewhere []string
+}
+
+func (s *Stopped) count(g gate, here string) {
+	if s.Seats++; g.Location != here && !slices.Contains(s.Elsewhere, g.Location) {
+		s.Elsewhere = append(s.Elsewhere, g.Location)
+	}
+}
+
+// location survives JSON unchanged.
+func (s *Site) location() string { return strings.ToValidUTF8(s.Archive().Location, "?") }
+
+// Stop returns nil once a Reader that is made afterwards sees every block that a generation's fenced validators ever
+// attest through this archive. That includes validators who are yet to be seated. It may be repeated, and never undone.
+func (s Site) Stop(
+	ctx context.Context, g generation.Generation, key ed25519.PrivateKey, reason string,
+) (done Stopped, _ error) {
+	f := folder{&s, g}
+	stop := &Stop{
+		Reason: strings.ToValidUTF8(reason, "?"), TimeMs: time.Now().UnixMilli(), By: identity.Public(key),
+		Location: s.location(),
+	}
+	stop.Signature = ed25519.Sign(key, f.signedBytes(stopDomain, stop.digest()))
+	shut := func(g *gate, _ error) error {
+		g.Location, g.Stop = cmp.Or(g.Location, stop.Location), cmp.Or(g.Stop, stop)
+		return nil
+	}
+	// A validator whose gate the listing lacks has yet to read this.
+	if err := f.changeGate(ctx, f.stopName(), shut); err != nil {
+		return done, err
+	}
+	err := f.changeGates(ctx, shut)
+	if err != nil {
+		return done, err
+	}
+	return s.Gates(ctx, g)
+}
+
+// Gates returns what Stop would, and writes nothing.
+func (s Site) Gates(ctx context.Context, g generation.Generation) (found Stopped, _ error) {
+	err := folder{&s, g}.changeGates(ctx, func(g *gate, lost error) error {
+		if lost == nil {
+			found.count(*g, s.location())
+		}
+		return nil
+	})
+	return found, err
+}
+
+// StopOf returns nil unless a generation has been stopped.
+func (s Site) StopOf(ctx context.Context, g generation.Generation) (*Stop, error) {
+	f := folder{&s, g}
+	found, _, err := f.getGate(ctx, f.stopName())
+	if errors.Is(err, archive.ErrMissing) {
+		err = nil
+	}
+	return found.Stop, err
+}
+
+// Gated lists the generations that have a gate or a stop, oldest first.
+func (s Site) Gated(ctx context.Context) (gated []generation.Generation, _ error) {
+	listed, err := s.List(ctx, s.fencesPrefix(), false)
+	for _, o := range listed {
+		if g, err := generation.Parse(strings.TrimPrefix(o.Name, s.fencesPrefix())); err == nil {
+			gated = append(gated, g)
+		}
+	}
+	slices.SortFunc(gated, generation.Compare)
+	return gated, err
+}
