@@ -176,9 +176,10 @@ func (n *node) heedStrangers() error {
 			"restore from its data, or if that block is lost, stop it and restart this one",
 			own.Height, s.Name, s.Generation)
 	} else if heard.outvoted {
-		heard.held = fmt.Sprintf("its recovery has not reached the other validators: if their history is true, "+
+		heard.held = fmt.Sprintf("its recovery has not reached the other validators: to finish a restore, stop them "+
+			"and repeat it on their machines with `--generation %[2]s`; if their history is true and later, "+
 			"stop this node, move its data directory and its watermark aside, and start it again; if it is false, "+
-			"stop them and run `ferry vouch %s --generation %s` on their machines", n.cfg.Ledger, own)
+			"stop them and run `ferry vouch %[1]s --generation %[2]s` on their machines", n.cfg.Ledger, own)
 	}
 	return nil
 }

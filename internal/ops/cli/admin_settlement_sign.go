@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ func (a *app) settlementSignCommand() *cobra.Command {
 		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
 ledger's archive is read, and each backup that --from names. If you know that another call was executed, first change
 its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have
-the ledger's last block, or with --roll-back-rest.
+the ledger's last block, or with --roll-back-rest. A fenced ledger's validators are stopped for good.
 
 This takes the member's record key, or in a network without records the ledger's admin key.`,
 		Args: Arguments(2, 2),
@@ -70,21 +71,28 @@ This takes the member's record key, or in a network without records the ledger's
 			*from = append(*from, "archive")
 		}
 		before := s.Committed
-		doubt, err := a.heedCopies(cmd, network, gone, *from, s)
-		if err == nil {
-			err = s.MarkCommitted(*committed)
-		}
-		// The survivor may have written them, so they are neither kept nor dropped without the signer's word.
-		if dropped := s.Lacks(before); err == nil && len(dropped) > 0 {
-			err = hint.Next(fmt.Errorf("the file has %s that neither a copy nor --committed now shows, such as %x",
-				count(len(dropped), "committed deal"), dropped[0][:]),
-				"nothing is signed: give the same --from and --committed as before, or edit its committed_deals")
-		}
-		if err == nil && !*rest {
-			err = checkNoGuess(s, doubt)
-		}
-		if err != nil {
-			return err
+		var fence *process.Fence
+		for again := true; again; {
+			doubt, err := a.heedCopies(cmd, network, gone, *from, s, &fence)
+			if err == nil {
+				err = s.MarkCommitted(*committed)
+			}
+			// The survivor may have written them, so they are neither kept nor dropped without the signer's word.
+			if dropped := s.Lacks(before); err == nil && len(dropped) > 0 {
+				err = hint.Next(fmt.Errorf("the file has %s that neither a copy nor --committed now shows, such as %x",
+					count(len(dropped), "committed deal"), dropped[0][:]),
+					"nothing is signed: give the same --from and --committed as before, or edit its committed_deals")
+			}
+			if err == nil && !*rest {
+				err = checkNoGuess(s, doubt)
+			}
+			// A refusal stops nothing, and only a reading that follows the stops has all that the ledger will ever do.
+			if again = false; err == nil && fence != nil {
+				again, err = fence.Stop(cmd.Context())
+			}
+			if err != nil {
+				return err
+			}
 		}
 		if err := s.Sign(key); err != nil {
 			return err
@@ -99,9 +107,11 @@ This takes the member's record key, or in a network without records the ledger's
 }
 
 // heedCopies gives a settlement the verdicts of some copies of the gone ledger. doubt is nil if one of them is known to
-// be the latest, and wraps process.ErrStale if all are known not to be.
+// be the latest, and wraps process.ErrStale if all are known not to be. The first reading of a fenced archive
+// sets fence.
 func (a *app) heedCopies(
 	cmd *cobra.Command, network *netfile.Network, gone *netfile.Ledger, copies []string, s *admin.Settlement,
+	fence **process.Fence,
 ) (doubt, _ error) {
 	for i := range s.Calls {
 		s.Calls[i].Attested = false // Only a copy can say so.
@@ -112,6 +122,10 @@ func (a *app) heedCopies(
 		err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
 			lineages = append(lineages, stored.Lineage)
 			own := stored.CheckLatest(cmd.Context(), s.Ledger, route.Hash(s.Heard))
+			if found := stored.Fence(cmd.Context()); found != nil {
+				*fence = cmp.Or(*fence, found)
+				own = cmp.Or(own, (*fence).Doubt())
+			}
 			if i == 0 || own == nil || errors.Is(doubt, process.ErrStale) {
 				doubt = own
 			}

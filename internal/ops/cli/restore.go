@@ -24,7 +24,8 @@ func (a *app) restoreCommand() *cobra.Command {
 Without DIR, rebuild that data from the ledger's archive. Stop those nodes first. Nothing changes if a node, a
 watermark, the archive or another ledger shows a later block.
 
-This begins a generation, which must be the same on every machine.`,
+This begins a generation, which must be the same on every machine. If the ledger is fenced, the validators of every
+other generation are stopped for good.`,
 		GroupID: GroupAdmin,
 		Args:    Arguments(1, 2),
 		RunE: a.onNetwork(func(cmd *cobra.Command, network *netfile.Network, args []string) error {
@@ -47,6 +48,7 @@ This begins a generation, which must be the same on every machine.`,
 		}),
 	}
 	generationFlag(cmd, &named)
+	oldValidatorsFlag(cmd, &source.OldValidators)
 	cmd.Flags().BoolVar(&source.AcceptLoss, "accept-loss", false,
 		"go on with an archive that is damaged, or that may lack the last blocks")
 	cmd.Flags().BoolVar(&source.SkipHistory, "skip-history", false,
@@ -61,6 +63,7 @@ This begins a generation, which must be the same on every machine.`,
 func printRestored(w io.Writer, ledger *netfile.Ledger, done *process.Restored, order *process.Reseating) {
 	fmt.Fprintf(w, "Restored %s to block %d on %s.\n", ledger.Name, done.Height, strings.Join(done.Here, ", "))
 	fmt.Fprintf(w, "The ledger goes on in generation %s.\n", done.Generation)
+	printUnstopped(w, &done.Recovered)
 	if done.Doubt != "" {
 		fmt.Fprintf(w, "You have accepted this of the archive: %s.\n", done.Doubt)
 	}

@@ -14,6 +14,7 @@ import (
 
 func (a *app) vouchCommand() *cobra.Command {
 	var named process.Generation
+	var old process.OldValidators
 	cmd := &cobra.Command{
 		Use:   "vouch LEDGER",
 		Short: "Declare that a stopped ledger's data is its latest",
@@ -30,7 +31,7 @@ the --generation that it prints.`,
 			if err != nil {
 				return err
 			}
-			done, err := process.Vouch(a.recoveryConfig(), network, ledger, named)
+			done, err := process.Vouch(cmd.Context(), a.recoveryConfig(), network, ledger, named, old)
 			if err != nil {
 				return err
 			}
@@ -40,6 +41,7 @@ the --generation that it prints.`,
 					fmt.Fprintf(w, "The ledger goes on from block %d, in generation %s.\n", done.Generation.Height,
 						done.Generation)
 				}
+				printUnstopped(w, done)
 				if len(done.Elsewhere) > 0 && named.IsZero() {
 					fmt.Fprintf(w, "On the machines of %s, run:\n  ferry vouch %s --generation %s\n",
 						strings.Join(done.Elsewhere, ", "), ledger.Name, done.Generation)
@@ -49,6 +51,7 @@ the --generation that it prints.`,
 		}),
 	}
 	generationFlag(cmd, &named)
+	oldValidatorsFlag(cmd, &old)
 	return cmd
 }
 
@@ -60,6 +63,24 @@ func generationFlag(cmd *cobra.Command, named *process.Generation) {
 			}
 			return err
 		})
+}
+
+func oldValidatorsFlag(cmd *cobra.Command, old *process.OldValidators) {
+	cmd.Flags().Func("old-validators", "your `word` on the validators that this replaces: \"stop\" goes on even if "+
+		"that may not reach them, and \"leave\" lets them run, as a rehearsal must",
+		func(word string) error {
+			if *old = process.OldValidators(word); *old != process.StopOld && *old != process.LeaveOld {
+				return errors.New(`it must be "stop" or "leave"`)
+			}
+			return nil
+		})
+}
+
+func printUnstopped(w io.Writer, done *process.Recovered) {
+	if done.Unstopped != "" {
+		fmt.Fprintf(w, "The old validators may not be stopped: %s. Keep them down: %s.\n", done.Unstopped,
+			process.UnstoppedRisk)
+	}
 }
 
 // recoveryConfig has the contracts, since a node may have stopped before it ran its last block.

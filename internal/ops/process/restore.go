@@ -53,13 +53,15 @@ type Source struct {
 	// AcceptLoss is the operator's word to go on with an archive that may lack blocks.
 	AcceptLoss bool
 	// SkipHistory leaves the old spans to the nodes' scrubbers.
-	SkipHistory bool
+	SkipHistory   bool
+	OldValidators OldValidators
 }
 
 // Restore gives a data directory, or one that it makes from the archive, to each node of a CometBFT ledger whose key is
 // on this machine. They must all be stopped. It changes nothing if a watermark, its trace, a node, the archive or a
 // peer ledger shows a later block, and never the source, unless that is one of those nodes' own. They enter the
-// generation that is named, or if that is zero one that begins after the data's last block.
+// generation that is named, or if that is zero one that begins after the data's last block. The validators of a fenced
+// ledger's other generations are stopped before the reading that counts.
 func Restore(
 	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, source Source,
 	named Generation,
@@ -68,8 +70,8 @@ func Restore(
 		return nil, hint.Next(fmt.Errorf("ledger %s does not run on CometBFT", l.Name),
 			"put its node's latest data directory in place, and start it")
 	}
-	from, done := source.From, &Restored{Unasked: map[string]string{}}
-	local, err := localNodes(config, network, l, &done.Nodes)
+	var names Nodes
+	local, err := localNodes(config, network, l, &names)
 	if err != nil {
 		return nil, err
 	}
@@ -81,14 +83,56 @@ func Restore(
 			err = errors.Join(err, os.RemoveAll(filepath.Join(p.Layout.NodeData(p.Name), incomingDir)), handBack(p))
 		}()
 	}
+	if err := cmp.Or(prepareReseating(local[0], source), local[0].proceed(source.Without)); err != nil {
+		return nil, err
+	}
+	r := &restoring{local: local, names: names, source: source, named: named}
+	done, err := r.try(ctx)
+	for errors.Is(err, errReadAgain) {
+		if done, err = r.try(ctx); err != nil {
+			err = fmt.Errorf("the old validators are now stopped, so the ledger needs a restore, but: %w", err)
+		}
+	}
+	return done, err
+}
+
+// errReadAgain ends a try that has stopped validators, who may have attested more since it read.
+var errReadAgain = errors.New("the source must be read again")
+
+// restoring is what the tries of one Restore share.
+type restoring struct {
+	local  []*process
+	names  Nodes
+	source Source
+	named  Generation
+	// fence is nil until a try has passed its checks.
+	fence *fence
+}
+
+// stopOthers follows the last check of a try, and comes before its first change to a node.
+func (r *restoring) stopOthers(ctx context.Context, data comet.End, done *Restored) error {
+	if r.fence == nil {
+		r.fence = openFence(ctx, r.local[0], data)
+		if err := r.fence.heed(r.source.OldValidators); err != nil {
+			return err
+		}
+	}
+	next, again, err := r.fence.enter(ctx, data.Generation, done.Generation, r.named, "restore")
+	if done.Generation, done.Unstopped = next, r.fence.unstopped(); again {
+		return errReadAgain
+	}
+	return err
+}
+
+// try reads the source, checks it, and gives it to the nodes.
+func (r *restoring) try(ctx context.Context) (*Restored, error) {
+	local, source, named, from := r.local, r.source, r.named, r.source.From
+	done := &Restored{Recovered: Recovered{Nodes: r.names}, Unasked: map[string]string{}}
 	takers := slices.DeleteFunc(slices.Clone(local), func(p *process) bool {
 		return isSameDir(p.Layout.NodeData(p.Name), from)
 	})
 	// Opening a store writes to it, so the first taker's copy is the one that is read.
 	reader := append(slices.Clone(takers), local...)[0]
-	if err := cmp.Or(prepareReseating(local[0], source), local[0].proceed(source.Without)); err != nil {
-		return nil, err
-	}
 	end, err := readSource(ctx, reader, local, source, named)
 	if err != nil {
 		return nil, err
@@ -142,6 +186,9 @@ func Restore(
 		}
 	}
 	if err := completeHistory(ctx, reader, takers); err != nil {
+		return nil, err
+	}
+	if err := r.stopOthers(ctx, question.data, done); err != nil {
 		return nil, err
 	}
 	if err := giveCopies(takers, done); err != nil {

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,14 +25,17 @@ type Generation = generation.Generation
 type Recovered struct {
 	Nodes
 	Generation Generation `json:"generation,omitzero"`
+	// Unstopped says why the old validators may still be able to confirm calls.
+	Unstopped string `json:"unstopped,omitempty"`
 }
 
 // Vouch records, for each node of a ledger whose key is on this machine, that its data is the ledger's latest. They
 // must all be stopped. On CometBFT they enter the generation that is named, or if that is zero one that begins after
-// the last block that any of them has.
-func Vouch(config Config, network *netfile.Network, l *netfile.Ledger, named Generation) (
-	_ *Recovered, err error,
-) {
+// the last block that any of them has. The validators of a fenced ledger's other generations are stopped.
+func Vouch(
+	ctx context.Context, config Config, network *netfile.Network, l *netfile.Ledger, named Generation,
+	old OldValidators,
+) (_ *Recovered, err error) {
 	if l.TrustRoot != nil {
 		return nil, errors.New("an attached ledger keeps its own blocks, and its adapters look for no later ones")
 	}
@@ -71,6 +75,9 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger, named Gen
 				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
 				l.Name, done.Generation)
 		}
+		if err := stopDisowned(ctx, local[0], nodes, named, old, done); err != nil {
+			return nil, err
+		}
 		if err := enterAll(nodes, done.Generation); err != nil {
 			return nil, err
 		}
@@ -83,6 +90,27 @@ func Vouch(config Config, network *netfile.Network, l *netfile.Ledger, named Gen
 		}
 	}
 	return done, nil
+}
+
+// stopDisowned reads nothing again, since a vouch gives up whatever was attested after its data.
+func stopDisowned(
+	ctx context.Context, p *process, nodes []comet.Stopped, named Generation, old OldValidators, done *Recovered,
+) (err error) {
+	var latest comet.End
+	for _, node := range nodes {
+		if end, err := comet.EndOf(node.Config); err != nil {
+			return err
+		} else if end.Height >= latest.Height {
+			latest = end
+		}
+	}
+	f := openFence(ctx, p, latest)
+	if err := f.heed(old); err != nil {
+		return err
+	}
+	done.Unstopped = f.unstopped()
+	done.Generation, _, err = f.enter(ctx, latest.Generation, done.Generation, named, "vouch")
+	return err
 }
 
 func enterAll(nodes []comet.Stopped, g Generation) error {
