@@ -85,6 +85,8 @@ type Config struct {
 	Gossip func(raw []byte, carrier string, within time.Duration)
 	// GossipLag, if set, is how long what Gossip gets takes to reach the other nodes.
 	GossipLag func() time.Duration
+	// Current, if set, fails if another node may have taken this one's place. It is asked before a call is denied.
+	Current func(context.Context) error
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Retire, if set, deletes those that have lost their seats.

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -152,8 +153,23 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 				}
 				return status, len(status.GetResult()), err
 			})
+		if err == nil && slices.ContainsFunc(calls, isDenial) {
+			err = s.checkCurrent(ctx)
+		}
 		return &ledgerv1.LookupResponse{Height: r.height, Calls: calls}, err
 	})
+}
+
+func isDenial(status *ferryv1.CallStatus) bool { return status.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND }
+
+func (s service) checkCurrent(ctx context.Context) error {
+	if s.config.Current == nil {
+		return nil
+	}
+	if err := s.config.Current(ctx); err != nil {
+		return connect.Errorf(connect.CodeUnavailable, "this node cannot tell that the ledger lacks a call: %v", err)
+	}
+	return nil
 }
 
 func (s service) recall(

@@ -44,6 +44,8 @@ type chain struct {
 	// rules are those of the next block, and services counts those that it begins with.
 	rules    uint32
 	services int
+	// fenced says that the last block or the next is signed only with a gate's leave.
+	fenced bool
 	// started says that the host has a state.
 	started bool
 	effects recentEffects
@@ -87,6 +89,7 @@ func (c *chain) load() (err error) {
 		return c.executor.broker.MayRun(state, store.Height()+1)
 	}
 	c.epoch = bft.NewEpoch(c.cfg.settings(), registered.Root)
+	c.noteFence(registered.At(store.Height()).Rules)
 	if store.Attested() == store.Height() {
 		if c.last, err = store.Block(store.Height()); err != nil {
 			return err
@@ -240,6 +243,7 @@ func (c *chain) next() (unrunnable error) {
 		genesis := c.cfg.wholeGenesis()
 		needed, err := genesis.InForce(), ledger.Genesis(kv.Memory{}, *genesis)
 		c.rules, c.services = needed.Rules, len(genesis.Services)
+		c.noteFence(c.rules)
 		if err == nil && needed.Rules < broker.OldestRules {
 			err = fmt.Errorf("the genesis of %s is under rules %d: %w", c.cfg.Ledger, needed.Rules, broker.ErrMustLift)
 		}
@@ -250,6 +254,7 @@ func (c *chain) next() (unrunnable error) {
 	view := ledger.View(state)
 	registered, height := view.Registry(), c.last.GetHeight()+1
 	c.rules, c.services = registered.At(height).Rules, len(registered.Services)
+	c.noteFence(c.rules)
 	c.pace, c.chore = c.cfg.paceAt(registered, height), hasChore(view, c.last.GetTimeUnixMs())
 	c.pacer = c.cfg.pacerFor(c.pace.Interval(), c.rules, registered.Peers)
 	c.repace(c.pacer)

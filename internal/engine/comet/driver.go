@@ -1,6 +1,7 @@
 package comet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -116,7 +117,7 @@ func (n *node) facts() decide.Facts {
 		Loaded: n.chain.started, Whole: n.whole, TimeMs: attestedTime(n.chain.last),
 		LiftsTo: n.liftsTo(), Unlifted: n.unlifted(), ClockSteady: n.clock.isSteady(),
 	}
-	facts.Base, facts.Held = int64(n.cfg.generation.Height), n.greetings.held
+	facts.Base, facts.Held = int64(n.cfg.generation.Height), cmp.Or(n.greetings.held, n.offSite.stopped)
 	if len(n.chain.unattested) > 0 {
 		facts.Unattested, facts.Disputed = n.chain.unattested[0].since, n.dispute()
 		facts.Uncopied = n.offSite.holdsUp(n.chain.unattested[0])
@@ -146,7 +147,11 @@ func (n *node) open() error {
 		})
 	}
 	n.seating.seat()
-	return n.fatal()
+	if err := n.fatal(); err != nil {
+		return err
+	}
+	n.followFence()
+	return nil
 }
 
 // resume goes on from whatever the store holds: at the start, and after copying from peers.

@@ -197,6 +197,7 @@ func (n *node) openHost() (err error) {
 		Reads:      reads,
 		GossipLag:  n.forwarder.lag,
 		Sightings:  sightings,
+		Current:    n.checkCurrent,
 	})
 	if err != nil {
 		return err

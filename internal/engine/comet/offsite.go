@@ -28,6 +28,8 @@ type offSite struct {
 	stop context.CancelFunc
 	// wanted is a height that the keeper needs the ledger to reach.
 	wanted int64
+	// stopped says which recovery has stopped the node's generation, or is "".
+	stopped string
 }
 
 // holdsUp says why a block has waited long for its copy, or "".
@@ -74,6 +76,7 @@ func (n *node) openOffSite() (closeIt func()) {
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
 		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: wantBlock,
+		Openings: offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()}, Stopped: n.heedStop,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
 	n.offSite = offSite{keeper: keeper, stop: func() {}}
@@ -130,6 +133,7 @@ func (n *node) keepResumed() error {
 	if seat, seated := n.seatOffSite(n.chain.epoch.Root); seated {
 		n.offSite.keeper.Seated(seat)
 	}
+	n.followFence()
 	n.keepLastAttested()
 	for i, block := range n.chain.unattested {
 		seat, seated := n.seatOffSite(block.root)
@@ -184,7 +188,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided = n.encodeDecided(block.height())
+	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fenced
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {
 		time.AfterFunc(lateCopyWithin, func() {

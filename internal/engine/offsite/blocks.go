@@ -38,6 +38,8 @@ type Block struct {
 	Writes [][]byte
 	// Decided, if set, is what Site.Rerun takes.
 	Decided [][]byte
+	// Fenced says that the validator signs it only with its gate's leave.
+	Fenced bool
 }
 
 func (b Block) size() int { return proto.Size(b.Record) + sizeOf(b.Writes) + sizeOf(b.Decided) }
@@ -51,8 +53,20 @@ func sizeOf(pieces [][]byte) (size int) {
 
 func (f folder) blocksPrefix(number uint64) string { return f.name("b%010d/h", number) }
 
-// putBlock writes a voucher for the block's commitment, the record with its length, and the writes.
+func (f folder) blockName(key ed25519.PrivateKey, height uint64) string {
+	return fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tagOf(key))
+}
+
 func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
+	name, content, err := f.encodeBlock(key, b)
+	if err != nil {
+		return err
+	}
+	return f.Put(ctx, name, content)
+}
+
+// encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes.
+func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []byte, _ error) {
 	const headBytes = 128
 	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, event.CommitmentOf(b.Record))...)
 	decided := b.Decided
@@ -63,17 +77,15 @@ func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) e
 	content = codec.AppendUints(content, uint64(proto.Size(b.Record)+sizeOf(decided)))
 	content, err := proto.MarshalOptions{}.MarshalAppend(content, b.Record)
 	if err != nil {
-		return err
+		return "", nil, err
 	}
 	for _, piece := range slices.Concat(decided, b.Writes) {
 		content = append(content, piece...)
 	}
-	height := b.Record.GetHeight()
-	name := fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tagOf(key))
-	if b.Writes == nil {
+	if name = f.blockName(key, b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
 	}
-	return f.Put(ctx, name, content)
+	return name, content, nil
 }
 
 // A blockCopy is signed by its voucher's key, which may be anybody's.

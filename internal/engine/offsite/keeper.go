@@ -1,14 +1,18 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/generation"
@@ -64,6 +68,9 @@ type Config struct {
 	Misuse func(reason string)
 	// Rival, if set, is told that the archive has another block than one that the node is to sign.
 	Rival func(height uint64)
+	// Openings and Stopped are needed once the ledger is fenced. The node must then give no more answers.
+	Openings Openings
+	Stopped  func(*Stop)
 	// WantBlock, if set, has the ledger make a block, without which no checkpoint begins.
 	WantBlock func()
 	Logger    *slog.Logger
@@ -85,6 +92,7 @@ type Keeper struct {
 	// running is the seat in which the node has run its last block.
 	running atomic.Pointer[Seat]
 	mending mending
+	fence   fence
 	// lastAtStart is nil until checkUnrivalled has read the archive.
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
@@ -94,8 +102,8 @@ type Keeper struct {
 
 	mu     sync.Mutex
 	warned time.Time
-	// waiting and unprotected are the two troubles, or "".
-	waiting, unprotected string
+	// Each of the troubles may be "".
+	waiting, gateless, unprotected string
 	// rival and undeleted are the two misuses, or "". They belong to Run.
 	rival, undeleted string
 }
@@ -117,10 +125,12 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
 		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
+		fence: fence{changed: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
 	}
 }
 
-// Secure returns true once the archive has this validator's copy of a block, and false if the context ends first.
+// Secure returns true once the archive has this validator's copy of a block, and its gate is open if the block is
+// fenced. It returns false if the context ends first.
 func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 	began, height := time.Now(), b.Record.GetHeight()
 	var failure atomic.Pointer[error]
@@ -144,6 +154,9 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		err := k.checkUnrivalled(ctx, seat, b.Record)
 		if err == nil {
 			err = k.put(ctx, seat, b)
+		}
+		if k.heedStop(err); errors.Is(err, archive.ErrTaken) {
+			k.lastAtStart.Store(nil) // The archive may prove the other block.
 		}
 		if err == nil {
 			k.config.Metrics.copying.Observe(time.Since(began).Seconds())
@@ -183,6 +196,9 @@ func (k *Keeper) put(ctx context.Context, seat Seat, b Block) error {
 		if err := k.putBlock(ctx, seat.Key, before); err != nil {
 			return err
 		}
+	}
+	if b.Fenced {
+		return k.putFenced(ctx, seat.Key, b)
 	}
 	return k.putBlock(ctx, seat.Key, b)
 }
@@ -224,6 +240,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var copying sync.WaitGroup
 	defer copying.Wait()
 	copying.Go(func() { k.keepMarks(ctx) })
+	copying.Go(func() { k.watchGate(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {
 			select {
@@ -256,11 +273,7 @@ func (k *Keeper) tell(trouble *string, reason string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	*trouble = reason
-	if k.waiting != "" {
-		k.config.Trouble(k.waiting)
-	} else {
-		k.config.Trouble(k.unprotected)
-	}
+	k.config.Trouble(cmp.Or(k.waiting, k.gateless, k.unprotected))
 }
 
 func (k *Keeper) warn(message string, err error) {

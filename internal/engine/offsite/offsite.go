@@ -6,6 +6,8 @@
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
+//	fOWNER.GENERATION/vVALIDATOR           one validator's gate, which has its floor and any stop
+//	fOWNER.GENERATION/stop                 a recovery's stop of the whole generation
 //	oOWNER.VALIDATOR                       one validator's mark, which says whose it is and whether it has moved
 //	wNODE                                  what a node keeps for other ledgers, which package sighting writes
 //
@@ -15,6 +17,8 @@
 //     match its state statement. A last one with fewer signatures is run again from its decision, or is a doubt.
 //   - With off-site blocks, a validator has written its copy before it signs. So an attested block has a copy from over
 //     a third of the validators, whatever the faulty ones did.
+//   - A fenced validator writes over no other block, and reads its gate between its copy and its signature. So a Reader
+//     that is made after a Stop sees every block that is ever attested. Floors rise before copies are deleted.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
 //   - A block before a checkpoint that has neither a copy nor a span in the archive is owed its record until it has.
 //   - A copy is deleted only behind the last two checkpoints, and once the archive has its span. No other
@@ -23,7 +27,7 @@
 //     earlier ones from the blocks that hashes prove.
 //   - An object that may show a later block or generation, and that the machine cannot judge, is a doubt or a refusal.
 //
-// Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md.
+// Start with keeper.go, which writes, and rebuild.go, which reads. See journal/off-site.md and journal/gates.md.
 package offsite
 
 import (

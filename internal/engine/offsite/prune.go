@@ -21,10 +21,13 @@ type pruning struct {
 // prune deletes the checkpoints before one, and the copies of blocks up to it whose spans the archive has.
 func (k *Keeper) prune(ctx context.Context, kept uint64) error {
 	p := pruning{k, ctx, owners{ours: maps.Clone(k.owners.ours)}}
+	end := min(kept, k.config.Archived()+1)
+	if err := k.raiseFloors(ctx, end); err != nil {
+		return err
+	}
 	if err := p.checkpoints(kept); err != nil {
 		return err
 	}
-	end := min(kept, k.config.Archived()+1)
 	return p.below(k.name("b"), end/folderBlocks+1, func(number uint64, _ archive.Object) error {
 		return p.below(k.blocksPrefix(number), end, func(_ uint64, o archive.Object) error {
 			if ours, err := p.owns(o); !ours {
