@@ -12,8 +12,8 @@ import (
 // Three deals are saved on ledgers of their own. One commits, one is refused, and one is disowned, since its source is
 // cut off before it has reached the last leg.
 func deals(w *world) {
-	all := brokertest.New(w, brokertest.Terms(), brokertest.Spec{Name: "s", Rules: txn.LongRules},
-		brokertest.Spec{Name: "a", Rules: txn.LongRules}, brokertest.Spec{Name: "b", Rules: txn.LongRules})
+	all := brokertest.New(w, brokertest.Terms(), brokertest.Spec{Name: "s", Rules: w.rules},
+		brokertest.Spec{Name: "a", Rules: w.rules}, brokertest.Spec{Name: "b", Rules: w.rules})
 	carry := func(rounds int, among ...*brokertest.Ledger) {
 		for range rounds {
 			for _, l := range among {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/admin"
@@ -332,13 +333,13 @@ var scenes = map[string]func(*testing.T, *stage){
 		port.Expect("verify "+file+".proof --json --trust-survivor", 0, "proves neither")
 	},
 	"upgrade": func(t *testing.T, s *stage) {
-		s.rules = 5
+		s.rules = broker.OldestRules
 		s.open(s.found(t), "port")
 		s.play(
 			verb{"admin upgrade port --at 9999999", 1, "admin upgrade port --at 9999998"},
 			verb{"admin upgrade port --cancel", 1, ""},
 			verb{"admin upgrade port", 1, ""})
-		s.Eventually("admin show port", "rules 6")
+		s.Eventually("admin show port", fmt.Sprint("in force rules ", broker.NewestRules))
 	},
 }
 
@@ -346,7 +347,10 @@ var scenes = map[string]func(*testing.T, *stage){
 func TestEveryVerbFinishesOnceAndOutdatesItsRival(t *testing.T) {
 	t.Parallel()
 	for name, scene := range scenes {
-		for _, s := range []stage{{rules: 5, approves: true}, {rules: 6, approves: true}, {rules: 6}} {
+		for _, s := range []stage{
+			{rules: broker.OldestRules, approves: true}, {rules: broker.NewestRules, approves: true},
+			{rules: broker.NewestRules},
+		} {
 			t.Run(fmt.Sprint(name, " ", s.rules, " ", s.approves), func(t *testing.T) { scene(t, &s) })
 		}
 	}
