@@ -9,8 +9,9 @@ CONCURRENT := ./client/... ./internal/engine/... ./internal/host/... ./internal/
 TIMEOUT := -timeout 30m
 # Many packages run several networks of real processes at once, so each is given four cores.
 AT_ONCE := -p $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores / 4)))
+TIERED  := $(shell sed -n 's|^\["\(.*\)"\]$$|./\1|p' internal/testkit/tier/tiers.toml)
 
-.PHONY: verify test test-ferry test-cosmos race dist
+.PHONY: verify test test-quick test-long test-cosmos race dist
 
 # verify checks formatting, line width, the direction of imports, types, and that generated code is current.
 verify: $(LINT) $(NODE)
@@ -20,10 +21,15 @@ verify: $(LINT) $(NODE)
 	$(NODE)/.bin/tsc -p tools
 	mypy --strict --cache-dir=/dev/null experiments/*/*.py examples/python/*.py
 
-test: test-ferry test-cosmos
+test: test-quick test-long test-cosmos
 
-test-ferry: $(NODE)
-	go test $(TIMEOUT) $(AT_ONCE) ./...
+# This is the README's command, exactly.
+test-quick: $(NODE)
+	go test ./...
+
+# The census fails if a test fails, or is in neither tier.
+test-long: $(NODE)
+	go test -json -tags long $(TIMEOUT) $(AT_ONCE) $(TIERED) | go run ./internal/testkit/tier/census
 
 test-cosmos:
 	go -C cosmos test $(TIMEOUT) $(AT_ONCE) ./...

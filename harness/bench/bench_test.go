@@ -28,6 +28,7 @@ import (
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/ops/cli"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // asFerry makes the test binary act as the ferry command, and its children after it.
@@ -51,6 +52,7 @@ type machine struct {
 
 // newMachine fails the test if its commands leave a file or a process behind.
 func newMachine(t *testing.T) machine {
+	turn.Wait(t, 24)
 	m := machine{t, t.TempDir()}
 	t.Cleanup(func() {
 		for deadline := time.Now().Add(time.Minute); m.leftovers() != nil; time.Sleep(20 * time.Millisecond) {

@@ -28,6 +28,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, trade.Contracts()) }
@@ -80,6 +81,7 @@ type network struct {
 }
 
 func unpack(t *testing.T, archive string) *network {
+	turn.Wait(t, 12)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // Port and bank run on CometBFT, and carrier is simulated.
@@ -111,6 +112,7 @@ type upgrading struct {
 
 // foundOn starts a network on a released program, once edit has changed its file.
 func foundOn(t *testing.T, released string, edit func(file string) string) *upgrading {
+	turn.Wait(t, 16)
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	t.Cleanup(cancel)
 	n := &upgrading{Operator: testnet.New(t), ctx: ctx, clients: map[string]*client.Client{}}

@@ -23,6 +23,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/testkit/ports"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 const bucketUser = "ferry"
@@ -91,6 +92,7 @@ type world struct {
 }
 
 func start(t *testing.T, change func(port *netfile.LedgerPlan)) *world {
+	turn.Wait(t, 12)
 	books := [2]string{"books", "books"}
 	port, bank := testnet.Ledger("port", books), testnet.Ledger("bank", books)
 	port.Engine, port.BlockMS = netfile.Comet, 100

@@ -18,6 +18,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 func TestMain(m *testing.M) { testnet.Main(m, upgrade.Contracts()) }
@@ -60,6 +61,7 @@ type network struct {
 
 func (r release) found(t *testing.T) *network {
 	t.Parallel()
+	turn.Wait(t, 16)
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	t.Cleanup(cancel)
 	archive := t.TempDir()

@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/envelope"
 )
@@ -96,6 +97,7 @@ type network struct {
 }
 
 func start(t *testing.T) *network {
+	turn.Wait(t, 12)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{

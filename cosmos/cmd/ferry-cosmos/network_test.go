@@ -20,6 +20,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // asCommand makes the test binary the program, as being launched does.
@@ -62,6 +63,7 @@ func exampleChain(name string, nodes, blockMS int, settings map[string]string) n
 
 // generate writes the network, for the test to change before it calls start.
 func generate(t testing.TB, plan netfile.Plan) *network {
+	turn.Wait(t, 16)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, layout: netfile.In(t.TempDir()), group: new(launch.Group)}

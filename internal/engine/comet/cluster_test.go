@@ -24,6 +24,7 @@ import (
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/ports"
+	"tidewater.example/ferry/internal/testkit/turn"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/wire/attest"
@@ -80,6 +81,7 @@ func newCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cl
 
 // startCluster starts every node. Whatever the test does, no validator may contradict itself.
 func startCluster(t *testing.T, validators int, edit func(int, *comet.Config)) *cluster {
+	turn.Wait(t, validators)
 	generating.Lock()
 	defer generating.Unlock()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/launch"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 const forgetRefunds = "FERRY_TEST_FORGET_REFUNDS"
@@ -27,12 +28,14 @@ func TestMain(m *testing.M) {
 }
 
 func TestDemo(t *testing.T) {
+	turn.Wait(t, 8)
 	if steps, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err != nil || len(steps) != 8 {
 		t.Errorf("%d steps: %v", len(steps), err)
 	}
 }
 
 func TestDemoNoticesAMissingRefund(t *testing.T) {
+	turn.Wait(t, 8)
 	t.Setenv(forgetRefunds, "1")
 	if _, err := run(t.Context(), netfile.In(t.TempDir()), t.Output()); err == nil ||
 		!strings.Contains(err.Error(), "in escrow 250") {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater.example/ferry/internal/testkit/need"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // Server is a database server, with the superuser ferry. It stops with the test.
@@ -36,6 +37,7 @@ type Server struct {
 // New makes and starts a server with the given settings, each written name=value. It skips the test if PostgreSQL is
 // not installed.
 func New(t testing.TB, settings ...string) *Server {
+	turn.Wait(t, 8)
 	s := prepare(t, settings)
 	s.run(filepath.Join(s.Programs, "initdb"), "--no-sync", "--auth=trust", "--username=ferry", "--encoding=UTF8",
 		"--locale=C", "data")

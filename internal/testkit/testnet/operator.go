@@ -19,6 +19,7 @@ import (
 	"tidewater.example/ferry/internal/ops/cli"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/ports"
+	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // With this variable set the test binary is ferry, and so are the processes that it starts.
@@ -69,8 +70,12 @@ type Operator struct {
 	keepPorts sync.Once
 }
 
-// New returns an operator with an empty directory, whose processes stop with the test.
+// usualProcesses is what a test waits for if its network is not yet known.
+const usualProcesses = 8
+
+// New waits for the test's turn. It returns an operator with an empty directory, whose processes stop with the test.
 func New(t testing.TB) *Operator {
+	turn.Wait(t, usualProcesses)
 	o := &Operator{TB: t, Layout: netfile.In(t.TempDir())}
 	t.Cleanup(func() {
 		if err := o.Group.Stop(); err != nil {
@@ -212,6 +217,9 @@ func (o *Operator) Start(only ...string) {
 		return err != nil || old != nil && old.State() == nil || len(only) > 0 && !slices.Contains(only, p.Name)
 	}))
 	for i := range specs {
+		if o.Group.Process(specs[i].Name) == nil {
+			turn.Add(o.TB, 1)
+		}
 		if o.OwnMemory {
 			specs[i].Env = append(specs[i].Env, "FERRY_MEMORY="+o.Layout.Dir)
 		}

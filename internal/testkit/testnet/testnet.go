@@ -17,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/ops/process"
+	"tidewater.example/ferry/internal/testkit/turn"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/transport/rpc"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -48,6 +49,13 @@ type Net struct {
 // Start runs the ledgers with their gateways and one relay until the test ends.
 func Start(t testing.TB, ledgers ...netfile.LedgerPlan) *Net {
 	t.Helper()
+	processes := 1
+	for _, l := range ledgers {
+		if processes += 1 + max(l.GatewayCount, 1); l.Engine == netfile.Comet {
+			processes += max(l.ValidatorCount, 4) - 1
+		}
+	}
+	turn.Wait(t, max(processes, usualProcesses))
 	ctx, cancel := context.WithTimeout(context.Background(), lifetime)
 	n := &Net{Operator: New(t), Ctx: ctx}
 	t.Cleanup(cancel)

@@ -1,0 +1,5 @@
+package trade_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("examples/trade") }

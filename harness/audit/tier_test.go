@@ -1,0 +1,5 @@
+package main
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("harness/audit") }

@@ -1,0 +1,5 @@
+package consortium_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("harness/consortium") }

@@ -1,0 +1,5 @@
+package wiretap_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("harness/wiretap") }

@@ -1,0 +1,5 @@
+package cli
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("internal/ops/cli") }

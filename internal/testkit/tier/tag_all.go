@@ -1,0 +1,5 @@
+//go:build all
+
+package tier
+
+const runsQuick, runsLong = true, true

@@ -1,0 +1,5 @@
+//go:build !long && !all
+
+package tier
+
+const runsQuick, runsLong = true, false

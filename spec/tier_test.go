@@ -1,0 +1,5 @@
+package spec_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("spec") }
