@@ -21,7 +21,6 @@ import (
 	"tidewater.example/ferry/harness/audit/drive"
 	"tidewater.example/ferry/harness/audit/judge"
 	"tidewater.example/ferry/harness/audit/network"
-	"tidewater.example/ferry/internal/testkit/turn"
 )
 
 // asFerry makes the test binary act as the program, for the processes that the test starts.
@@ -38,7 +37,6 @@ func TestMain(m *testing.M) {
 // TestPromises runs the whole audit on real processes of both engines (P1 to P7, R1 to R16, W1 to W4).
 // Each fault lasts for some blocks of a ledger that it does not touch.
 func TestPromises(t *testing.T) {
-	turn.Wait(t, 32)
 	t.Setenv(asFerry, "1")
 	m := newMachine(t)
 	load := drive.Load{Stories: 20, RotateEvery: 8 * time.Second, Settle: 2 * time.Minute, Progress: t.Output(),

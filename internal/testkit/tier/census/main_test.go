@@ -17,7 +17,8 @@ func TestATestInNeitherTierIsFound(t *testing.T) {
 		{Folder: "split", Name: "TestLeftOut", Built: true}: false,
 		{Folder: "plain", Name: "TestBehindATag"}:           false,
 	} {
-		if err := account([]tier.Test{test}, splits, map[name]bool{{"split", "TestRan"}: true}); (err == nil) != covered {
+		err := account([]tier.Test{test}, splits, map[name]bool{{"split", "TestRan"}: true})
+		if (err == nil) != covered {
 			t.Errorf("%+v: %v", test, err)
 		}
 	}

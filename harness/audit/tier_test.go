@@ -1,5 +1,0 @@
-package main
-
-import "tidewater.example/ferry/internal/testkit/tier"
-
-func init() { tier.Select("harness/audit") }
