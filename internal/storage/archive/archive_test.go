@@ -145,6 +145,24 @@ func TestBothKindsOfBucket(t *testing.T) {
 	}
 }
 
+// openAllowed trades the owner's credentials for ones that may get, put and list, and do some more.
+func openAllowed(t *testing.T, config Config, actions string) *Archive {
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	role, err := credentials.NewSTSAssumeRole("http://"+config.Bucket.Host, credentials.STSAssumeRoleOptions{
+		AccessKey: id, SecretKey: secret,
+		Policy: `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Resource": ["arn:aws:s3:::*"],
+				"Action": ["s3:GetBucketLocation", "s3:ListBucket", "s3:GetObject", "s3:PutObject",
+				` + actions + `]}]}`,
+	})
+	must(t, err)
+	granted, err := role.GetWithContext(nil)
+	must(t, err)
+	t.Setenv("AWS_ACCESS_KEY_ID", granted.AccessKeyID)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", granted.SecretAccessKey)
+	t.Setenv("AWS_SESSION_TOKEN", granted.SessionToken)
+	return open(t, config)
+}
+
 func TestABucketPassesTheProbeOnlyIfTheNodeCannotDeleteItsVersions(t *testing.T) {
 	config, _ := startS3(t)
 	owner := open(t, config)
@@ -152,23 +170,7 @@ func TestABucketPassesTheProbeOnlyIfTheNodeCannotDeleteItsVersions(t *testing.T)
 	if err := owner.KeepsVersions(t.Context()); !errors.Is(err, ErrDestructible) {
 		t.Errorf("with the owner's credentials, the probe gave %v", err)
 	}
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	allowed := func(actions string) *Archive {
-		role, err := credentials.NewSTSAssumeRole("http://"+config.Bucket.Host, credentials.STSAssumeRoleOptions{
-			AccessKey: id, SecretKey: secret,
-			Policy: `{"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Resource": ["arn:aws:s3:::*"],
-				"Action": ["s3:GetBucketLocation", "s3:ListBucket", "s3:GetObject", "s3:PutObject",
-				` + actions + `]}]}`,
-		})
-		must(t, err)
-		granted, err := role.GetWithContext(nil)
-		must(t, err)
-		t.Setenv("AWS_ACCESS_KEY_ID", granted.AccessKeyID)
-		t.Setenv("AWS_SECRET_ACCESS_KEY", granted.SecretAccessKey)
-		t.Setenv("AWS_SESSION_TOKEN", granted.SessionToken)
-		return open(t, config)
-	}
-	node := allowed(`"s3:ListBucketVersions", "s3:GetObjectVersion"`)
+	node := openAllowed(t, config, `"s3:ListBucketVersions", "s3:GetObjectVersion"`)
 	must(t, node.KeepsVersions(t.Context()))
 
 	blocks := write(t, node)

@@ -13,21 +13,23 @@ import (
 	"tidewater.example/ferry/internal/testkit/ports"
 )
 
+func startFakeS3(t *testing.T) Config {
+	buckettest.UseCredentials()
+	bucket, err := buckettest.Start(t.TempDir(), ports.Reserve(t))
+	must(t, err)
+	t.Cleanup(bucket.Close)
+	bucket.MayPrune.Store(true)
+	address, err := url.Parse(bucket.URL)
+	must(t, err)
+	return Config{Bucket: address}
+}
+
 // inEveryStore gives a test a way to open one archive again and again, as separate processes would.
 func inEveryStore(t *testing.T, test func(t *testing.T, reopen func() Recovery)) {
 	for name, start := range map[string]func(*testing.T) Config{
-		"directory": func(t *testing.T) Config { return Config{Dir: t.TempDir()} },
-		"MinIO":     func(t *testing.T) Config { config, _ := startS3(t); return config },
-		"buckettest": func(t *testing.T) Config {
-			buckettest.UseCredentials()
-			bucket, err := buckettest.Start(t.TempDir(), ports.Reserve(t))
-			must(t, err)
-			t.Cleanup(bucket.Close)
-			bucket.MayPrune.Store(true)
-			address, err := url.Parse(bucket.URL)
-			must(t, err)
-			return Config{Bucket: address}
-		},
+		"directory":  func(t *testing.T) Config { return Config{Dir: t.TempDir()} },
+		"MinIO":      func(t *testing.T) Config { config, _ := startS3(t); return config },
+		"buckettest": startFakeS3,
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := start(t)
@@ -56,7 +58,8 @@ func TestOneOfManyCreatesANameAndOnlyItMayRepeatThat(t *testing.T) {
 				if i == int(kept[0]) {
 					want = nil
 				}
-				if again := r.Create(t.Context(), name, []byte{byte(i)}); !errors.Is(first, want) || !errors.Is(again, want) {
+				again := r.Create(t.Context(), name, []byte{byte(i)})
+				if !errors.Is(first, want) || !errors.Is(again, want) {
 					t.Errorf("%s holds %d, and writer %d got %v and then %v", name, kept[0], i, first, again)
 				}
 			}

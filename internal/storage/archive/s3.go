@@ -20,6 +20,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/encrypt"
 )
 
+// nullVersion is that of an object which was written while its bucket kept no versions.
+const nullVersion = "null"
+
 // s3 is a prefix in an S3-compatible bucket. The library tries each request ten times, with a backoff.
 type s3 struct {
 	client         *minio.Client
@@ -82,10 +85,15 @@ func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
 func (b *s3) fetch(ctx context.Context, o object) (io.ReadCloser, minio.ObjectInfo, error) {
 	content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, path.Join(b.prefix, o.name),
 		minio.GetObjectOptions{VersionID: o.version})
-	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.NoSuchVersion {
+	if isAbsence(err) {
 		return nil, info, ErrMissing
 	}
 	return content, info, err
+}
+
+func isAbsence(err error) bool {
+	code := minio.ToErrorResponse(err).Code
+	return code == minio.NoSuchKey || code == minio.NoSuchVersion
 }
 
 func (b *s3) list(ctx context.Context, prefix string, versions bool, each func(object) error) error {
@@ -118,15 +126,17 @@ func (b *s3) probe(ctx context.Context, name string) error {
 	first, err := b.upload(ctx, name, []byte(content), minio.PutObjectOptions{})
 	if err != nil {
 		return err
-	} else if first.version == "" || first.version == "null" {
+	} else if first.version == "" || first.version == nullVersion {
 		return fmt.Errorf("%w: the bucket keeps no versions", ErrDestructible)
 	}
-	// A policy may refuse the bypass of a lock, and yet allow a plain deletion.
-	for _, bypass := range []bool{false, true} {
-		err := b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name),
-			minio.RemoveObjectOptions{VersionID: first.version, GovernanceBypass: bypass})
+	// A policy may refuse the bypass of a lock, and yet allow a plain deletion. A lock refuses too, but only until it
+	// ends. The null version does not exist, or is older than any lock, so only a policy can refuse its deletion.
+	for _, options := range []minio.RemoveObjectOptions{
+		{VersionID: first.version}, {VersionID: first.version, GovernanceBypass: true}, {VersionID: nullVersion},
+	} {
+		err := b.client.RemoveObject(ctx, b.bucket, path.Join(b.prefix, name), options)
 		refusals := []int{http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed}
-		if err == nil {
+		if err == nil || isAbsence(err) {
 			return fmt.Errorf("%w: its credentials may delete versions", ErrDestructible)
 		} else if !slices.Contains(refusals, minio.ToErrorResponse(err).StatusCode) {
 			return err
