@@ -32,7 +32,7 @@ func (a *app) memberCommand() *cobra.Command {
 }
 
 func (a *app) memberInitCommand() *cobra.Command {
-	var flags planFlags
+	var flags memberFlags
 	var relaysOnly bool
 	cmd := &cobra.Command{
 		Use:   "init NAME",
@@ -41,8 +41,9 @@ func (a *app) memberInitCommand() *cobra.Command {
 
 That file is public, and is all that the other members need.
 Edit its parameters, terms and services before you share it.`,
-		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000",
-		Args:    Arguments(1, 1),
+		Example: "  ferry member init port --name harbour --hosts ferry.port.example --base-port 7000 " +
+			"--archive https://s3.example.com/ferry/port",
+		Args: Arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ledgers := args
 			if relaysOnly {
@@ -65,7 +66,7 @@ Edit its parameters, terms and services before you share it.`,
 			})
 		},
 	}
-	flags.register(cmd, 2)
+	flags.register(cmd)
 	cmd.Flags().BoolVar(&relaysOnly, "relays-only", false, "the member runs no ledger")
 	return cmd
 }
@@ -75,13 +76,18 @@ func (a *app) memberFile(name string) string {
 }
 
 // initMember makes a member's keys and its public file.
-func (a *app) initMember(flags *planFlags, name string, ledgers []string) error {
+func (a *app) initMember(flags *memberFlags, name string, ledgers []string) error {
 	if err := netfile.CheckName(name); err != nil {
 		return usageError{err}
 	}
-	plan, err := a.buildPlan(flags, ledgers, nil)
+	plan, err := a.buildPlan(&flags.planFlags, ledgers, nil)
 	if err != nil {
 		return err
+	}
+	for i := range plan.Ledgers {
+		if err := flags.checkBucket(&plan.Ledgers[i].Ledger); err != nil {
+			return usageError{err}
+		}
 	}
 	plan.Member, plan.RelayPrefix = name, name+".relay"
 	layout := a.layout()

@@ -20,7 +20,7 @@ import (
 )
 
 func (a *app) memberJoinCommand() *cobra.Command {
-	var flags planFlags
+	var flags memberFlags
 	cmd := &cobra.Command{
 		Use:   "join NAME HOST:PORT FINGERPRINT",
 		Short: "Make a new member's keys and network file, from a running network",
@@ -29,10 +29,10 @@ func (a *app) memberJoinCommand() *cobra.Command {
 The fingerprint is the network's, from that member's "ferry member list". Compare it with other members' too,
 unless you trust that one to name the rest. To edit your terms or services first, run "ferry member init".`,
 		Example: "  ferry member join customs a.port.example:7000 3e6e55a1-… --hosts ferry.customs.example " +
-			"--base-port 7000",
+			"--base-port 7000 --archive https://s3.example.com/ferry/customs",
 		Args: Arguments(3, 3),
 	}
-	flags.register(cmd, 2)
+	flags.register(cmd)
 	cmd.Flags().Lookup("name").Hidden = true
 	leftOut := cmd.Flags().StringSlice("without", nil, "do not deal with these `members`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,7 +27,14 @@ const askArchiveEvery = 250 * time.Millisecond
 // toldFile has what a node has been told of its archive.
 const toldFile = "archive.json"
 
-func (p *process) archiveFile() string { return filepath.Join(p.Layout.NodeState(p.Name), toldFile) }
+// archiveFile is the one in the node's state, or else the one that came with its keys, which may be read-only.
+func (p *process) archiveFile() string {
+	kept := filepath.Join(p.Layout.NodeState(p.Name), toldFile)
+	if _, err := os.Lstat(kept); errors.Is(err, fs.ErrNotExist) {
+		return filepath.Join(p.Layout.ProcessKeys(p.Name), toldFile)
+	}
+	return kept
+}
 
 // TellArchive gives each node of a new ledger its archive, which the network file is to withhold.
 func TellArchive(layout netfile.Layout, l *netfile.Ledger) (err error) {
@@ -40,7 +48,7 @@ func TellArchive(layout netfile.Layout, l *netfile.Ledger) (err error) {
 
 func (p *process) keepArchive(archive directory.Archive) error {
 	encoded, _ := json.Marshal(archive) // a string and flags
-	return files.Replace(vfs.Default, p.archiveFile(), encoded)
+	return files.Replace(vfs.Default, filepath.Join(p.Layout.NodeState(p.Name), toldFile), encoded)
 }
 
 func (p *process) toldArchive() (archive directory.Archive, err error) {

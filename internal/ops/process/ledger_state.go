@@ -31,12 +31,14 @@ func checkState(p *process) error {
 			state)
 	}
 	var left []string
+	var hasRun bool
 	for _, name := range stateFiles {
 		if _, err := os.Lstat(filepath.Join(keys, name)); err == nil {
+			hasRun = hasRun || name != toldFile // That one comes with a new node's keys.
 			left = append(left, hint.Quote(filepath.Join(keys, name)))
 		}
 	}
-	if len(left) > 0 {
+	if hasRun {
 		return hint.Next(fmt.Errorf("%s has a state directory, but what it wrote earlier is still beside its keys",
 			p.Name),
 			"with the node stopped, run `mv -n %s %s/`; of a file that is in both places, keep the newer",

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+// memberFlags are shared by `member init` and `member join`.
+type memberFlags struct {
+	planFlags
+	noBucket bool
+}
+
+func (f *memberFlags) register(cmd *cobra.Command) {
+	f.planFlags.register(cmd, 2)
+	cmd.Flags().BoolVar(&f.noBucket, "no-bucket", false,
+		"make a CometBFT ledger on --hosts with no bucket for its --archive, though a lost site then loses saved calls")
+}
+
+// checkBucket has a replicated ledger on real hosts name a bucket, or decline one. On loopback it is only a trial.
+func (f *memberFlags) checkBucket(ledger *netfile.Ledger) error {
+	bucket, err := ledger.ArchiveURL()
+	switch {
+	case err != nil:
+		return err
+	case bucket != nil && f.noBucket:
+		return errors.New("--archive names a bucket, and --no-bucket declines one")
+	case bucket == nil && !f.noBucket && ledger.Engine == netfile.Comet && len(f.plan.Hosts) > 0:
+		return errors.New("a member needs a bucket, so that its saved calls outlive its machines: give " +
+			"--archive https://HOST/BUCKET/PREFIX, or decline with --no-bucket")
+	}
+	return nil
+}
