@@ -53,16 +53,18 @@ func (n *node) openOffSite() (closeIt func()) {
 		return func() {}
 	}
 	var mu sync.Mutex
-	var trouble, misuse string
+	var trouble, misuse, slow string
 	tell := func(kind *string, reason string) {
 		mu.Lock()
 		defer mu.Unlock()
 		if *kind = reason; !cfg.History.OffSite {
-			trouble = "" // Such a ledger goes on without its archive.
+			trouble, slow = "", "" // Such a ledger goes on without its archive.
 		}
 		var report *ledgerv1.TroubleReport
 		if detail := cmp.Or(trouble, misuse); detail != "" {
 			report = &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_FEW_COPIES, Detail: detail}
+		} else if slow != "" {
+			report = &ledgerv1.TroubleReport{Kind: ledgerv1.Trouble_TROUBLE_SLOW_ARCHIVE, Detail: slow}
 		}
 		n.host.SetTrouble(report)
 	}
@@ -72,6 +74,7 @@ func (n *node) openOffSite() (closeIt func()) {
 	}
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
+		Pace:     offsite.NewPace(cfg.Interval, func(reason string) { tell(&slow, reason) }),
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
 		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: wantBlock,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },

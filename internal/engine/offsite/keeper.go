@@ -54,6 +54,8 @@ type Config struct {
 	Generation generation.Generation
 	Store      *store.Store
 	Verifiers  *route.Verifiers
+	// Pace, if set, is told how long each copy took.
+	Pace *Pace
 	// Archived is the height up to which the archive has every span.
 	Archived func() uint64
 	// Formers, if set, lists the places that the archive has left.
@@ -135,6 +137,7 @@ func (k *Keeper) Secure(ctx context.Context, seat Seat, b Block) bool {
 		k.tell(&k.waiting, reason)
 	})
 	defer func() {
+		k.config.Pace.note(time.Since(began))
 		if !overdue.Stop() {
 			<-done
 			k.tell(&k.waiting, "")

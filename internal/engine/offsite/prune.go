@@ -1,14 +1,21 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater.example/ferry/internal/storage/archive"
 )
+
+// deletionsAtOnce lets one validator outpace the copies of all the others, each of which writes one at a time. So
+// pruning keeps up however distant the archive is.
+const deletionsAtOnce = 16
 
 // A pruning deletes only what is known to be this ledger's.
 type pruning struct {
@@ -26,13 +33,22 @@ func (k *Keeper) prune(ctx context.Context, kept uint64) error {
 	}
 	end := min(kept, k.config.Archived()+1)
 	return p.below(k.name("b"), end/folderBlocks+1, func(number uint64, _ archive.Object) error {
-		return p.below(k.blocksPrefix(number), end, func(_ uint64, o archive.Object) error {
-			if ours, err := p.owns(o); !ours {
-				return err
-			}
-			return k.Remove(ctx, o.Name)
-		})
+		return p.removeBelow(k.blocksPrefix(number), end, p.owns)
 	})
+}
+
+// removeBelow deletes what it is told is needless, of what below visits. It stops at the first failure.
+func (p pruning) removeBelow(prefix string, end uint64, isNeedless func(archive.Object) (bool, error)) error {
+	deleting, ctx := errgroup.WithContext(p.ctx)
+	deleting.SetLimit(deletionsAtOnce)
+	err := p.below(prefix, end, func(_ uint64, o archive.Object) error {
+		needless, err := isNeedless(o)
+		if needless {
+			deleting.Go(func() error { return p.Remove(ctx, o.Name) })
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	return cmp.Or(deleting.Wait(), err)
 }
 
 // checkpoints knows whose a chunk is only by the manifests of its height. One with none may be a checkpoint that
@@ -53,8 +69,8 @@ func (p pruning) checkpoints(kept uint64) error {
 		if others[height] || isShared && !own[height] {
 			return nil
 		}
-		return p.below(p.chunksPrefix(height), math.MaxUint64, func(_ uint64, o archive.Object) error {
-			return p.Remove(p.ctx, o.Name)
+		return p.removeBelow(p.chunksPrefix(height), math.MaxUint64, func(archive.Object) (bool, error) {
+			return true, nil
 		})
 	})
 }

@@ -54,6 +54,7 @@ const (
 	LostBlock           Kind = "lost block"
 	FewCopies           Kind = "few copies"
 	UnversionedArchive  Kind = "unversioned archive"
+	SlowArchive         Kind = "slow archive"
 	WaitingArchive      Kind = "waiting archive"
 	FillingDisk         Kind = "filling disk"
 	LowFunds            Kind = "low funds"
@@ -67,7 +68,7 @@ var kindOrder = []Kind{
 	WrongRoot, LedgerAhead,
 	SuspendedRoute, WithheldCalls, RetiringMember, UnregisteredPeer, NeglectedRoute, FailingHandler, TroubledService,
 	StalledPair, UnansweredRoute, FullRoute, StuckWorker, OverdueCalls, DealsInDoubt,
-	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, UncheckedCalls,
+	UnansweredPair, RolledBackCalls, SlowWorker, SlowCalls, SlowArchive, UncheckedCalls,
 	LostRedundancy, DoubleSigner, OutdatedNode, FillingDisk, LowFunds, ExpiringRoot,
 	ExpiringCertificate, LostBlock, FewCopies, UnversionedArchive, WaitingArchive, FewEndorsers, RetiredKey,
 }

@@ -27,6 +27,8 @@ var remedies = map[Kind]string{
 		"credentials and FERRY_ARCHIVE_SSE",
 	UnversionedArchive: "use a bucket with versions, and let the nodes list and get those but not delete them; or " +
 		"remove `archive_versioned`",
+	SlowArchive: "see whether the store or the way to it is overloaded, or move `archive` to a bucket nearer to the " +
+		"nodes; this clears after nine quick blocks",
 	WaitingArchive: "once every node of LEDGER runs this release, run `ferry admin upgrade LEDGER`",
 }
 

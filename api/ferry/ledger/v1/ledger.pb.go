@@ -234,6 +234,8 @@ const (
 	Trouble_TROUBLE_WAITING_ARCHIVE Trouble = 11
 	// The node cannot delete a validator key that has lost its seat.
 	Trouble_TROUBLE_RETIRED_KEY Trouble = 12
+	// Most blocks wait long for their copies in the archive.
+	Trouble_TROUBLE_SLOW_ARCHIVE Trouble = 13
 )
 
 // Enum value maps for Trouble.
@@ -252,6 +254,7 @@ var (
 		10: "TROUBLE_UNVERSIONED_ARCHIVE",
 		11: "TROUBLE_WAITING_ARCHIVE",
 		12: "TROUBLE_RETIRED_KEY",
+		13: "TROUBLE_SLOW_ARCHIVE",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_UNSPECIFIED":         0,
@@ -267,6 +270,7 @@ var (
 		"TROUBLE_UNVERSIONED_ARCHIVE": 10,
 		"TROUBLE_WAITING_ARCHIVE":     11,
 		"TROUBLE_RETIRED_KEY":         12,
+		"TROUBLE_SLOW_ARCHIVE":        13,
 	}
 )
 
@@ -4124,7 +4128,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x0eSECTION_OFFERS\x10\x04\x12\x10\n" +
 	"\fSECTION_LOGS\x10\x05\x12\x13\n" +
 	"\x0fSECTION_NOTICES\x10\x06\x12\x11\n" +
-	"\rSECTION_PROOF\x10\a*\xea\x02\n" +
+	"\rSECTION_PROOF\x10\a*\x84\x03\n" +
 	"\aTrouble\x12\x17\n" +
 	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TROUBLE_FULL_DISK\x10\x01\x12\x18\n" +
@@ -4139,7 +4143,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x1bTROUBLE_UNVERSIONED_ARCHIVE\x10\n" +
 	"\x12\x1b\n" +
 	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
-	"\x13TROUBLE_RETIRED_KEY\x10\f2\xba\v\n" +
+	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
+	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\xba\v\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
