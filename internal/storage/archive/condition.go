@@ -23,7 +23,7 @@ type Version string
 // Absent is the Version of a name that is free.
 const Absent Version = ""
 
-// Create is Put for a name that is free. It also succeeds if the name has this very content, so it may be repeated after
+// Create is Put for a name that is free. It also succeeds if the name has this content, so it may be repeated after
 // any failure. It fails with ErrTaken if the name has anything else, or had until a moment ago.
 func (r Recovery) Create(ctx context.Context, name string, content []byte) error {
 	return r.create(ctx, name, content, r.wrap(name, content), r.unwrap)

@@ -14,7 +14,7 @@ import (
 // ErrUnfit means that a store has shown that it lacks something on which a fence rests.
 var ErrUnfit = errors.New("the archive's store cannot fence a ledger")
 
-// Fences returns nil once the store has heeded both conditions of a write, and has shown each write to the next read and
+// Fences returns nil once the store has heeded both conditions of a write, and shown each write to the next read and
 // listing. It fails with ErrUnfit if the store did not. Any other failure leaves the question open.
 func (a *Archive) Fences(ctx context.Context) error {
 	r, name := a.Recovery(), "probe-"+rand.Text()
