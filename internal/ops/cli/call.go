@@ -173,7 +173,7 @@ func printCall(cmd *cobra.Command, status *ferryv1.CallStatus, duplicate bool) e
 
 func writeCall(w io.Writer, call inspect.Call) {
 	fmt.Fprintf(w, "key\t%q\n", call.Key)
-	if writeLegs(w, call.Deal); call.Index > 0 && call.Deal == nil {
+	if writeLegs(w, call.Deal, call.Reason); call.Index > 0 && call.Deal == nil {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)

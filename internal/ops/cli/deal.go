@@ -61,15 +61,17 @@ func (a *app) dealCommand() *cobra.Command {
 }
 
 // writeLegs writes nothing for nil. A proof or an outcome holds for every leg, whatever was last heard from it.
-func writeLegs(w io.Writer, deal *inspect.Deal) {
+func writeLegs(w io.Writer, deal *inspect.Deal, reason string) {
 	if deal == nil {
 		return
 	}
 	fmt.Fprintf(w, "deal\t%s\n", deal.ID)
 	for _, leg := range deal.Legs {
 		fmt.Fprintf(w, "leg\t%s index %d", leg.Pair, leg.Index)
-		if leg.State == "rolled back" {
+		if leg.State == "rolled back" && reason == "refused" {
 			fmt.Fprint(w, ", which said no")
+		} else if leg.State == "rolled back" {
+			fmt.Fprint(w, ", which did not prepare")
 		}
 		fmt.Fprintln(w)
 	}

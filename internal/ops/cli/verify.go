@@ -181,7 +181,7 @@ func (v verified) write(w io.Writer) {
 	if v.Note != "" {
 		fmt.Fprintf(w, "note\t%s\n", v.Note)
 	}
-	if writeLegs(w, v.Deal); v.Parent != nil {
+	if writeLegs(w, v.Deal, v.Reason); v.Parent != nil {
 		fmt.Fprintf(w, "parent\t%s\n", v.Parent)
 	}
 }

@@ -67,6 +67,20 @@ func TestThePageGoesOnReadingWithAQuietRouteChosen(t *testing.T) {
 	page.shows("findings", "unreachable ledger: customs")
 }
 
+func TestLatenessIsAShareOfTimedCallsAndNoQuickWorkerIsBlamed(t *testing.T) {
+	o := testnet.Running(t)
+	send(o, 1, client.Call{To: "customs/echo"})
+	page := browse(o, serve(o))
+	page.rewrite(`for (const route of o.calls) Object.assign(route.hour, { calls: 20, timed: 2, late: 2 })`)
+	page.shows("calls", "port → customs 20 0 2 (100%)")
+	page.rewrite(`for (const route of o.calls) {
+		Object.assign(route, { at_source: false, problem: "last cell" });
+		Object.assign(route.hour, { calls: 30, timed: 30, late: 0, longest_ms: 500 });
+	}`)
+	send(o, 1, client.Call{To: "customs/echo"})
+	page.shows("calls", "port → customs 30 0 last cell")
+}
+
 func TestThePageSaysWhyItIsNotLiveAndRecovers(t *testing.T) {
 	o := testnet.Running(t)
 	url, server := serveProcess(o)

@@ -36,8 +36,14 @@ func DealOf(d *ferryv1.Deal) *Deal {
 	return deal
 }
 
+// inDoubt is given the route into a ledger, which counts legs either way. Those that are not pending there
+// are on the route out of it.
 func inDoubt(r *Route) Finding {
-	return routeFinding(DealsInDoubt, r,
+	ofLegs := r
+	if r.Destination.InDoubt > r.Destination.Deferred {
+		ofLegs = &Route{From: r.To, To: r.From}
+	}
+	return routeFinding(DealsInDoubt, ofLegs,
 		fmt.Sprintf("legs between %s and %s whose deals are open past their deadlines: %d", r.From, r.To,
 			r.Destination.InDoubt),
 		"`ferry pending` and `ferry trace` name each deal's ledgers; they end once those can all reach each other, "+

@@ -313,15 +313,33 @@ func (v *visit) takesNothing(ledger, peer string) bool {
 // roundTrip is the longest that a call waits for its receipt in health.
 func (v *visit) roundTrip(r *Route) time.Duration { return 2*v.leg(r.From) + v.leg(r.To) + slack }
 
+// patience is how long another member's receipt may take, given what the services that count have lately needed.
+func (v *visit) patience(r *Route, counts func(Flow) bool) time.Duration {
+	patience := v.roundTrip(r)
+	for _, flow := range r.Recent().Flows {
+		usualMS := 2 * flow.Minute.LongestMS
+		if !flow.isSlow() {
+			usualMS = min(usualMS, r.Recent().TargetMS)
+		}
+		if counts(flow) && 2*flow.Minute.RolledBack < flow.Minute.Calls {
+			patience = max(patience, seconds(usualMS))
+		}
+	}
+	return patience
+}
+
 // unanswered judges a route to another member's ledger, of which only receipts can be seen.
 func (v *visit) unanswered(r *Route) {
-	patience := v.roundTrip(r)
+	patience := v.patience(r, func(Flow) bool { return r.Source.Unanswered() > 0 })
 	key := waitKey{UnansweredRoute, r.String()}
 	progress := r.Source.Saved - r.Source.Unanswered()
 	if back := v.snapshot.Route(r.To, r.From).Destination; r.Source.Unanswered() == 0 && back != nil {
 		progress = back.Cursor
 	}
-	before, w := v.waits[key], v.watch(key, progress, patience)
+	// Past the target there is a finding of slow calls, so a diagnosis need not wait for this one.
+	before := v.waits[key]
+	w := v.watch(key, progress, min(patience, max(v.roundTrip(r), seconds(r.Recent().TargetMS))))
+	w.late = w.late && v.snapshot.Taken.Sub(w.since) >= patience
 	// A stall at the far end gives a receipt each time that a call is rolled back, so one late receipt is no recovery.
 	if before != nil && before != w && v.snapshot.Taken.Sub(before.since) >= patience {
 		w.reported = true

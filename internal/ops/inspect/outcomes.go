@@ -171,7 +171,8 @@ func (v *visit) unansweredPairs(r *Route) {
 		}
 	}
 	for _, open := range stuck {
-		if waited := seconds(open.WaitedMS); waited >= v.roundTrip(r) {
+		isCallee := func(f Flow) bool { return r.To+"/"+f.Callee == open.Pair.To }
+		if waited := seconds(open.WaitedMS); waited >= v.patience(r, isCallee) {
 			v.add(Finding{
 				Kind: UnansweredPair, Subject: open.Pair.String(), From: r.From, To: r.To, Pair: open.Pair,
 				waitedMS: open.WaitedMS,

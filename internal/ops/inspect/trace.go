@@ -29,8 +29,8 @@ const (
 
 // Step is one stretch of a call's path.
 type Step struct {
-	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared", "refused",
-	// "committed" and "aborted" for its legs.
+	// Name is "saved", "sealed", "delivered", "decided", "receipt" or "settled". A deal has "prepared",
+	// "committed" and "aborted" for its legs, and a reason such as "refused" for one that did not prepare.
 	Name   string `json:"name"`
 	Ledger string `json:"ledger"`
 	State  State  `json:"state"`

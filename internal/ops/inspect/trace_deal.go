@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -42,7 +43,7 @@ func (t *Trace) explainDeal(far []farCall) {
 	for i, leg := range call.Deal.Legs {
 		vote := far[i].vote(call, i)
 		t.Steps = append(t.Steps, vote)
-		if vote.Name != "refused" && (call.Deal.Committing || call.Verdict != "") {
+		if vote.Name == "prepared" && (call.Deal.Committing || call.Verdict != "") {
 			ends = append(ends, far[i].end(call, leg))
 		}
 		if leg.State == "" || call.Deal.Committing && leg.State != "committed" {
@@ -75,7 +76,7 @@ func unheard(call *Call) State {
 	return Waiting
 }
 
-// vote is the step in which a leg prepares or refuses.
+// vote is the step in which a leg prepares, or else is rolled back for the reason that names the step.
 func (far *farCall) vote(call *Call, position int) Step {
 	leg, last := call.Deal.Legs[position], far.last
 	step := Step{Name: "prepared", Ledger: leg.Pair.Destination(), State: Done}
@@ -83,9 +84,9 @@ func (far *farCall) vote(call *Call, position int) Step {
 	listed := DealOf(far.listed.GetDeal())
 	switch {
 	case last != nil && last.reason != contract.Executed && !calledOff:
-		step.Name, step.Time = "refused", last.time
+		step.Name, step.Time = last.reason.String(), last.time
 	case leg.State == "rolled back" && !calledOff:
-		step.Name = "refused"
+		step.Name = cmp.Or(call.Reason, leg.State)
 	case leg.State == "prepared", leg.State == "committed":
 	case last != nil && last.reason != contract.Cancelled:
 	case listed != nil && position < len(listed.Legs) && listed.Legs[position].State == "prepared":

@@ -30,7 +30,7 @@ const share = (count, of) => (count === 0 ? "0" : element("span", "bad", `${numb
  * @type {(route: Calls, ended: Ended) => (Node | string)[]}
  */
 function figures(route, ended) {
-  const times = route.at_source && ended.timed > 0 ? [share(ended.late, Math.max(ended.calls, ended.timed)), duration(ended.median_ms), duration(ended.p99_ms)] : ["", "", ""];
+  const times = route.at_source && ended.timed > 0 ? [share(ended.late, ended.timed), duration(ended.median_ms), duration(ended.p99_ms)] : ["", "", ""];
   return [number(ended.calls), share(ended.rolled_back, ended.calls), ...times];
 }
 
@@ -48,7 +48,7 @@ const reasons = (ended) =>
  * @type {(route: Calls, ended: Ended, delay: import("./words.js").Delay) => string}
  */
 function slowestStep(route, ended, delay) {
-  if (!route.at_source) return ended.timed > 0 ? `the worker (other steps are not seen): ${number(ended.timed)} waited, up to ${duration(ended.longest_ms)}` : "";
+  if (!route.at_source) return ended.late > 0 ? `the worker (other steps are not seen): ${number(ended.timed)} waited, up to ${duration(ended.longest_ms)}` : "";
   if (delay.worker_ms) return `the worker, up to ${duration(delay.worker_ms)}`;
   if (delay.not_worker) return "delivery, or a contract that is not ready";
   if (!ended.split) return "";

@@ -31,7 +31,8 @@ function timeline({ service, call, steps = [], waits_for, next }) {
   const rows = facts.flatMap(([name, value]) => (value ? [named(name, element("div", "", element("dt", "quiet", name), element("dd", "", value)))] : []));
   const undoneFrom = call.verdict === "rolled back" ? steps.findIndex((step) => step.name === "decided") : steps.length;
   const marks = steps.map(({ name, ledger, state, time }, at) => {
-    const undone = state === "done" && (at >= undoneFrom || name === "refused");
+    const isVote = at > 0 && at <= (call.deal?.legs.length ?? 0);
+    const undone = state === "done" && (at >= undoneFrom || (isVote && name !== "prepared"));
     const after = time && call.saved ? [element("p", "", `at ${duration(Date.parse(time) - Date.parse(call.saved))}`)] : [];
     return element("li", undone ? "done undone" : state, name, element("p", "quiet", ledger), element("p", "quiet", undone ? "rolled back" : state), ...after);
   });
