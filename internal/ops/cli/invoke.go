@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/ops/hint"
 )
@@ -34,7 +36,7 @@ func (a *app) invokeCommand() *cobra.Command {
 		}
 		res, err := c.Invoke(ctx, args[0], *key, payload)
 		if err != nil {
-			return hint.Next(err, "it is safe to run this again with --key %s", hint.Quote(*key))
+			return adviseOnInvoke(err, *key)
 		}
 		result := map[string]any{"key": *key, "height": res.Height, "duplicate": res.Duplicate}
 		return Print(cmd, result, func(w io.Writer) {
@@ -44,4 +46,12 @@ func (a *app) invokeCommand() *cobra.Command {
 			}
 		})
 	})
+}
+
+// adviseOnInvoke adds the next step to an invocation's error. A conflict is final, so a repeat cannot help.
+func adviseOnInvoke(err error, key string) error {
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Cause == ferryv1.Cause_CAUSE_CONFLICT {
+		return hint.Next(err, "another payload has succeeded under this key; to run this one too, give it a new key")
+	}
+	return hint.Next(err, "it is safe to run this again with --key %s", hint.Quote(key))
 }
