@@ -10,6 +10,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
@@ -92,6 +96,10 @@ func (cfg *Config) outcomeMessage(o *ferryv1.Outcome, block *ferryv1.OutcomesRes
 	return cfg.message(&d, "outcome", connect.Outgoing(o.Pair), o.Pair, time.UnixMilli(block.TimeUnixMs), block.Height)
 }
 
+// exactly refuses what encoding/json would mend: bytes that are not UTF-8, half a surrogate and a repeated field.
+var exactly = jsonv2.JoinOptions(
+	jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), jsontext.AllowDuplicateNames(false))
+
 // parseVote takes nothing for a yes but a yes, since a server may answer 200 to requests that it does not know. A
 // result is final once its call is executed, so an answer that leaves it in doubt is no vote either.
 func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
@@ -101,12 +109,10 @@ func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 		ResultBase64 []byte `json:"result_base64"`
 	}
 	answer = bytes.TrimPrefix(answer, []byte("\uFEFF"))
-	err := json.Unmarshal(answer, &said)
+	err := jsonv2.Unmarshal(answer, &said, exactly)
 	result := append(said.ResultBase64, said.Result...)
 	switch {
 	case err != nil:
-	case !utf8.Valid(answer):
-		err = errors.New("it is not UTF-8")
 	case said.Vote != "accept" && said.Vote != "refuse" && said.Vote != "defer":
 		err = errors.New(`it needs a "vote" of accept, refuse or defer`)
 	case said.Result != "" && len(said.ResultBase64) > 0:

@@ -17,6 +17,7 @@ func TestAVoteHasTheResultThatWasMeantOrIsNoVote(t *testing.T) {
 		`{"vote": "accept", "result": "ok", "result_base64": null}`: "ok",
 		`{"vote": "refuse", "result": "no", "trace": 7}`:            "no",
 		"\uFEFF" + `{"vote": "accept", "result": "prüf"}`:           "prüf",
+		`{"Vote": "accept", "Result": "\ud83d\udea2 \ufffd"}`:       "\U0001F6A2 \uFFFD",
 		`{"vote": "defer"}`:                                            "",
 		`{"vote": "defer", "ticket": 1}`:                               "",
 		`{"vote": "accept", "result": "", "request_id": "r1"}`:         "",
@@ -29,6 +30,8 @@ func TestAVoteHasTheResultThatWasMeantOrIsNoVote(t *testing.T) {
 	for _, answer := range []string{
 		`{"vote": "accept", "result": "a", "result_base64": "AP8="}`, `{"vote": "accept", "resultBase64": "AP8="}`,
 		"{\"vote\": \"accept\", \"result\": \"pr\xfcf\"}", `{}`, ``,
+		`{"vote": "accept", "result": "M\udcfchle"}`, `{"vote": "refuse", "result": "cut \ud83d"}`,
+		`{"vote": "refuse", "vote": "accept"}`, `{"vote": "accept", "result": "a", "Result": "b"}`,
 	} {
 		if vote, err := parseVote(new(ferryv1.Offer), []byte(answer)); err == nil {
 			t.Errorf("%s is a vote, with %q", answer, vote.Result)
