@@ -11,9 +11,13 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/client"
 )
 
 const (
@@ -31,6 +35,8 @@ type endpoint struct {
 	url     string
 	client  http.Client
 	signers []*standardwebhooks.Webhook
+	// room is the size of the largest request that the service has taken.
+	room atomic.Int64
 }
 
 func newEndpoint(cfg *Config) (*endpoint, error) {
@@ -62,7 +68,8 @@ func newEndpoint(cfg *Config) (*endpoint, error) {
 }
 
 // post makes one try, and passes the body of a successful answer to read. With no read, the status alone counts.
-func (e *endpoint) post(ctx context.Context, m message, read func([]byte) error) error {
+func (e *endpoint) post(ctx context.Context, m message, read func([]byte) error) (err error) {
+	defer func() { e.noteRoom(len(m.body), err) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	req, err := e.request(ctx, m)
@@ -92,6 +99,15 @@ func (e *endpoint) post(ctx context.Context, m message, read func([]byte) error)
 	return read(answer)
 }
 
+// ask makes one try at an offer.
+func (e *endpoint) ask(ctx context.Context, m message, offer *ferryv1.Offer) (vote client.Vote, err error) {
+	err = e.post(ctx, m, func(answer []byte) (err error) {
+		vote, err = parseVote(offer, answer)
+		return err
+	})
+	return vote, err
+}
+
 func (e *endpoint) request(ctx context.Context, m message) (*http.Request, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(m.body))
 	if err != nil {
@@ -118,6 +134,11 @@ type statusError struct {
 
 func (e *statusError) Error() string {
 	return fmt.Sprintf("%s was answered with %d %s", e.id, e.status, http.StatusText(e.status))
+}
+
+func isTooLarge(failure error) bool {
+	refused, ok := errors.AsType[*statusError](failure)
+	return ok && refused.status == http.StatusRequestEntityTooLarge
 }
 
 func retryAfter(header string) time.Time {

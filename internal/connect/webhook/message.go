@@ -55,6 +55,18 @@ func render(content []byte) (text string, other []byte) {
 	return "", content
 }
 
+func encode(value any) []byte {
+	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
+	body, _ := json.Marshal(value)
+	return unescaped(body)
+}
+
+// unescaped undoes the escapes that JSON does not need. encoding/json gives six bytes to each <, > and &.
+func unescaped(body []byte) []byte {
+	_ = (*jsontext.Value)(&body).Format() // It leaves what is not JSON as it is.
+	return body
+}
+
 func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happened time.Time, height uint64) message {
 	d.From, d.To, d.Lane = pair.From, pair.To, pair.Lane
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s%s #%d", cfg.Founding, connect.Outgoing(pair), d.Index))
@@ -63,8 +75,7 @@ func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happe
 	if d.Verdict == "pending" {
 		step = d.Verdict
 	}
-	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
-	body, _ := json.Marshal(struct {
+	body := encode(struct {
 		Type      string    `json:"type"`
 		Timestamp time.Time `json:"timestamp"`
 		Data      *data     `json:"data"`

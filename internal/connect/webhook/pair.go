@@ -99,15 +99,16 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 		}
 	}
 	var vote client.Vote
-	voted := k.insist(ctx, s, p, func() error {
+	voted := k.insist(ctx, s, p, func() (err error) {
 		if objection := p.admit(offer.Index); objection != "" {
 			vote = client.Vote{Refuse: true, Result: []byte(objection)}
 			return nil
 		}
-		return k.endpoint.post(k.ctx, k.offerMessage(run.Pair, offer), func(answer []byte) (err error) {
-			vote, err = parseVote(offer, answer)
-			return err
-		})
+		m := k.offerMessage(run.Pair, offer)
+		if vote, err = k.endpoint.ask(k.ctx, m, offer); err == nil {
+			vote, err = k.endpoint.ensureRoom(k.ctx, m, vote)
+		}
+		return err
 	})
 	if !voted {
 		return nil, ctx.Err()

@@ -239,7 +239,7 @@ func (s *spool) read(pair string) (page []message, err error) {
 			if err := json.Unmarshal(value, &m); err != nil {
 				return err
 			}
-			page, size = append(page, message{pair, m.ID, m.Body, m.Made, m.Height}), size+len(value)
+			page, size = append(page, message{pair, m.ID, unescaped(m.Body), m.Made, m.Height}), size+len(value)
 			_, value = entries.Next()
 		}
 		return nil
