@@ -11,7 +11,7 @@ import (
 func TestAnAcceptedLegIsPreparedAndEndsWithItsDeal(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, testnet.Ledger("bank"))
-	d.start("hook")
+	d.start("hook", "--deals")
 	port := d.Client("port")
 	status, err := port.Call(d.Ctx, client.Call{
 		From: "echo", Legs: []client.Leg{{To: "bank/echo"}, {To: "customs/desk", Payload: []byte("box")}},
@@ -28,4 +28,15 @@ func TestAnAcceptedLegIsPreparedAndEndsWithItsDeal(t *testing.T) {
 		client.Call{From: "desk", Key: "sale", Legs: []client.Leg{{To: "bank/echo", Lane: 1}, {To: "port/absent"}}})
 	d.Must(err)
 	d.hears(1, "outcome 1 sale rolled_back unknown_service")
+}
+
+func TestAServiceThatHasNotAskedForDealsSeesNoOfferOfOne(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, testnet.Ledger("bank"))
+	d.start("hook")
+	_, err := d.Client("port").Call(d.Ctx, client.Call{
+		From: "echo", Legs: []client.Leg{{To: "bank/echo"}, {To: "customs/desk", Payload: []byte("box")}},
+	})
+	d.Must(err)
+	d.hears(0, "verdict 1 rolled_back refused the service takes no part in deals")
 }

@@ -87,6 +87,9 @@ func (k *connector) drain(name string) {
 // vote answers one offer at a time, so that no vote waits for a later call that hangs.
 func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	p, offer := k.pair(s.Pair), run.Offers[0]
+	if offer.Deal != nil && !k.Deals {
+		return []client.Vote{{Refuse: true, Result: []byte("the service takes no part in deals")}}, nil
+	}
 	if !k.awaitReplay(ctx) {
 		return nil, ctx.Err()
 	}

@@ -25,6 +25,8 @@ type Config struct {
 	Founding string
 	// Serve adds offers and verdicts to the outcomes.
 	Serve bool
+	// Deals admits the offers of deals' legs, whose reservations may outlast any deadline.
+	Deals bool
 	// State is the spool's file.
 	State string
 }

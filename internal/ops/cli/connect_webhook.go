@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -32,6 +33,7 @@ specification says, and is repeated until it is answered. Each pair's requests c
 	flags.StringVar(&cfg.URL, "url", "", "the `address` to post to")
 	secretFile := flags.String("secret-file", "", "the `file` of the signing secret, or of several with a line each")
 	flags.BoolVar(&cfg.Serve, "serve", false, "also serve the calls to the service")
+	flags.BoolVar(&cfg.Deals, "deals", false, "with --serve, also take part in deals, which are otherwise refused")
 	flags.BoolVar(&cfg.AllowHTTP, "allow-http", false, "allow an address without TLS on another machine")
 	flags.StringVar(&cfg.State, "state", "",
 		"the `file` for cursors and undelivered requests (default DATA/webhooks/LEDGER/SERVICE)")
@@ -40,6 +42,9 @@ specification says, and is repeated until it is answered. Each pair's requests c
 	return a.connectorCommand(cmd, 64, func(
 		ctx context.Context, common connect.Config, network *netfile.Network, ledger *netfile.Ledger,
 	) error {
+		if cfg.Deals && !cfg.Serve {
+			return usageError{errors.New("--deals needs --serve")}
+		}
 		secrets, err := identity.LoadToken(*secretFile)
 		if err != nil {
 			return err
