@@ -173,3 +173,14 @@ func TestDoctorFindsNoRouteHealthyBeforeItsNodesHaveSearchedAllItsCalls(t *testi
 		}
 	}
 }
+
+func TestADoubleSignerWhomEnoughNodesAccuseIsNotInDoubt(t *testing.T) {
+	answers := soundAnswers()
+	for _, answer := range answers {
+		answer.said.Validators.DoubleSigners = []string{"key"}
+	}
+	found := strings.Join(diagnose(answers, soundAnswer("").said), "\n")
+	if !strings.Contains(found, "conflicting votes, which the nodes' logs hold") {
+		t.Errorf("found %q", found)
+	}
+}

@@ -50,7 +50,8 @@ func (l *Ledger) noteValidators(answers []probed, seats light.Set) {
 }
 
 func doubleSigner(l *Ledger, key string) Finding {
-	if nodes := hint.Some(l.Validators.accusers[key]); nodes != "" {
+	if accusers := l.Validators.accusers[key]; len(accusers) > 0 {
+		nodes := hint.Some(accusers)
 		return ledgerFinding(DoubleSigner, l,
 			fmt.Sprintf("validator %.100q has signed two conflicting votes, by the word of %s alone", key, nodes),
 			fmt.Sprintf("check the two votes in the log of %s, since a faulty node can accuse anyone; if they are "+
