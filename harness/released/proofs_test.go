@@ -46,6 +46,7 @@ func TestABlockThatNoNodeCanReadIsNeitherConfirmedNorDisowned(t *testing.T) {
 	n.Eventually("proceed bank --without bank.archive", "Told")
 	for _, key := range []string{"paid", "echoed"} {
 		n.Eventually("verify "+n.keptProof(key), "NOT proven", "has not confirmed it", "cannot be read now")
-		n.Expect("verify "+n.keptProof(key)+" --trust-retired", 0, "executed", "Only the signatures are checked")
+		n.Expect("verify "+n.keptProof(key)+" --trust-retired --signatures-only", 0, "executed",
+			"Only the signatures are checked")
 	}
 }

@@ -24,7 +24,7 @@ func (w *world) readsAlike(from string, listings map[string]string, verdict []st
 	}
 	for _, args := range [][]string{{"port/books", "0-0-0"}, {"port/echo", "last"}, verdict} {
 		w.OK(append([]string{"proof", "--from", from, "--out", file}, args...)...)
-		w.Expect("verify "+file+" --validators "+strings.Join(validators, ","), 0, "executed")
+		w.Expect("verify "+file+" --signatures-only --validators "+strings.Join(validators, ","), 0, "executed")
 	}
 	w.Expect("proof port/echo unknown --from "+from, 1, "no call is saved")
 	w.Expect("calls port/ecko --from "+from, 1, "no service ecko")

@@ -38,7 +38,7 @@ func TestAProofFromAcrossARestartNeedsTheLedgerOrAFlag(t *testing.T) {
 		t.Errorf("with no way to ask the chain, verify says %q", said)
 	}
 	for _, args := range [][]string{
-		{"verify", file, "--network", before}, append(keyless[:6:6], "--trust-retired"),
+		{"verify", file, "--network", before}, append(keyless[:6:6], "--trust-retired", "--signatures-only"),
 		append(keyless[:6:6], "--root", n.ferry("cosmos", "root", "bank")),
 	} {
 		if said := n.ferry(args...); !strings.Contains(said, `"tea"`) {

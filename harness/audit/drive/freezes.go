@@ -155,7 +155,7 @@ func (f *freeze) evidence(ctx context.Context, l *ledger, field string, flags ..
 	if err := errors.Join(json.Unmarshal(text, &file), json.Unmarshal(text, &fields)); err != nil {
 		return nil, err
 	}
-	verified, verifyErr := l.verify(ctx, text, offline)
+	verified, verifyErr := l.verify(ctx, text, offline...)
 	forgeries, forgeErr := l.forge(ctx, fields, field)
 	if err := errors.Join(verifyErr, forgeErr); err != nil {
 		return nil, err

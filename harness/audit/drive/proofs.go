@@ -46,7 +46,7 @@ func (l *ledger) prove(ctx context.Context) error {
 		proof := history.Proof{Service: event.Pair.From, Key: event.Key, Stated: wire.Outcome(l.Name, file.Record),
 			Rotations: len(file.Rotations)}
 		byDefault, defaultErr := l.verify(ctx, text)
-		alone, aloneErr := l.verify(ctx, text, offline)
+		alone, aloneErr := l.verify(ctx, text, offline...)
 		err := errors.Join(defaultErr, aloneErr)
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func (l *ledger) prove(ctx context.Context) error {
 }
 
 // offline has `ferry verify` go by signatures alone, also those of validators whom the audit has since rotated out.
-const offline = "--trust-retired"
+var offline = []string{"--signatures-only", "--trust-retired"}
 
 // verify reports whether `ferry verify` accepts a file.
 func (l *ledger) verify(ctx context.Context, text []byte, flags ...string) (bool, error) {
@@ -90,7 +90,7 @@ func (l *ledger) forge(ctx context.Context, file map[string]any, fields ...strin
 		altered := maps.Clone(file)
 		altered[field] = value
 		text, _ := json.Marshal(altered)
-		verified, failure := l.verify(ctx, text, offline)
+		verified, failure := l.verify(ctx, text, offline...)
 		if err = errors.Join(err, failure); verified {
 			passed = append(passed, name)
 		}

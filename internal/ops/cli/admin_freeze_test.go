@@ -31,13 +31,13 @@ func TestEvidenceVerifiesOfflineAndOutlivesAThaw(t *testing.T) {
 	o.Stop("port.gateway0", "port.node0", "customs.gateway0", "customs.node0")
 
 	port, customs := "--validators="+validatorsOf(o, "port"), "--frozen-by-validators="+validatorsOf(o, "customs")
-	offline := "verify " + path + " " + port + " " + customs
+	offline := "verify " + path + " --signatures-only " + port + " " + customs
 	o.Expect(offline, 0, `the validators of port attested this for "customs"`, "attested fork of the route")
 	o.Expect("verify "+path+" --validators "+o.Network().Ledger("port").Validators[0].String(), 1, "NOT proven")
 	var shown struct {
 		Head, Taken map[string]any
 	}
-	o.Decode(o.OK("verify", path, port, customs, "--json"), &shown)
+	o.Decode(o.OK("verify", path, port, customs, "--signatures-only", "--json"), &shown)
 	if head, taken := shown.Head, shown.Taken; head["segment"] != taken["segment"] || head["link"] == taken["link"] {
 		t.Errorf("the evidence seals %v and customs took %v: want two links for one segment", head, taken)
 	}

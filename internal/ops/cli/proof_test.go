@@ -36,8 +36,10 @@ func TestAProofVerifiesOfflineAcrossARotation(t *testing.T) {
 
 	o.Expect("verify "+proof, 1, "nothing here shows", "--validators")
 	o.Expect("verify "+proof+" --validators "+validatorsOf(o, "customs"), 1, "NOT proven")
-	named := " --validators " + validatorsOf(o, "port")
-	proof, jsonProof, verdict = proof+named, jsonProof+named, verdict+" --validators "+validatorsOf(o, "customs")
+	o.Expect("verify "+proof+" --validators "+validatorsOf(o, "port"), 1, "NOT proven", "--signatures-only")
+	const offline = " --signatures-only --validators "
+	named := offline + validatorsOf(o, "port")
+	proof, jsonProof, verdict = proof+named, jsonProof+named, verdict+offline+validatorsOf(o, "customs")
 	o.Expect("verify "+proof+" --payload "+file("sent", "tea"), 0, "proven", "verdict executed", "payload matches")
 	o.Expect("verify "+proof+" --payload "+file("other", "rum"), 1, "NOT proven")
 	o.Expect("verify "+jsonProof+" --payload "+file("sent.json", "{ \"b\": \"\\u003c\", \"a\": 1.50 }\n"), 0,

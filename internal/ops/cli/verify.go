@@ -65,10 +65,12 @@ func (a *app) verifyCommand() *cobra.Command {
 		nil, "also require that the call's payload was the content of this `file`, or the JSON in it as a gateway "+
 			"stores that; for a deal, give one for each leg")
 	cmd.Flags().StringSlice("validators", nil,
-		"trust these `keys` as the ledger's validators, instead of asking the ledger")
+		"trust these `keys` as the ledger's validators, instead of asking who is in office")
 	cmd.Flags().BytesBase64("root", nil, "in their place, the `data` of an attached ledger's trust root, in base64")
 	cmd.Flags().Bool(trustRetired, false,
 		"also trust validators who have retired or may have unbonded, although their keys could sign anything")
+	cmd.Flags().Bool(signaturesOnly, false,
+		"succeed even if the ledger does not confirm the block, which a recovery may have abandoned")
 	cmd.Flags().StringSlice(frozenBy+"validators", nil,
 		"for evidence, the same `keys` for the ledger that froze its peer")
 	cmd.Flags().BytesBase64(frozenBy+"root", nil, "in their place, the `data` of that ledger's trust root")

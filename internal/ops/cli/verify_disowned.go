@@ -18,15 +18,24 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
+const (
+	signaturesOnly   = "signatures-only"
+	signaturesAdvice = "give --" + signaturesOnly + " if you know that it has left no history behind"
+)
+
 // Some validators may be a moment behind a fresh proof's block.
 const acknowledgeWithin = 5 * time.Second
 
 // checkOwned asks the validators in office whether a block is in the history that they have kept.
-// A user who vouches for the signers needs no yes, and so can work offline. No flag overrides a no.
+// Only --signatures-only does without a yes, and no flag overrides a no.
 func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Block, statement []byte) error {
 	ctx, l := cmd.Context(), known.ledger
 	if l.Traits().Attached {
-		return nil
+		// It cannot be asked, and its validators' stake answers for them only until their root expires.
+		if a.standingOf(ctx, known, block.Root) == inOffice {
+			return nil
+		}
+		return unconfirmed(cmd, l, block)
 	}
 	vouched := trustsRetired(cmd) || known.named && block.Root.Equal(known.roots[0])
 	asked := a.viewsOf(ctx, known)
@@ -43,15 +52,26 @@ func (a *app) checkOwned(cmd *cobra.Command, known *validators, block *proof.Blo
 		case vouched && said == memberv1.Block_BLOCK_UNKNOWN && disownsAny(ctx, known.network, asked, block.Rotations):
 			return hint.Next(fmt.Errorf("NOT proven: %w: the validators of %s disown a rotation that leads to its "+
 				"signers", proof.ErrDisowned, l.Name), disownedAdvice)
-		case vouched:
-			fmt.Fprintf(cmd.ErrOrStderr(), "Only the signatures are checked: %s has not confirmed that block %d is "+
-				"still in its history.\n", l.Name, block.Height)
-			return nil
-		case time.Since(began) > acknowledgeWithin || !wake.Sleep(ctx, askAgainAfter):
-			return hint.Next(fmt.Errorf("NOT proven: the validators of %s signed it, and now cannot show block %d",
-				l.Name, block.Height), "if they have left no history behind, give them as --%s", known.flag)
+		case takesSignatures(cmd) || time.Since(began) > acknowledgeWithin || !wake.Sleep(ctx, askAgainAfter):
+			return unconfirmed(cmd, l, block)
 		}
 	}
+}
+
+// unconfirmed judges a block of which nothing is known but that its signatures hold.
+func unconfirmed(cmd *cobra.Command, l *netfile.Ledger, block *proof.Block) error {
+	if !takesSignatures(cmd) {
+		return hint.Next(fmt.Errorf("NOT proven: the validators of %s signed it, and now cannot show block %d",
+			l.Name, block.Height), signaturesAdvice)
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Only the signatures are checked: %s has not confirmed that block %d is still in "+
+		"its history.\n", l.Name, block.Height)
+	return nil
+}
+
+func takesSignatures(cmd *cobra.Command) bool {
+	given, _ := cmd.Flags().GetBool(signaturesOnly) // the flag is of that type
+	return given
 }
 
 // askOwned returns that a block is disowned if any view says so, and that it is the ledger's own only if all do.

@@ -13,7 +13,7 @@ func bySignaturesAlone(o *testnet.Operator) (flag string) {
 	for _, key := range o.Network().Ledger("port").Validators {
 		validators = append(validators, key.String())
 	}
-	return " --validators " + strings.Join(validators, ",")
+	return " --signatures-only --validators " + strings.Join(validators, ",")
 }
 
 // Both ledgers go back, so that neither freezes the other.

@@ -1,14 +1,11 @@
 package cli_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -38,15 +35,12 @@ func TestAPeerAsksTheValidatorsThatItsLedgerTrusts(t *testing.T) {
 	o.Eventually("verify "+f.genuine+peer, "NOT proven", "who have retired")
 	o.Succeeds("member list port" + peer)
 
-	var wrong error
-	if _, _, code := o.Try(strings.Fields(forged + stranger)...); code == 0 {
-		wrong = errors.New("a machine with no admin key accepts the former validators' forgery")
-	}
-	openbug.Shows(t, "After a reseat, `verify --trust-retired` may check only signatures", wrong)
+	o.Expect(forged+stranger, 1, "NOT proven", "--signatures-only")
+	o.Expect(forged+stranger+" --signatures-only", 0, "Only the signatures are checked")
 	var present struct{ Fingerprint string }
 	o.Decode(o.OK("trust", "port", "--json"), &present)
 	o.Succeeds("trust port --fingerprint " + present.Fingerprint + stranger)
-	o.Eventually(forged+stranger, "NOT proven", "the ledger made no such block")
+	o.Eventually(forged+stranger+" --signatures-only", "NOT proven", "the ledger made no such block")
 }
 
 // R14: the validators that the peer's ledger has dropped still answer, as thieves of their keys would.

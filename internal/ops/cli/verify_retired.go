@@ -49,7 +49,9 @@ func (a *app) believe(cmd *cobra.Command, known *validators, statement []byte, c
 		if block, errRestarted = check(a.verifiers().AcrossRestarts(), first); errRestarted != nil {
 			return cmp.Or(a.tooOld(known, check), notProven(err))
 		}
-		if !trustsRetired(cmd) {
+		if trustsRetired(cmd) {
+			doubt = unconfirmed(cmd, known.ledger, block)
+		} else {
 			doubt = hint.Next(fmt.Errorf("NOT proven: it was signed across a restart of %s", first.Ledger),
 				retiredAdvice)
 		}
