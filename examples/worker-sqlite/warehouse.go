@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
 
@@ -99,7 +100,8 @@ func (w *warehouse) vote(ctx context.Context, run *ferryv1.Run) ([]client.Vote, 
 		var o order
 		switch err = tx.QueryRowContext(ctx, readReserved, from, lane, offer.Index).Scan(&had); {
 		case err != nil:
-		case json.Unmarshal(offer.Payload, &o) != nil || o.Pallets <= 0:
+		// Unmarshal alone would mend a name that is not Unicode, and so release another shipment.
+		case !jsontext.Value(offer.Payload).IsValid() || json.Unmarshal(offer.Payload, &o) != nil || o.Pallets <= 0:
 			votes[i] = client.Vote{Refuse: true, Result: []byte(`an order is {"shipment": NAME, "pallets": COUNT}`)}
 		case o.Pallets > free+had || offer.Index <= decided: // Another copy may have applied the verdict.
 			votes[i] = client.Vote{Refuse: true, Result: []byte("not enough stock")}

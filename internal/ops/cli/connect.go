@@ -17,7 +17,7 @@ import (
 
 func (a *app) connectCommand() *cobra.Command {
 	cmd := group("connect", "Connect a service to a database or an HTTP service, with no client code",
-		a.connectPostgresCommand(), a.connectWebhookCommand())
+		a.connectPostgresCommand(), a.connectWebhookCommand(), checkWebhookCommand())
 	cmd.GroupID = GroupRun
 	return cmd
 }

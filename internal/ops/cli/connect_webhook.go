@@ -29,28 +29,19 @@ specification says, and is repeated until it is answered. Each pair's requests c
 		Example: "  ferry connect webhook customs/desk --serve --url https://example.com/ferry --secret-file secret",
 		Args:    Arguments(1, 1),
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&cfg.URL, "url", "", "the `address` to post to")
-	secretFile := flags.String("secret-file", "", "the `file` of the signing secret, or of several with a line each")
+	flags, loadSecrets := cmd.Flags(), endpointFlags(cmd, &cfg)
 	flags.BoolVar(&cfg.Serve, "serve", false, "also serve the calls to the service")
 	flags.BoolVar(&cfg.Deals, "deals", false, "with --serve, also take part in deals, which are otherwise refused")
-	flags.BoolVar(&cfg.AllowHTTP, "allow-http", false, "allow an address without TLS on another machine")
 	flags.StringVar(&cfg.State, "state", "",
 		"the `file` for cursors and undelivered requests (default DATA/webhooks/LEDGER/SERVICE)")
-	// Both flags exist.
-	_, _ = cmd.MarkFlagRequired("url"), cmd.MarkFlagRequired("secret-file")
 	return a.connectorCommand(cmd, 64, func(
 		ctx context.Context, common connect.Config, network *netfile.Network, ledger *netfile.Ledger,
 	) error {
 		if cfg.Deals && !cfg.Serve {
 			return usageError{errors.New("--deals needs --serve")}
 		}
-		secrets, err := identity.LoadToken(*secretFile)
-		if err != nil {
+		if err := loadSecrets(); err != nil {
 			return err
-		}
-		if cfg.Secrets, err = webhook.ParseSecrets(secrets); err != nil {
-			return fmt.Errorf("%s: %w", *secretFile, err)
 		}
 		if cfg.Config = common; ledger.Rules >= foundingRules {
 			cfg.Founding = fmt.Sprintf("%s %d ", network.Name, ledger.GenesisUnixMS)
@@ -58,4 +49,24 @@ specification says, and is repeated until it is answered. Each pair's requests c
 		cfg.State = cmp.Or(cfg.State, filepath.Join(a.layout().Data, "webhooks", cfg.Service))
 		return webhook.Run(ctx, cfg)
 	})
+}
+
+// endpointFlags adds the flags that say how to reach an HTTP service.
+func endpointFlags(cmd *cobra.Command, cfg *webhook.Config) (loadSecrets func() error) {
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.URL, "url", "", "the `address` to post to")
+	secretFile := flags.String("secret-file", "", "the `file` of the signing secret, or of several with a line each")
+	flags.BoolVar(&cfg.AllowHTTP, "allow-http", false, "allow an address without TLS on another machine")
+	// Both flags exist.
+	_, _ = cmd.MarkFlagRequired("url"), cmd.MarkFlagRequired("secret-file")
+	return func() error {
+		secrets, err := identity.LoadToken(*secretFile)
+		if err != nil {
+			return err
+		}
+		if cfg.Secrets, err = webhook.ParseSecrets(secrets); err != nil {
+			return fmt.Errorf("%s: %w", *secretFile, err)
+		}
+		return nil
+	}
 }
