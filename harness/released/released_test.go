@@ -26,6 +26,7 @@ import (
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/examples/trade"
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
@@ -97,6 +98,7 @@ func unpack(t *testing.T, archive string) *network {
 		n.records = append(n.records, record)
 	}
 	for _, ledger := range n.Network().Ledgers {
+		n.renewTrust(&ledger)
 		token, err := identity.LoadToken(n.Layout.Token(ledger.Name, netfile.AppToken))
 		n.Must(err)
 		c, err := client.Open(n.Layout.File, ledger.Name, token)
@@ -105,6 +107,17 @@ func unpack(t *testing.T, archive string) *network {
 		n.clients[ledger.Name] = c
 	}
 	return n
+}
+
+// renewTrust does what an operator must, once the stored network has been off for a trusting period.
+func (n *network) renewTrust(l *netfile.Ledger) {
+	if !l.Traits().Consensus {
+		return
+	}
+	anchor, err := light.OriginOf(n.Network().Name, l).KeptIn(n.Layout).Anchor()
+	if n.Must(err); anchor.Expired() {
+		n.OK("trust", l.Name, "--fingerprint", light.Fingerprint(anchor.Root))
+	}
 }
 
 func (n *network) read(name string) []byte {

@@ -27,13 +27,16 @@ type Origin struct {
 	Network, Ledger string
 	// Roots are the network file's, oldest first. With none, the nodes are a named set.
 	Roots []route.TrustRoot
-	// File, if set, keeps the anchor between runs. The processes of a machine share it.
+	// Founded is the only date that a network file has, so its word lasts for a TrustingPeriod from then.
+	Founded time.Time
+	// File, if set, keeps the anchor between runs. The processes of a machine share it. A reader without one takes
+	// the Roots at any age, so it must have them from a ledger, or be trusted with nothing, as a relay is.
 	File string
 }
 
 // OriginOf returns that of a ledger in a network file. It keeps no anchor.
 func OriginOf(network string, l *netfile.Ledger) Origin {
-	origin := Origin{Network: network, Ledger: l.Name}
+	origin := Origin{Network: network, Ledger: l.Name, Founded: time.UnixMilli(l.GenesisUnixMS)}
 	if l.Traits().Consensus {
 		origin.Roots = l.Roots()
 	}
@@ -51,9 +54,10 @@ type Anchor struct {
 	Root route.TrustRoot `json:"root"`
 	// Since is the block after which they took office, or zero if that is not known.
 	Since uint64 `json:"since"`
-	// Seen is when they, or earlier ones, were last shown to be in office. It is zero until the network file's word
-	// has first been used.
+	// Seen is when they, or earlier ones, were last shown to be in office.
 	Seen time.Time `json:"seen"`
+	// listed says that this is only the network file's word, and that no anchor is stored.
+	listed bool
 }
 
 // Expired reports whether the anchor proves nothing any more.
@@ -78,6 +82,7 @@ func (o Origin) Anchor() (Anchor, error) {
 	if o.File == "" {
 		return listed, nil
 	}
+	listed.Seen, listed.listed = o.Founded, true
 	content, err := os.ReadFile(o.File)
 	var stored storedAnchor
 	if err == nil {
@@ -91,8 +96,7 @@ func (o Origin) Anchor() (Anchor, error) {
 	case stored.First != Fingerprint(o.Roots[0]):
 		return listed, nil // The operator has put another network file here.
 	case stored.Listed < len(o.Roots) && slices.ContainsFunc(o.Roots[:len(o.Roots)-1], stored.Root.Equal):
-		listed.Seen = stored.Seen
-		return listed, nil
+		return Anchor{Root: listed.Root, Seen: stored.Seen}, nil
 	}
 	return stored.Anchor, nil
 }
@@ -111,6 +115,10 @@ func (o Origin) store(anchor Anchor) error {
 }
 
 func (o Origin) expiry(anchor Anchor) error {
+	if anchor.listed {
+		return fmt.Errorf("%w: it knows those of %s only from the network file, and they may have retired since; %s",
+			ErrExpired, o.Ledger, o.advice())
+	}
 	return fmt.Errorf("%w: it last saw those of %s in office on %s, and their keys may be in anyone's hands by now; %s",
 		ErrExpired, o.Ledger, anchor.Seen.UTC().Format(time.DateOnly), o.advice())
 }

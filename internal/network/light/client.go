@@ -129,9 +129,10 @@ func (c *Client) update(change func(view) view) view {
 
 // see dates a view's anchor, and stores it if that is due. It needs the lock.
 func (c *Client) see(v view) view {
-	v.anchor.Seen = time.Now()
+	v.anchor.Seen, v.anchor.listed = time.Now(), false
 	// The stored date is by the wall clock, and is put right when that is.
-	if kept := v.anchor; kept.Seen.Round(0).Sub(c.stored.Seen).Abs() > storeEvery || !kept.Root.Equal(c.stored.Root) {
+	stale := c.stored.listed || v.anchor.Seen.Round(0).Sub(c.stored.Seen).Abs() > storeEvery
+	if kept := v.anchor; stale || !kept.Root.Equal(c.stored.Root) {
 		c.stored = kept
 		if err := c.config.Origin.store(kept); err != nil {
 			c.config.Logger.Error("cannot record the validators, so a restart begins with older ones", "error", err)

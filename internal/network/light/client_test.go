@@ -14,7 +14,6 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	lightv1 "tidewater.example/ferry/api/ferry/light/v1"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/attest"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -74,7 +73,7 @@ func edited(sources []Source, edit func(node int, answer *lightv1.OfficeResponse
 }
 
 func (s succession) origin(t *testing.T) Origin {
-	return Origin{"net", "bank", []route.TrustRoot{s[0].root()}, filepath.Join(t.TempDir(), "bank.anchor")}
+	return Origin{"net", "bank", []route.TrustRoot{s[0].root()}, time.Time{}, filepath.Join(t.TempDir(), "bank.anchor")}
 }
 
 func readerOf(origin Origin) *Client {
@@ -172,13 +171,21 @@ func TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := successionOf(4, 4)
 		origin := s.origin(t)
-		time.Sleep(2 * TrustingPeriod)
-		var wrong error
-		if !errors.Is(readerOf(origin).Level(s[0].root()), ErrExpired) {
-			_ = expect(t, readerOf(origin), s[0], s[:1].nodes(0, 1, 2))
-			wrong = errors.New("a reader with only an old network file takes the retired set for the one in office")
+		origin.Founded = time.Now()
+		inTouch, relay, cutOff := origin, origin, readerOf(origin)
+		inTouch.File, relay.File = origin.File+"-other", ""
+		for range 2 {
+			time.Sleep(TrustingPeriod)
+			_ = expect(t, readerOf(inTouch), s[1], s.nodes(0, 1, 2))
 		}
-		openbug.Shows(t, "A network file's validators never expire", wrong)
+		for _, c := range []*Client{cutOff, readerOf(origin)} {
+			for _, err := range []error{c.Level(s[0].root()), expect(t, c, nil, s[:1].nodes(0, 1, 2))} {
+				if !errors.Is(err, ErrExpired) {
+					t.Errorf("a reader with only an old network file got %v", err)
+				}
+			}
+		}
+		_ = expect(t, readerOf(relay), s[1], s.nodes(0, 1, 2))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 // An admin's second machine has the file and the anchor from before a rotation.
@@ -40,6 +41,24 @@ func TestAMachineThatWasAwayTooLongNeedsAFingerprint(t *testing.T) {
 	o.Expect("trust port --fingerprint 00"+there, 1, "nothing has changed")
 	o.Expect("trust port --fingerprint "+after.Fingerprint+there, 0, after.Fingerprint)
 	o.Expect("admin key-window port 4h"+there, 0)
+}
+
+func TestANewMachineOfAnOldLedgerNeedsAFingerprint(t *testing.T) {
+	o := testnet.New(t)
+	t.Cleanup(o.LogOnFailure)
+	o.OK("init", "--ledgers", "port", "--engine", "comet", "--validators", "1", "--block-ms", "100")
+	network := o.Network()
+	network.Ledger("port").GenesisUnixMS -= (light.TrustingPeriod + time.Hour).Milliseconds()
+	o.Must(network.Write(o.Layout.File))
+	trust := "trust port --fingerprint " + light.Fingerprint(network.Ledger("port").GenesisRoot())
+	o.Expect(trust, 0)
+	o.Start()
+	o.Eventually("admin key-window port 2h", "port set the key window")
+
+	there := withFileOfToday(o, keysOf(o, "port"))
+	o.Expect("admin key-window port 3h"+there, 1, "has expired", "only from the network file", "ferry trust port")
+	o.Expect(trust+there, 0)
+	o.Expect("admin key-window port 3h"+there, 0)
 }
 
 func TestDoctorMarksTheWordsOfNodesThatAreNoQuorum(t *testing.T) {

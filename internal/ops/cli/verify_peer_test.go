@@ -31,7 +31,7 @@ func TestAPeerAsksTheValidatorsThatItsLedgerTrusts(t *testing.T) {
 	forged := "verify " + f.invent() + " --trust-retired"
 	o.Eventually(forged+peer, "NOT proven", "the ledger made no such block")
 	o.Eventually("verify "+f.usurp(0)+" --trust-retired"+peer, "NOT proven", "the ledger made no such block")
-	o.Expect("verify "+f.genuine+" --trust-retired"+peer, 0, `result "tea"`)
+	o.Expect("verify "+f.genuine+" --trust-retired --signatures-only"+peer, 0, `result "tea"`)
 	o.Eventually("verify "+f.genuine+peer, "NOT proven", "who have retired")
 	o.Succeeds("member list port" + peer)
 
