@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 )
 
 func TestACopyWaitsForAnotherThatIsCreatingTheDatabase(t *testing.T) {
@@ -32,4 +34,19 @@ func TestACopyWaitsForAnotherThatIsCreatingTheDatabase(t *testing.T) {
 		t.Fatal(err)
 	}
 	w.db.Close()
+}
+
+func TestAnOrderWhoseShipmentADecoderWouldRenameIsRefused(t *testing.T) {
+	w, _, err := openWarehouse(t.Context(), filepath.Join(t.TempDir(), "warehouse.db"), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.db.Close()
+	votes, err := w.vote(t.Context(), &ferryv1.Run{Pair: new(ferryv1.Pair), Offers: []*ferryv1.Offer{
+		{Index: 1, Payload: []byte(`{"shipment": "M\udcfchle", "pallets": 1}`)},
+		{Index: 2, Payload: []byte(`{"shipment": "M\u00fchle", "pallets": 1}`)},
+	}})
+	if err != nil || !votes[0].Refuse || votes[1].Refuse {
+		t.Errorf("got %v and %v", votes, err)
+	}
 }
