@@ -44,7 +44,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 | N31 | A waived `Commit` does not show | Fixed | Rules 6, in the leg's verdict. [Entry](bugs/waived-commit-is-proved-as-executed.md), the golden story "commits given up" |
 | N32 | An early member has other fingerprints | Known issue | "A member that joined before the fourth release may show other fingerprints", `TestPublishingEndsADifferenceInFirstRecords`. [No fix was built](bugs/newcomer-has-other-fingerprints.md) |
 | N33 | `doctor` misses a dead worker and a new chain ID; a borrowed key | Fixed | `TestADeadWorkerIsNamedAfterItsFewCallsHaveExpired`, `TestEachMembersDoctorSaysHowAChainIsTrustedAgain`, `TestARelayIsConnectedUnderItsOwnNameWhoeverElseListsItsKey` |
-| N34 | Retired keys mislead a machine with no anchor after 14 days | Known issue | "A network file's validators never expire", `TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod`. [Fixed for a fetched machine](bugs/files-validators-never-expire.md). For a file alone, no fix leaves released files working |
+| N34 | Retired keys mislead a machine with no anchor after 14 days | Fixed | [A file's word now expires](bugs/files-validators-never-expire.md): `TestRetiredKeysMisleadNoReaderAfterTheTrustingPeriod`. |
 | N35 | A node poses as the fourth release | Fixed | [That code is deleted](fourth-release-code.md), `TestANodeThatProvesNothingHasNoSeat` |
 | N36 | `--replace` seats a retired key | Fixed | [Entry](bugs/replace-seats-a-retired-key.md), `TestAMachineThatMissedEveryChangeOfNodesFindsItsLedgerAndSeatsNoRetiredKey` |
 | N37 | A new encryption key reaches a quiet route late | Fixed | [Entry](bugs/missed-key-spreads-slowly.md), `TestR19ARelayThatMissedAChangeOfKeySpreadsItAtOnce` |

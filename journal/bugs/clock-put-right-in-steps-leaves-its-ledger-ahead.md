@@ -16,6 +16,26 @@ under one interval only brings the next block sooner, with the very stamp that a
 
 So it would leave the bug, and make stall limits four times as long on such a ledger. A monotonic time in each block would show steps, but needs a new field on which validators agree, and a slew moves that clock too. That was not built.
 
+## Why no rule can date both histories
+
+A block's time must follow from what its validators agreed on, which is the stamps. Take two ledgers whose stamps fall by a minute, and then rise by one interval in each block.
+
+| | The fall was | The clock then | The true time between two blocks |
+|---|---|---|---|
+| A | the correction of a clock that was ahead | is right | one interval |
+| B | a fault | is hurried forward, k times as fast, until it is right | 1/k of an interval |
+
+Their stamps are the same for ever, so their block times are too. Let block time advance by a share r of each interval until the clock has caught up with it. In B it gains on the true time whenever r is over 1/k, and small steps make k as large as one likes.
+So only r = 0 never leaves a lead. But then A's block time stands still for as long as its clock had been ahead, which may be a year, and no stall limit, timer or key window ends meanwhile. That is the fault that [two times](../two-times.md) cured.
+
+| Way round | Why not |
+|---|---|
+| Date listings and proofs by the clock | B's dates are then too early by the whole error while its clock is behind. An outcome can be dated before its call, and listings by time lose their order. |
+| r = 12/13 | It covers a slew of a twelfth and no steps, and makes spans a twelfth longer on every ledger that is ahead. |
+| Peers' times | A ledger may have no peer, or only a wrong one. |
+
+So this is a limit. It moves no verdict, since deadlines go by the clock. The lead is less than the clock's error, and is gone after 16 times that error. These three ways were reasoned about, and not built.
+
 **Cost:** nothing, since nothing has changed.
 
 `TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows it, as an expected failure.

@@ -40,4 +40,4 @@ With one copy and a plain restart, a sound call then stalled behind 200 expired 
 
 Any whole fix seems to need that wait. A paused copy may hold the offer of any call that the new copy skips, the new copy cannot tell which, and only a call's verdict makes the service refuse its offer.
 
-The bug is open. `TestACallThatWasPassedOverIsNotOfferedLateByAnotherCopy` shows that two connectors pass on such runs. It has no gateway, so a fix there must replace it, as the patch does.
+So the rule is now [the service's](../webhook-contract.md#whether-an-offer-is-late), and `TestTheCheckNamesEachRuleThatIsBroken` tests it there.
