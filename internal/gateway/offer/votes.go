@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,7 +53,9 @@ func castOf(vote *ferryv1.Vote, maxBytes int) (txn.Cast, *ferryv1.Failure) {
 	switch {
 	case len(result) <= limit.PayloadBytes && cast.MaxSize() <= maxBytes:
 	case vote.Refuse:
-		cast.Result = bytes.ToValidUTF8(result[:min(len(result), limit.LeastPayloadBytes)], nil)
+		if cast.Result = result[:min(len(result), limit.LeastPayloadBytes)]; utf8.Valid(result) {
+			cast.Result = bytes.ToValidUTF8(cast.Result, nil) // The cut may have split a character.
+		}
 	default:
 		cast.Answer, cast.Result = txn.AcceptsOversized, nil
 	}
