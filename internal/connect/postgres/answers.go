@@ -185,8 +185,8 @@ func (l *line) record(ctx context.Context, page []flight, answers []answer) erro
 		return nil
 	}
 	err := l.sending.Try(ctx, func(crowd int) error {
-		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
-			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results, l.checked.Load())
+		_, err := l.work.Exec(ctx, "CALL ferry.answer($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+			l.id, l.name, lockWaitMS(crowd), ordinals, indexes, verdicts, reasons, details, results)
 		return err
 	})
 	if ended {

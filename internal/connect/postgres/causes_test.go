@@ -1,11 +1,6 @@
 package postgres_test
 
-import (
-	"errors"
-	"testing"
-
-	"tidewater.example/ferry/internal/testkit/openbug"
-)
+import "testing"
 
 // forward has a bank defer a long call, for which it calls north/bank. It returns a backup from before that call's
 // outcome, and then has north serve it.
@@ -96,18 +91,35 @@ func TestOutcomesOfRowsThatAreMadeAgainKeepTheirPairsOrder(t *testing.T) {
 	b.becomes(problems, "")
 }
 
-func TestAnOutcomeWhoseRowIsMadeAgainTooLateIsAProblem(t *testing.T) {
-	b := south(t)
-	b.loseTwoPayments("DEFAULT", "RAISE 'not yet'")
-	b.becomes(written, "2")
-	b.exec("DELETE FROM restored")
-	b.becomes("SELECT count(*) FROM steps", "2")
-	var wrong error
-	if got := b.show(written); got != "1, 2" {
-		b.is("SELECT pair FROM ferry.problems WHERE kind = 'disorder'", "south/bank to north/echo lane 0")
-		wrong = errors.New("the outcomes were written as " + got)
+// keepsFailing returns once a pair's failure, which is made to look old, has been tried again several times.
+func (b *bank) keepsFailing(pair string) {
+	b.Helper()
+	own := " WHERE pair = '" + pair + "' AND kind IN ('applying', 'sending')"
+	b.becomes("UPDATE ferry.problems SET since = now() - interval '1 hour', times = 0"+own+" RETURNING true", "true")
+	b.becomes("SELECT times >= 5 FROM ferry.problems"+own, "true")
+}
+
+// passOver runs the statement that a pair's problem names.
+func (b *bank) passOver(pair string) {
+	b.Helper()
+	statement := "SELECT ferry.pass_over('" + pair + "')"
+	b.becomes(`SELECT substring(message, 'SELECT ferry[^)]*.') FROM ferry.problems
+		WHERE kind <> 'doubt' AND pair = '`+pair+"'", statement)
+	b.exec(statement)
+}
+
+func TestOutcomesKeepTheirOrderHoweverLongTheCodeThatMakesTheirRowsFails(t *testing.T) {
+	for _, key := range []string{"DEFAULT", ownKey} {
+		t.Run(key, func(t *testing.T) {
+			b := south(t)
+			b.loseTwoPayments(key, "RAISE 'not yet'")
+			b.keepsFailing("south/bank to north/bank lane 1")
+			b.is(written, "")
+			b.exec("DELETE FROM restored")
+			b.becomes(written, "1, 2")
+			b.becomes(problems, "")
+		})
 	}
-	openbug.Shows(t, "After a restore, an outcome can come out of turn if code makes its row again late", wrong)
 }
 
 // linger gives a table 3 s to get a row, which it must not.
@@ -125,9 +137,10 @@ func TestOutcomesOfRowsThatAreMadeAgainUnderTheAppsKeysKeepTheirOrder(t *testing
 	b.becomes(problems, "")
 }
 
-func TestARowThatIsMadeAgainTooLateUnderTheAppsKeyIsAProblem(t *testing.T) {
+func TestARowThatIsMadeAgainAfterTheOperatorPassedOverItsCodeIsAProblem(t *testing.T) {
 	b := south(t)
 	b.loseTwoPayments(ownKey, "RAISE 'not yet'")
+	b.passOver("south/bank to north/bank lane 1")
 	b.becomes(written, "2")
 	b.exec("DELETE FROM restored")
 	b.becomes(written, "2, 1")
@@ -206,7 +219,7 @@ func TestAPairIsFailingWhileItsNextOutcomesRowCannotBeAnswered(t *testing.T) {
 	b.becomes("SELECT ferry.is_failing('south/bank to north/echo lane 0')", "true")
 }
 
-func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
+func TestAFailingPairThatTheOperatorPassesOverHoldsUpNoOther(t *testing.T) {
 	b := south(t)
 	b.prefix("settle", "IF NEW.key = 'bad' THEN RAISE 'never'; END IF;")
 	b.connect()
@@ -221,8 +234,13 @@ func TestAFailingPairWithALostRowHoldsUpNoOther(t *testing.T) {
 	b.fallBack(backup)
 	b.connect()
 	b.exec("INSERT INTO ferry.calls (key, destination, lane) VALUES ('other', 'north/echo', 1)")
-	b.becomes(`WITH aged AS (UPDATE ferry.problems SET since = now() - interval '1 minute')
-		SELECT key FROM ferry.calls WHERE outcome = 'executed'`, "other")
+	const executed = "SELECT key FROM ferry.calls WHERE outcome = 'executed'"
+	b.keepsFailing("south/bank to north/echo lane 0")
+	b.is(executed, "")
+	b.is("SELECT ferry.pass_over('south/bank to north/echo lane 1')", "has no problem of applying or sending")
+	b.passOver("south/bank to north/echo lane 0")
+	b.becomes(executed, "other")
+	b.is("SELECT ferry.pass_over('south/bank to north/echo lane 0')", "is not replaying")
 	b.send(payment(0, "bob", 1))("executed")
 }
 
@@ -262,7 +280,7 @@ func TestAReplayOfLostRowsOutlastsOneFailureAndComesBeforeNewCalls(t *testing.T)
 	const line = "'south/bank to north/echo lane 0'"
 	id := b.show("SELECT id FROM ferry.copies")
 	b.exec("INSERT INTO ferry.problems VALUES (" + line + ", 'applying', 'just now', 1, now() + interval '1 hour')")
-	b.exec("CALL ferry.apply('" + id + "', " + line + ", 0, 100, NULL, NULL)")
+	b.exec("CALL ferry.apply('" + id + "', " + line + ", 100, NULL, NULL)")
 	b.is("SELECT count(*) > 0 FROM ferry.inbox WHERE lost", "true")
 	b.exec("CALL ferry.vote_on('" + id + `', 'south/bank from north/bank lane 0', 100, '{1}',
 		ARRAY['{"account": "bob", "amount": 1}'::bytea], '{f}', ARRAY[now()], '{""}', NULL, NULL, NULL)`)

@@ -12,7 +12,7 @@ import (
 )
 
 // A row with a drawn key makes no new call while it may repeat one whose row was lost. See schema/07j-doubts.sql and
-// journal/restored-databases.md.
+// journal/restored-databases.md. No row at all makes one before a check for a restore, or during a replay.
 
 const (
 	// reviewEvery spaces a line's looks at whether its doubt is over.
@@ -25,9 +25,8 @@ const (
 // break the pair's order, and their outcomes may be what explains the others. A replay waits for the answer to each row
 // that is made again, which a look-up gives sooner than a block.
 func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
-	doubtful := func(r row) bool { return r.InDoubt || r.Drawn && l.needsCheck() }
-	needsLookUp := func(r row) bool { return doubtful(r) || r.ByHand }
-	if l.doubted == "" && !l.mending() && !slices.ContainsFunc(rows, needsLookUp) {
+	needsLookUp := func(r row) bool { return r.InDoubt || r.ByHand }
+	if l.doubted == "" && !slices.ContainsFunc(rows, needsLookUp) {
 		return rows, nil
 	}
 	looks := l.looks.Load()
@@ -54,12 +53,8 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 			neverLost = append(neverLost, r.Key)
 		}
 		isNew := unsaved[i] && r.Verb == "call"
-		if isNew && doubtful(r) && l.doubted == "" {
-			if l.doubted, l.doubtedAfter = r.Key, looks; !r.InDoubt {
-				if err := l.review(ctx); err != nil {
-					return nil, err
-				}
-			}
+		if isNew && r.InDoubt && l.doubted == "" {
+			l.doubted, l.doubtedAfter = r.Key, looks
 		}
 		if !isNew || l.doubted == "" {
 			free = append(free, r)
@@ -80,17 +75,14 @@ func (l *line) sift(ctx context.Context, rows []row) (free []row, err error) {
 // the outcome of a row that is kept back, which shows that an earlier attempt has saved its call after all.
 func (l *line) review(ctx context.Context) error {
 	var why *string
-	var ended string
-	const query = `SELECT ferry.doubt($1), coalesce((SELECT key FROM ferry.inbox WHERE pair = $2
-		AND ordinal > (SELECT applied FROM ferry.pairs WHERE pair = $2) ORDER BY ordinal LIMIT 1), '')`
-	err := l.work.QueryRow(ctx, query, l.id, l.name).Scan(&why, &ended)
-	if err == nil && why == nil && l.needsCheck() {
-		why, err = l.check(ctx)
-		l.checked.Store(err == nil && why == nil)
-	}
+	var saved []string
+	const query = `SELECT ferry.keeps_back($1, ferry.is_drawn($3)),
+		ARRAY(SELECT key FROM ferry.unanswered WHERE pair = $2)`
+	err := l.work.QueryRow(ctx, query, l.id, l.name, l.doubted).Scan(&why, &saved)
+	isKept := func(key string) bool { return l.kept[key] }
 	switch {
 	case err != nil:
-	case why == nil, l.doubtedAfter != l.looks.Load(), l.kept[ended]:
+	case why == nil, l.doubtedAfter != l.looks.Load(), slices.ContainsFunc(saved, isKept):
 		l.doubted = ""
 	case *why != "":
 		l.report(ctx, l.doubt, fmt.Errorf("call %s and the later rows wait, since %s", l.doubted, *why))

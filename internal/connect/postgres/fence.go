@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
@@ -54,11 +53,8 @@ func (t *term) findFence(ctx context.Context) error {
 	return nil
 }
 
-// pickFence returns the key that drawn keys' calls are to name, or nothing if the ledger has no fences.
+// pickFence returns the key that drawn keys' calls are to name.
 func (t *term) pickFence(ctx context.Context) (string, error) {
-	if err := t.askRules(ctx); err != nil || t.lacksFences() {
-		return "", err
-	}
 	first := t.fence.Load()
 	if first == 0 {
 		return fenceKey(first), nil
@@ -72,8 +68,7 @@ func (t *term) pickFence(ctx context.Context) (string, error) {
 	return fenceKey(t.fence.Load()), err
 }
 
-// passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since,
-// or if the ledger has refused an open fence because its rules have none.
+// passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.
 func (l *line) passFence(ctx context.Context, began uint64, failure error) error {
 	refusal, is := errors.AsType[*client.Refusal](failure)
 	if !is || refusal.Cause != ferryv1.Cause_CAUSE_OUT_OF_ORDER {
@@ -82,11 +77,8 @@ func (l *line) passFence(ctx context.Context, began uint64, failure error) error
 	switch err := l.findFenceNow(ctx); {
 	case err != nil:
 		return err
-	case l.fence.Load() > began:
-	case l.hasFences.Load():
+	case l.fence.Load() <= began:
 		return failure
-	default:
-		l.lackedFences.Store(new(time.Now()))
 	}
 	return errOutdated
 }

@@ -151,27 +151,6 @@ func TestRowsKeepTheirOrderPastAFenceThatAnotherCopyHasClosed(t *testing.T) {
 	}
 }
 
-func TestACopySendsUnderRules5AndNamesAFenceOnceTheyAreRaised(t *testing.T) {
-	b := southUnderRules5(t)
-	b.connect()
-	b.exec(draw("north/echo"))
-	b.becomes("SELECT outcome"+drawn, "executed")
-	b.Must(b.Process("south.copy0").Stop())
-	release := b.loseAHeldCall(func() {
-		b.OK("admin", "upgrade", "south")
-		c := b.Client("south")
-		b.Until("the rules are raised", func() bool {
-			info, err := c.Info(b.Ctx)
-			return err == nil && info.Rules > 5
-		})
-	})
-	b.connect()
-	b.becomes(surveyed, "true")
-	if fate := release(); fate != ferryv1.Fate_FATE_REFUSED {
-		t.Fatalf("the lost call is %v after the survey", fate)
-	}
-}
-
 func TestACopyGoesBackToAFenceThatARestoredLedgerHasOpen(t *testing.T) {
 	t.Parallel()
 	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}

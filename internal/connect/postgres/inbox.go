@@ -25,7 +25,7 @@ func isIncoming(pair string) bool { return strings.Contains(pair, " from ") }
 // applies gives all of a replay to one copy, since each pair then hands the turn to the next.
 func (t *term) applies(pair string) bool {
 	switch share := t.share.Load(); {
-	case share == nil, t.Serve == "" && isIncoming(pair):
+	case share == nil, !strings.HasPrefix(pair, t.Service+" "), t.Serve == "" && isIncoming(pair):
 		return false
 	case t.replaying.Load():
 		return share.place == 0
@@ -40,8 +40,8 @@ func (t *term) apply(ctx context.Context, pair string) {
 	for state := ""; state != "done" && state != "held" && ctx.Err() == nil && t.applies(pair); {
 		var turn *string
 		err := s.Try(ctx, func(crowd int) error {
-			return t.work.QueryRow(ctx, "CALL ferry.apply($1, $2, $3, $4, NULL, NULL)",
-				t.id, pair, t.heard.Load(), lockWaitMS(crowd)).Scan(&state, &turn)
+			return t.work.QueryRow(ctx, "CALL ferry.apply($1, $2, $3, NULL, NULL)",
+				t.id, pair, lockWaitMS(crowd)).Scan(&state, &turn)
 		})
 		if !isIncoming(pair) {
 			t.notices.Wake(t.Service)

@@ -55,8 +55,6 @@ type line struct {
 	kept map[string]bool
 	// doubtedAfter is how many looks the survey had finished when that row was found to have no call.
 	doubtedAfter uint64
-	// checked says that the pair had no suspect when its first drawn key was to make a new call.
-	checked atomic.Bool
 	// recalls are those of the present chain.
 	recalls atomic.Pointer[recalls]
 	// sending belongs to run, and to land while a chain lasts.
@@ -85,7 +83,7 @@ type row struct {
 	LegLanes        []int
 	LegBodies       [][]byte
 	Drawn           bool
-	// These are set only for a drawn key. InDoubt says that it may make no new call, and ByHand that no code drew it.
+	// InDoubt says that it may make no new call, and ByHand that its key looks drawn though no code drew it.
 	InDoubt, ByHand bool
 	// found is set if a look-up has shown the row's call, which then need not be sent.
 	found *client.Saved

@@ -23,7 +23,7 @@ func (t *term) report(ctx context.Context, s *connect.Setback, failure error) {
 	const report = `SELECT ferry.fence($1), (SELECT ferry.report($2, $3, $4)
 		WHERE EXISTS (SELECT FROM ferry.problems WHERE pair = $2 AND kind = $3 FOR UPDATE SKIP LOCKED)
 			OR NOT EXISTS (SELECT FROM ferry.problems WHERE pair = $2 AND kind = $3))`
-	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(failure.Error()))
+	_, err := t.own.Exec(ctx, report, t.id, s.Pair, s.Kind, text(t.advise(s, failure)))
 	switch {
 	case ctx.Err() != nil:
 	case err != nil:

@@ -1,12 +1,10 @@
 package postgres_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 // After the restore the trigger gives a new call 25 s to overtake it. Nobody serves the payment that it had made.
@@ -93,7 +91,7 @@ func TestARowThatNoCodeMakesAgainHoldsUpNoCall(t *testing.T) {
 	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RETURN NULL")
 	b.connect()
 	ends("executed")
-	b.is("TABLE ferry.lost_rows", "")
+	b.becomes("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
 }
 
 func TestAPlainRestartTakesCallsBeforeItsBacklogIsApplied(t *testing.T) {
@@ -108,17 +106,23 @@ func TestAPlainRestartTakesCallsBeforeItsBacklogIsApplied(t *testing.T) {
 }
 
 func TestANewCallCannotSpendWhatALostTriggerThatIsStuckHasPaid(t *testing.T) {
-	b := south(t)
-	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RAISE 'not yet'")
-	b.exec("ALTER TABLE ferry.problems ALTER since SET DEFAULT now() - interval '1 minute'")
-	b.connect()
-	ends("")
-	var wrong error
-	if b.show("SELECT count(*) FROM reserved") != "0" {
-		b.becomes(problems, "south/bank to north/echo lane 1 applying")
-		wrong = errors.New("the new call has taken the money")
+	for _, column := range []string{"outcome", "index"} {
+		t.Run(column, func(t *testing.T) {
+			b := south(t)
+			ends := b.loseAllOfAnns(column, "DEFAULT", "north/bank", "RAISE 'not yet'")
+			b.exec(insert("new"))
+			b.connect()
+			b.keepsFailing("south/bank to north/echo lane 1")
+			b.is("SELECT count(*) FROM reserved", "0")
+			if b.saved("north/echo") > 0 {
+				t.Fatal("a new row has left during the replay")
+			}
+			b.exec("DELETE FROM restored")
+			ends(uncovered)
+			b.is(accounts, "ann 0 0, bob 1000 0")
+			b.becomes("SELECT outcome FROM ferry.calls WHERE key = 'new'", "executed")
+		})
 	}
-	openbug.Shows(t, "After a restore, a new call can spend what a failing trigger had paid", wrong)
 }
 
 func TestAStrayFromBeforeAPlainRestartIsNoLostRow(t *testing.T) {
@@ -128,7 +132,7 @@ func TestAStrayFromBeforeAPlainRestartIsNoLostRow(t *testing.T) {
 	_, err := b.Client("south").Send(b.Ctx, client.Call{From: "bank", To: "north/echo", Key: "foreign"})
 	b.Must(err)
 	b.becomes("SELECT key FROM ferry.strays", "foreign")
-	b.is("TABLE ferry.lost_rows", "")
+	b.becomes("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
 }
 
 // The survey sees the call open, and looks for its row only once that has ended and been deleted.
@@ -150,6 +154,6 @@ func TestARowThatIsDeletedDuringASurveyIsNotLost(t *testing.T) {
 	b.becomes("SELECT is_called FROM looks", "true")
 	b.exec("UPDATE ferry.calls SET cancel = true WHERE key = 'open'")
 	b.becomes(surveyed, "true")
-	b.is("TABLE ferry.lost_rows", "")
+	b.is("TABLE ferry.restores", "")
 	b.send(payment(0, "bob", 1))("executed")
 }

@@ -109,7 +109,7 @@ func (t *term) takeVerdicts(ctx context.Context, decisions []*ferryv1.Decision, 
 	for _, d := range decisions {
 		e.add(connect.Incoming(d.Pair), "", d)
 	}
-	return t.take(ctx, &t.verdicts, &e, next, false)
+	return t.take(ctx, &t.verdicts, &e, next)
 }
 
 // awaitTaken returns once the inbox has had all of a stream's events, up to the present block.
@@ -132,12 +132,6 @@ func (t *term) awaitTaken(ctx context.Context, s *stream) error {
 var handlersKey = regexp.MustCompile(`^~\d`)
 
 func (t *term) takeOutcomes(ctx context.Context) error {
-	if t.Serve != "" {
-		// Only the verdicts tell whether outcomes must take their turn in a replay.
-		if err := t.awaitTaken(ctx, &t.verdicts); err != nil {
-			return err
-		}
-	}
 	return t.FollowOutcomes(ctx, t.client, t.outcomes.taken.Load(), func(res *ferryv1.OutcomesResponse) error {
 		var e events
 		for _, o := range res.Outcomes {
@@ -149,17 +143,17 @@ func (t *term) takeOutcomes(ctx context.Context) error {
 				Result: o.Result,
 			})
 		}
-		return t.note(func(catchingUp bool) error { return t.take(ctx, &t.outcomes, &e, res.Cursor, catchingUp) })
+		return t.take(ctx, &t.outcomes, &e, res.Cursor)
 	}, t.heard.Store)
 }
 
-func (t *term) take(ctx context.Context, s *stream, e *events, next *ferryv1.Cursor, catchingUp bool) error {
+func (t *term) take(ctx context.Context, s *stream, e *events, next *ferryv1.Cursor) error {
 	const query = `SELECT ferry.take($1, $2, $3, ROW($4, $5, $6, $7, $8, NULL)::ferry.cursors,
-		$9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $21, $22)`
+		$9, $10, $11, $12, $13, $14, $15, $16, $17, $18, $19, $20, $21)`
 	since := s.taken.Load()
 	_, err := t.own.Exec(ctx, query, t.id, since.Height, since.Position, t.Service, s.name, next.Height, next.Position,
 		next.Mark, e.heights, e.positions, e.pairs, e.indexes, e.keys, e.verdicts, e.reasons, e.details, e.payloads,
-		e.results, e.lates, e.dealIDs, e.longs, catchingUp)
+		e.results, e.lates, e.dealIDs, e.longs)
 	if err == nil {
 		s.taken.Store(next)
 		slices.Sort(e.pairs)

@@ -48,7 +48,7 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 		return nil
 	})
 	if err == nil && earlier == nil {
-		err = t.noteLostRows(ctx, keys)
+		err = t.noteOpenCalls(ctx, keys)
 	}
 	if err == nil {
 		suspects, err = t.unexplained(ctx, keys, earlier)
@@ -61,6 +61,20 @@ func (t *term) findSuspects(ctx context.Context, earlier []string) (suspects []s
 	}
 	_, err = t.work.Exec(ctx, "SELECT ferry.survey($1, $2, $3)", t.id, t.Service, suspects)
 	return suspects, err
+}
+
+// noteOpenCalls takes the keys of calls that were open. A row may have been deleted since, so only a call that is still
+// open once its row is seen to be missing proves a restore.
+func (t *term) noteOpenCalls(ctx context.Context, keys []string) error {
+	var rowless, lost []string
+	err := t.work.QueryRow(ctx, "SELECT ferry.rowless($1, $2)", t.Service, keys).Scan(&rowless)
+	if err == nil && len(rowless) > 0 {
+		lost, err = t.openKeys(ctx, func(open *openCalls) error { t.askForKeys(ctx, open, rowless); return nil })
+	}
+	if err == nil {
+		_, err = t.own.Exec(ctx, "SELECT ferry.note_open_calls($1, $2, $3, $4)", t.id, t.Service, keys, lost)
+	}
+	return err
 }
 
 // A suspect is a result of ferry.suspects. It has a destination if code has made a row with its key.
@@ -113,7 +127,7 @@ func (t *term) askForKeys(ctx context.Context, open *openCalls, keys []string) {
 func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	for p, err := range t.client.ListOpenPairs(ctx, t.Service) {
 		if err == nil {
-			err = t.askAboutPair(ctx, open, p, "surveyed")
+			err = t.askAboutPair(ctx, open, p)
 		}
 		if err != nil {
 			return err
@@ -122,10 +136,10 @@ func (t *term) askForOpenCalls(ctx context.Context, open *openCalls) error {
 	return nil
 }
 
-// askAboutPair looks up a pair's open calls beyond a mark, which is a column of ferry.explained.
-func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus, mark string) error {
+// askAboutPair looks up a pair's open calls beyond its mark in ferry.explained.
+func (t *term) askAboutPair(ctx context.Context, open *openCalls, p *ferryv1.PairStatus) error {
 	var explained uint64
-	query := "SELECT coalesce(max(" + mark + "), 0) FROM ferry.explained WHERE pair = $1"
+	const query = "SELECT coalesce(max(surveyed), 0) FROM ferry.explained WHERE pair = $1"
 	if err := t.work.QueryRow(ctx, query, connect.Outgoing(p.Pair)).Scan(&explained); err != nil {
 		return err
 	}

@@ -177,22 +177,3 @@ func TestASurveyByACopyThatHasSinceStoppedClearsNoService(t *testing.T) {
 	b.exec("SELECT ferry.enlist('back', 'south/other', ''); UPDATE ferry.copies SET surveying_since = NULL")
 	b.becomes("SELECT outcome"+drawn, "executed")
 }
-
-func TestAPairsFirstDrawnKeyWaitsForNoLookUpOfEndedCalls(t *testing.T) {
-	b := south(t)
-	north := open(b.Net, "north")
-	north.prefix("reserve", "IF call.long THEN RETURN ferry.defer(); END IF; RETURN ferry.refuse('no');")
-	north.connect()
-	b.connect()
-	b.becomes(surveyed, "true")
-	b.exec("INSERT INTO ferry.calls (destination, long, timeout) VALUES ('north/bank', true, '1 hour')")
-	b.exec("INSERT INTO ferry.calls (key, destination) SELECT 'k' || i, 'north/bank' FROM generate_series(1, 20) i")
-	b.becomes("SELECT count(outcome) FROM ferry.calls WHERE NOT long", "20")
-	// The delay itself takes 100,000 calls to show. So this takes away the statement that would follow the look-ups.
-	b.exec("DROP FUNCTION ferry.check_pair;" + draw("north/bank"))
-	const failed = "SELECT message FROM ferry.problems WHERE message ~ 'check_pair'"
-	b.Until("the row leaves, or fails", func() bool {
-		return b.show("SELECT index"+drawn) == "22" || b.show(failed) != ""
-	})
-	b.is(failed, "")
-}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"hash/fnv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,17 +49,13 @@ type term struct {
 	// heard is a block before which all outcomes have come to the inbox.
 	heard          atomic.Uint64
 	inbox, notices connect.Drains
-	// replaying says that, at the last heartbeat, an event waited whose cause was lost.
+	// replaying says that, at the last heartbeat, the database was known to have been put back.
 	replaying atomic.Bool
-	// caughtUp says that catchUp is over, and remaking that it waits for rows which are known to be lost.
-	caughtUp, remaking atomic.Bool
-	// noting is held while lost rows are noted or forgotten.
-	noting sync.Mutex
-	// fence is the first that is not known to be closed. hasFences says that the ledger's rules are known to have them.
-	fence     atomic.Uint64
-	hasFences atomic.Bool
-	// lackedFences is when the ledger last showed that they have none.
-	lackedFences atomic.Pointer[time.Time]
+	// checked says that the term has looked for proof of a restore, up to the block horizon, which belongs to check.
+	checked atomic.Bool
+	horizon uint64
+	// fence is the first that is not known to be closed.
+	fence atomic.Uint64
 	// looks counts the survey's finished looks at all of the service's pairs.
 	looks atomic.Uint64
 }
@@ -83,9 +78,6 @@ func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *
 	t.database = t.sessions(database)
 	return t
 }
-
-// mending reports whether new calls wait for something that the database has lost.
-func (t *term) mending() bool { return t.replaying.Load() || t.remaking.Load() }
 
 // steady reports whether the term worked for long enough that the next need not wait.
 func (t *term) steady() bool { return t.began && time.Since(t.beganAt) > time.Second }
@@ -121,17 +113,12 @@ func (t *term) run(ctx context.Context) error {
 	start(func() error { return t.beat(ctx, conn) })
 	start(func() error { return t.takeOutcomes(ctx) })
 	tasks.Go(func() error { t.survey(ctx); return nil })
+	tasks.Go(func() error { t.check(ctx); return nil })
 	if t.Serve != "" {
 		server := &connect.Server{
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
 			Commit: t.takeVerdicts, MaxRun: maxRun,
 		}
-		tasks.Go(func() error {
-			if err := t.catchUp(ctx); err != nil {
-				t.end(err)
-			}
-			return nil
-		})
 		start(func() error { return server.Run(ctx, t.client) })
 	}
 	t.Logger.Info("connected", "service", t.Service, "database", t.database.ConnConfig.Database)
@@ -157,7 +144,7 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 		_, err = conn.Exec(ctx, "SELECT ferry.enlist($1, $2, $3), ferry.commit_durably()", t.id, t.Service, t.Serve)
 	}
 	if err == nil {
-		// A replay would pass over these pairs. Any failure that is not over is soon reported again.
+		// Any failure that is not over is soon reported again.
 		const forget = `DELETE FROM ferry.problems WHERE ctid = ANY (ARRAY(
 			SELECT ctid FROM ferry.problems WHERE starts_with(pair, $1 || ' ') AND kind IN ('applying', 'sending')
 				AND since < (SELECT min(began_at) FROM ferry.copies WHERE service = $1) FOR UPDATE SKIP LOCKED))`
@@ -168,7 +155,7 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 
 // beat keeps the copy enlisted, follows its share of the pairs, and passes the database's problems on.
 func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
-	const query = `SELECT place, places, waiting, ferry.is_replaying($2), ARRAY(
+	const query = `SELECT place, places, waiting, ferry.is_replaying(), coalesce(ferry.hold($1), ''), ARRAY(
 			SELECT format('%s: %s: %s', pair, kind, message) FROM ferry.problems
 			WHERE starts_with(pair, $2 || ' ') AND since < now() - interval '1 second' ORDER BY since LIMIT 1000)
 		FROM ferry.beat($1, $2)`
@@ -178,9 +165,10 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 		var now share
 		var waiting, problems []string
 		var replaying bool
+		var hold string
 		patient, cancel := context.WithTimeout(ctx, silence)
 		err := conn.QueryRow(patient, query, t.id, t.Service).
-			Scan(&now.place, &now.places, &waiting, &replaying, &problems)
+			Scan(&now.place, &now.places, &waiting, &replaying, &hold, &problems)
 		if cancel(); err != nil {
 			return err
 		}
@@ -188,8 +176,8 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 			stopSending()
 			stopSending = t.startSending(ctx, now)
 		}
-		if t.replaying.Store(replaying); t.mending() {
-			problems = append([]string{"no new call is reserved until what the database lost is replayed"}, problems...)
+		if t.replaying.Store(replaying); hold != "" {
+			problems = append([]string{hold}, problems...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

@@ -18,7 +18,7 @@ const behindPause = 20 * time.Millisecond
 func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	for ctx.Err() == nil {
 		// In a replay the database would reserve nothing, and needs its connections.
-		if t.replaying.Load() || !t.caughtUp.Load() {
+		if t.replaying.Load() || !t.checked.Load() {
 			connect.Sleep(ctx, behindPause)
 			continue
 		}

@@ -1,0 +1,70 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewater.example/ferry/internal/connect"
+)
+
+// A term applies nothing and begins nothing until it knows whether its database was put back. The database keeps that
+// fact, and orders the replay. See schema/08a-restores.sql and schema/08b-replay.sql.
+
+// renewEvery spaces a term's reports of how far its streams have come, while the database is held.
+const renewEvery = 50 * time.Millisecond
+
+// check tells the database once it has had all that could prove a restore: the survey's open calls, and the events up
+// to a later block. It then attends to every replay, until the term ends.
+func (t *term) check(ctx context.Context) {
+	s := t.setback(t.Service, "checking for a restore")
+	for t.looks.Load() == 0 && connect.Sleep(ctx, earlyPause) {
+		continue
+	}
+	for free, ok := false, true; ok; ok = connect.Sleep(ctx, renewEvery) {
+		if free && !t.replaying.Load() {
+			continue
+		}
+		var err error
+		if free, err = t.renewCheck(ctx); err != nil && ctx.Err() == nil {
+			s.Note(t.Logger, err)
+			s.Wait(ctx)
+		}
+	}
+}
+
+// renewCheck lets a replay go on to the present block, or ends it. It reports whether new work may begin.
+func (t *term) renewCheck(ctx context.Context) (free bool, _ error) {
+	info, err := t.client.Info(ctx)
+	for _, s := range t.streams() {
+		if err == nil {
+			err = t.awaitTaken(ctx, s)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	if !t.checked.Load() {
+		t.horizon = info.Height
+	}
+	_, err = t.own.Exec(ctx, "SELECT ferry.note_check($1, $2, $3, $4)", t.id, t.Service, info.Height, t.horizon)
+	if err != nil {
+		return false, err
+	}
+	t.checked.Store(true)
+	var turn []string
+	const end = "SELECT ferry.end_replay($1), ARRAY(SELECT pair FROM ferry.next_replayed($2, 1))"
+	err = t.own.QueryRow(ctx, end, t.id, t.Service).Scan(&free, &turn)
+	t.wake(turn...)
+	return free, err
+}
+
+// advise adds the operator's way out to a failure for which a replay may be waiting.
+func (t *term) advise(s *connect.Setback, failure error) string {
+	if !t.replaying.Load() || s.Kind != "applying" && s.Kind != "sending" {
+		return failure.Error()
+	}
+	return fmt.Sprintf("%.600s; the replay waits until you mend this, or run SELECT ferry.pass_over('%s'), after "+
+		"which new calls may spend what it had paid", failure, strings.ReplaceAll(s.Pair, "'", "''"))
+}
