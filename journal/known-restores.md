@@ -1,0 +1,30 @@
+# A restore as a known fact
+
+Testers, all models, made a restored database create money: one table lock turned 1,000 cents into 1,900. A row lock applied two outcomes out of order.
+The connector waited after every reconnect in case something was lost. It therefore had to keep that wait short, and passed over a pair that had failed for 10 s.
+
+## Knowing
+
+Only the last option was built.
+
+| Option | Judgement |
+|---|---|
+| Remove the pass-overs and nothing else | A prototype mended both cases. But other services and new rows did not wait, and a trigger that needs a later outcome had no way out. |
+| Read the server's timeline or start time | A crash changes the start time and loses nothing. A disk's snapshot keeps the timeline. |
+| Store the number of the ledger's last fence | It misses a backup that was taken after the last reconnect. |
+| Have the ledger keep a count of the batches that left | It is exact, but needs new rules and a write for each batch. It leaves rules 6 unsafe. |
+| Compare the database with the ledger's own records | Chosen. A row, reservation or completion is durable before it leaves, so its absence is proof. A restore that lost none of them has promised nothing that it could spend again. |
+
+The proof is stored, so that it outlasts the code that makes the row again. It holds for the whole database, and no clock ends it.
+
+## Costs and limits
+
+- One failing event stops the whole database during a replay, until the operator mends it or calls `ferry.pass_over`.
+- After a restart of the server, all services wait for each one's check. Any of them may hold the only proof.
+- A call that another program makes as the service looks like a lost row, and begins a replay.
+- Fences bar only calls with drawn keys. A vote, or a call with the app's own key, that is held up on its way until after the check is proof only once its event comes.
+- Two ledgers have no common order, and a `reserve` runs again at its verdict's place. A row can therefore still be made again late, which is reported as a `disorder`.
+
+## pg_repack
+
+It rewrote the row of `ferry.home`, which then looked like a restored one. It skips tables with no key, so that table now has none. This was not tried with pg_repack itself.
