@@ -83,10 +83,13 @@ func TestARowWaitsUntilEveryServiceOfItsDatabaseHasBeenChecked(t *testing.T) {
 	b.exec(`INSERT INTO ferry.services VALUES ('south/other');
 		INSERT INTO ferry.copies (id, service, serves, surveying_since) VALUES ('stopped', 'south/other', '', 'epoch')`)
 	b.connect()
-	b.send(payment(0, "bob", 20))("executed")
+	b.exec(draw("north/echo"))
+	ends := b.send(payment(0, "bob", 20))
 	b.keepsBack("", "the connector of south/other")
+	b.is("SELECT cents, EXISTS (TABLE ferry.incoming) FROM bank.accounts WHERE name = 'bob'", "1000 false")
 	b.exec("DELETE FROM ferry.services WHERE name = 'south/other'")
-	b.becomes("SELECT outcome"+drawn, "executed")
+	ends("executed")
+	b.becomes("SELECT outcome"+drawn, "executed, executed")
 }
 
 func TestAnAppsOwnKeysThatLookDrawnRaiseNoDoubt(t *testing.T) {

@@ -20,6 +20,7 @@ func TestAFailoverThatLosesTransactionsRepeatsNoCallAndHidesNone(t *testing.T) {
 	behind := b.server.Backup()
 	b.connect("--database", fmt.Sprintf("host=%s,%s user=ferry dbname=postgres", b.server.Dir, behind.Dir))
 	b.exec(insert("lost") + insert("changed"))
+	b.becomes(unended, "0") // A replay applies only the outcomes from before the verdict that fails.
 	b.send(payment(0, "ann", 20))("executed")
 	b.send(payment(1, "bob", -700))("executed")
 	b.becomes(accounts, "ann 1019 0, bob 300 0")

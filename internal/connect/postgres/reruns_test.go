@@ -108,6 +108,9 @@ func (b *bank) payTwice(to string, first func()) (key string) {
 	b.exec("UPDATE slow SET key = 'b'")
 	b.connect()
 	b.Until("the payment is made again, or waits", func() bool {
+		// If the ledger has b first, its trigger needs a later outcome, which only the operator can let by.
+		b.exec("SELECT ferry.pass_over(pair) FROM ferry.problems WHERE message ~ 'pass_over' AND NOT EXISTS " +
+			"(TABLE ferry.passes) AND EXISTS (TABLE ferry.restores)")
 		return b.saved(to) > 1 || b.show("SELECT count(*) FROM ferry.problems WHERE kind = 'doubt'") == "1"
 	})
 	if paid := b.saved(to); paid != 1 {
@@ -224,6 +227,9 @@ func TestARepeatThatIsMadeAfterItsLostRowWasEnteredIsInDoubt(t *testing.T) {
 	b.exec("INSERT INTO ferry.calls (key, destination, payload) VALUES ($1, 'north/echo', $2)", key, payload)
 	b.connect()
 	b.Until("the payment is made again, or waits", func() bool {
+		// If the ledger has b first, its trigger needs a later outcome, which only the operator can let by.
+		b.exec("SELECT ferry.pass_over(pair) FROM ferry.problems WHERE message ~ 'pass_over' AND NOT EXISTS " +
+			"(TABLE ferry.passes) AND EXISTS (TABLE ferry.restores)")
 		return b.saved("north/echo") > 1 || b.show("SELECT kind FROM ferry.problems WHERE kind = 'doubt'") != ""
 	})
 	if paid := b.saved("north/echo"); paid != 1 {

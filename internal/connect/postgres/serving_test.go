@@ -80,7 +80,7 @@ func TestAReservationOutlivesItsCopyAndEndsOnlyWithItsVerdict(t *testing.T) {
 	b.is("SELECT index FROM runs ORDER BY 1", "1, 2")
 
 	// An offer that comes after its verdict reserves nothing.
-	b.exec("INSERT INTO ferry.copies VALUES ('late', 'another', '')")
+	b.exec("INSERT INTO ferry.copies (id, service, serves, checked) VALUES ('late', 'another', '', true)")
 	late, err := pgx.Connect(b.Ctx, b.server.Database()+" search_path=bank,ferry")
 	b.Must(err)
 	defer late.Close(b.Ctx)
@@ -215,7 +215,7 @@ func TestCopiesShareThePairsAndAPausedOneIsFenced(t *testing.T) {
 	b.Pause(b.Process("south.copy0"))
 	round()
 	b.becomes(fmt.Sprintf("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'ferry %s'", old), "0")
-	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', 0, 0, NULL, NULL)", old), "fenced")
+	b.is(fmt.Sprintf("CALL ferry.apply('%s', '', 0, NULL, NULL)", old), "fenced")
 	b.Must(b.Process("south.copy0").Signal(syscall.SIGCONT))
 	b.becomes("SELECT count(*) FROM ferry.copies", "2")
 	round()

@@ -175,5 +175,6 @@ func TestASurveyByACopyThatHasSinceStoppedClearsNoService(t *testing.T) {
 	b.exec(draw("north/echo"))
 	b.keepsBack("", "the connector of south/other is not connected")
 	b.exec("SELECT ferry.enlist('back', 'south/other', ''); UPDATE ferry.copies SET surveying_since = NULL")
+	b.exec("SELECT ferry.note_check('back', 'south/other', 0, 0)")
 	b.becomes("SELECT outcome"+drawn, "executed")
 }
