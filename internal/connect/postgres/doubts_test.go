@@ -83,6 +83,7 @@ func TestARowWaitsUntilEveryServiceOfItsDatabaseHasBeenChecked(t *testing.T) {
 	b.exec(`INSERT INTO ferry.services VALUES ('south/other');
 		INSERT INTO ferry.copies (id, service, serves, surveying_since) VALUES ('stopped', 'south/other', '', 'epoch')`)
 	b.connect()
+	b.becomes("SELECT count(*) FROM ferry.services", "2")
 	b.exec(draw("north/echo"))
 	ends := b.send(payment(0, "bob", 20))
 	b.keepsBack("", "the connector of south/other")
