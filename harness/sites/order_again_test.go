@@ -11,7 +11,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
-func TestAnOrderIsNotCarriedOutAgainOnLongerDataUntilAVouch(t *testing.T) {
+func TestAReseatBeginsAgainOnLongerDataOnlyWithAVouchAndANewOrder(t *testing.T) {
 	e := newEstate(t)
 	first, second := e.machines[0], e.machines[1]
 	// No witness is left that knows of the blocks between the two copies.
@@ -45,6 +45,9 @@ func TestAnOrderIsNotCarriedOutAgainOnLongerDataUntilAVouch(t *testing.T) {
 	e.Must(os.CopyFS(data, os.DirFS(long)))
 	second.Expect("restore port "+data+order, 1, "from before a reseat", "ferry vouch")
 	second.OK("vouch", "port")
+	second.Expect("restore port "+data+order, 1, "this order was carried out", "ferry member key")
+	second.newKey()
+	order = " --without port.archive --order " + e.order()
 	var done struct{ Generation string }
 	e.Decode(second.OK(strings.Fields("restore port --json "+data+order)...), &done)
 	first.OK("restore", "port", data, "--generation", done.Generation, "--without", "port.archive")

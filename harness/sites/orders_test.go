@@ -114,6 +114,7 @@ func (e *estate) wakeTheUnseated() {
 	e.Must(err)
 	e.expectReseatInArchive()
 	e.returnToFormer(formerFile)
+	e.takeBackStops()
 	e.machines = dark
 	e.startAll()
 }
@@ -164,6 +165,7 @@ func TestAValidatorThatOnlyFollowedIntoAReseatVouchesForIt(t *testing.T) {
 	})
 	e.killPort()
 	e.returnToFormer(formerFile)
+	e.takeBackStops()
 	e.machines = dark
 	e.startAll()
 	e.expectDismissal()
@@ -182,6 +184,7 @@ func TestTwoMachinesWordDismissesForASetOfFour(t *testing.T) {
 		flags = append(flags, "--generation", done.Generation)
 	}
 	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.takeBackStops()
 	e.machines = e.machines[2:]
 	e.handOutFile()
 	e.startAll()
@@ -225,6 +228,7 @@ func (e *estate) pauseThreeBehind() (dark []*machine, resume func()) {
 func TestUnseatedValidatorsThatNeverStoppedConfirmNothing(t *testing.T) {
 	e := newEstate(t)
 	dark, resume := e.pauseThreeBehind()
+	e.takeBackStops()
 	resume()
 	e.Start()
 	confirmsNothing := func() {
@@ -263,7 +267,17 @@ func (m *machine) dismissalsLogged() int {
 
 func TestUnseatedValidatorsThatReachNobodyConfirmNothing(t *testing.T) {
 	e := newEstate(t)
+	dark, resume := e.pauseThreeBehind()
+	e.Stop("bank.node0")
+	resume()
+	e.Start("port.gateway0")
+	e.expectStopped(dark)
+}
+
+func TestUnseatedValidatorsThatNoStopHasReachedConfirmNothing(t *testing.T) {
+	e := newEstate(t)
 	_, resume := e.pauseThreeBehind()
+	e.takeBackStops()
 	e.Stop("bank.node0")
 	resume()
 	e.Start("port.gateway0")
@@ -273,7 +287,7 @@ func TestUnseatedValidatorsThatReachNobodyConfirmNothing(t *testing.T) {
 			wrong = fmt.Errorf("they have confirmed a call: %s", said)
 		}
 	}
-	openbug.Shows(t, "Validators that reach no other member run on after a reseat", wrong)
+	openbug.Shows(t, "Validators that a reseat could not stop run on while they reach no other member", wrong)
 }
 
 func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {

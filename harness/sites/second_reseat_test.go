@@ -127,6 +127,7 @@ func (e *estate) overruleAnOrder() {
 	e.machines = all[:1]
 	e.carryOut(e.order())
 	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.takeBackStops()
 	e.machines = all[1:]
 	e.startAll()
 	e.expectDismissal()

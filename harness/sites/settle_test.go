@@ -29,6 +29,17 @@ func (w *world) editSettlement(from, to string, edit func(*admin.Settlement)) {
 	w.Must(os.WriteFile(to, content, 0o600))
 }
 
+// outcome is the edit that writes one for a call.
+func outcome(key, outcome string) func(*admin.Settlement) {
+	return func(s *admin.Settlement) {
+		for i := range s.Calls {
+			if s.Calls[i].Key == key {
+				s.Calls[i].Outcome = outcome
+			}
+		}
+	}
+}
+
 func TestASettlementWhoseFirstPartHasOnlyEndedDealsCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	w, _ := inDirectory(t, true)
@@ -81,15 +92,6 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.destroy(false)
 	w.Start("relay-0", "relay-1")
 
-	outcome := func(key, outcome string) func(*admin.Settlement) {
-		return func(s *admin.Settlement) {
-			for i := range s.Calls {
-				if s.Calls[i].Key == key {
-					s.Calls[i].Outcome = outcome
-				}
-			}
-		}
-	}
 	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
 	w.editSettlement(file, edited, outcome("unheard", "executed"))
 	w.Expect("admin settlement sign port "+edited, 1, "own verdict on it is: stalled")
@@ -162,7 +164,7 @@ func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
 		})
 	})
 	w.kill(w.portProcesses())
-	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "open")
+	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "open", "--timeout", "1s")
 	w.OK("admin", "peer", "suspend", "bank", "port")
 	w.OK("admin", "settlement", "draft", "bank", "port", file)
 
@@ -172,7 +174,7 @@ func TestASettlementRollsNothingBackOnACopyThatMayBeOld(t *testing.T) {
 	w.Eventually(sign+" --from "+late, "bank.node0 holds an attestation")
 	w.Expect(sign+" --from "+w.Layout.NodeData("port.node0"), 1, "--roll-back-rest")
 	w.Expect("admin settlement apply bank "+file, 1, "is not signed")
-	w.Expect(sign+" --from "+late+" --roll-back-rest", 0, "Rolled back: 1")
+	w.Succeeds(sign+" --from "+late+" --roll-back-rest", "Rolled back: 1")
 	w.Expect("admin settlement apply bank "+file, 0, "final at height")
 }
 

@@ -1,10 +1,26 @@
 package sites_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
+
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/process"
 )
@@ -36,7 +52,7 @@ func TestARestoreStopsEveryGenerationButItsOwn(t *testing.T) {
 	}
 	w.OK("restore", "port", "--generation", first.Generation.String())
 	w.wantStops(archive, 1)
-	w.OK("vouch", "port")
+	w.OK("vouch", "port", "--old-validators-gone")
 	w.wantStops(archive, 2)
 	w.Expect("vouch port --generation "+first.Generation.String(), 1, "is over")
 	w.Start()
@@ -47,7 +63,10 @@ func TestARehearsalStopsNothing(t *testing.T) {
 	t.Parallel()
 	w, archive := lostWithGates(t)
 	w.Expect("restore port --without bank", 1, "as in a rehearsal")
-	w.Expect("restore port --without bank --old-validators leave", 0, "may not be stopped")
+	w.Expect("restore port --without bank --rehearsal", 0, "may not be stopped")
+	w.Expect("vouch port", 1, "as in a rehearsal")
+	w.Expect("vouch port --rehearsal", 0, "may not be stopped")
+	w.Expect("vouch port", 1, "as in a rehearsal") // The machine now remembers the nodes, but not the real ones.
 	w.wantStops(archive, 0)
 }
 
@@ -60,7 +79,7 @@ func TestARestoreThatFindsNoGateNeedsTheOperatorsWord(t *testing.T) {
 	}
 	w.Expect("restore port", 1, "cannot be stopped", process.UnstoppedRisk)
 	w.wantStops(archive, 0)
-	w.Expect("restore port --old-validators stop", 0, process.UnstoppedRisk)
+	w.Expect("restore port --old-validators-gone", 0, process.UnstoppedRisk)
 	w.wantStops(archive, 1)
 }
 
@@ -74,4 +93,179 @@ func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
 	w.wantStops(archive, 0)
 	w.OK("admin", "settlement", "sign", "port", file)
 	w.wantStops(archive, 1)
+}
+
+func TestALedgerWithNoFenceIsRestoredElsewhereOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	w, backup := start(t, func(*netfile.LedgerPlan) {}), filepath.Join(t.TempDir(), "backup")
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.kill(w.portProcesses())
+	w.OK("restore", "port", w.Layout.NodeData("port.node0")) // The old validators are these very nodes.
+	w.copy(w.Layout.NodeData("port.node0"), backup)
+	w.destroy(false)
+	w.Expect("restore port "+backup, 1, "has no fence", process.UnstoppedRisk)
+	w.Expect("restore port --old-validators-gone "+backup, 0, process.UnstoppedRisk)
+}
+
+func TestARestoreFromAReplicaNeedsTheOperatorsWord(t *testing.T) {
+	e := newEstate(t)
+	e.loseSite()
+	m, original := e.machines[0], e.archive
+	e.archive += "-replica"
+	e.Must(os.CopyFS(e.archive, os.DirFS(original)))
+	e.setArchive(m.Layout)
+	m.Expect("restore port", 1, "may be only a copy", process.UnstoppedRisk)
+	m.Expect("restore port --old-validators-gone", 0, process.UnstoppedRisk)
+}
+
+// lateLanding is a lost port whose last blocks reach its bucket just before the first stop does, as when validators that
+// were only cut off go on while a recovery reads. No witness has seen those blocks, which last makes.
+func lateLanding(t *testing.T, before, last func(*world)) *world {
+	bucket, s3 := startMinIO(t)
+	var land atomic.Pointer[func()]
+	proxy := httputil.NewSingleHostReverseProxy(s3.EndpointURL())
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Killed nodes leave requests behind.
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/stop") {
+			(*land.Load())()
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	bucket = strings.Replace(bucket, s3.EndpointURL().String(), front.URL, 1)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	list := func() (names []string) {
+		for o := range s3.ListObjects(w.Ctx, "ferry", minio.ListObjectsOptions{Recursive: true}) {
+			w.Must(o.Err)
+			names = append(names, o.Key)
+		}
+		return names
+	}
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	before(w)
+	w.Stop("bank.node0", "relay-0", "relay-1")
+	early := list()
+	last(w)
+	w.destroy(false)
+	late := map[string][]byte{}
+	for _, name := range list() {
+		if !slices.Contains(early, name) {
+			object, err := s3.GetObject(w.Ctx, "ferry", name, minio.GetObjectOptions{})
+			w.Must(err)
+			late[name], err = io.ReadAll(object)
+			w.Must(errors.Join(err, s3.RemoveObject(w.Ctx, "ferry", name, minio.RemoveObjectOptions{})))
+		}
+	}
+	land.Store(new(sync.OnceFunc(func() {
+		for name, content := range late {
+			_, err := s3.PutObject(w.Ctx, "ferry", name, bytes.NewReader(content), int64(len(content)),
+				minio.PutObjectOptions{})
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})))
+	w.Must(os.RemoveAll(w.Layout.SeenFile("port.gateway0")))
+	w.Start("bank.node0")
+	return w
+}
+
+// Promise 1.
+func TestARestoreKeepsWhatWasConfirmedUntilItsStop(t *testing.T) {
+	t.Parallel()
+	w := lateLanding(t, func(*world) {}, func(w *world) {
+		w.Succeeds("call port/echo bank/echo --detach --key late", "saved")
+	})
+	w.OK("restore", "port")
+	w.Start()
+	w.Eventually("trace late --from port", "executed")
+}
+
+// Promise 3.
+func TestASettlementHasWhatWasDecidedUntilItsStop(t *testing.T) {
+	t.Parallel()
+	w := lateLanding(t, func(w *world) {
+		w.Expect("admin service add port/desk stuck --callers bank/echo", 0)
+		w.Expect("admin service set port/desk --stall-limit 1h", 0)
+		w.Expect("call bank/echo port/desk --detach --key late", 0, "saved")
+		w.Eventually("status", "bank/echo -> port/desk")
+		w.Eventually("trace late --from bank", "not ready")
+	}, func(w *world) {
+		w.Expect("admin service set port/desk --stall-limit 1s", 0)
+		w.Eventually("calls port/desk --incoming", "stalled")
+	})
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.Succeeds("admin peer suspend bank port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.Expect("admin settlement sign port "+file, 0, "With the verdict of port itself: 1")
+}
+
+// Promise 3: nothing but the deadline keeps validators that were only cut off from executing the call.
+func TestASettlementThatStopsNobodyRollsNoCallBackBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
+	w, _ := lostWithGates(t)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "soon", "--timeout", "3s")
+	w.OK("call", "bank/echo", "port/echo", "--detach", "--key", "distant", "--timeout", "1h")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	sign := "admin settlement sign port " + file + " --no-archive --roll-back-rest"
+	w.Expect(sign, 1, "cannot be stopped", "they could execute")
+	w.editSettlement(file, file, outcome("distant", "rolled-back"))
+	w.Eventually(sign, "they could execute 1 call ")
+	w.editSettlement(file, file, outcome("distant", "executed"))
+	w.Expect(sign, 0, "Executed: 1. Rolled back: 1.")
+	if signed, err := os.ReadFile(file); err != nil || bytes.Contains(signed, []byte("deadline")) {
+		t.Errorf("earlier releases cannot read %s (%v)", signed, err)
+	}
+	w.OK("admin", "settlement", "apply", "bank", file)
+}
+
+// Promise 3: no overruling, and no survivor's ignorance of a node, lets a stopped ledger run.
+func TestValidatorsThatASettlementHasStoppedConfirmNothing(t *testing.T) {
+	e := newEstate(t)
+	e.Stop("port.relay-0")
+	for _, m := range e.machines {
+		m.Pause(m.Group.Process(m.node))
+	}
+	m, file := e.machines[0], filepath.Join(t.TempDir(), "settlement.json")
+	e.Must(os.CopyFS(e.Layout.ProcessKeys(m.node), os.DirFS(m.Layout.ProcessKeys(m.node))))
+	e.Must(os.Chmod(e.Layout.ProcessKey(m.node), 0o600))
+	e.OK("admin", "peer", "suspend", "bank", "port")
+	e.OK("admin", "settlement", "draft", "bank", "port", file)
+	e.OK("admin", "settlement", "sign", "port", file, "--without", strings.Join(portNodes, ","))
+	e.Stop("bank.node0")
+	e.Must(os.RemoveAll(e.Layout.ProcessKeys(m.node)))
+	for _, m := range e.machines {
+		e.Must(m.Group.Process(m.node).Signal(syscall.SIGCONT))
+		m.Try("proceed", "port", "--without", "bank,port.archive")
+	}
+	e.expectStopped(e.machines)
+}
+
+// expectStopped wants no call confirmed, before some validators have found their stop or afterwards.
+func (e *estate) expectStopped(machines []*machine) {
+	e.Helper()
+	e.until("every validator has found its stop", func() bool {
+		told := !slices.ContainsFunc(machines, func(m *machine) bool { return !m.hasLogged(offsite.ErrStopped.Error()) })
+		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
+			e.Fatalf("they have confirmed a call: %s", said)
+		}
+		return told
+	})
+}
+
+// takeBackStops leaves the archive as validators find it whose recovery has stopped only a replica.
+func (e *estate) takeBackStops() {
+	for _, path := range objects(e.archive, "port.recovery/f*/*") {
+		var gate map[string]json.RawMessage
+		content, err := os.ReadFile(path)
+		if e.Must(err); strings.HasPrefix(filepath.Base(path), "stop") {
+			e.Must(os.Remove(path))
+		} else if json.Unmarshal(content, &gate) == nil {
+			delete(gate, "stop")
+			content, err = json.Marshal(gate)
+			e.Must(errors.Join(err, os.WriteFile(path, content, 0o600)))
+		}
+	}
 }

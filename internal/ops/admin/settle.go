@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -38,7 +39,7 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 			_, to, _ := strings.Cut(ref.Pair.GetTo(), "/")
 			s.Calls = append(s.Calls, SettledCall{
 				From: from, To: to, Lane: uint8(ref.Pair.GetLane()), Index: ref.Index, Key: call.GetKey(),
-				Outcome: outcomeOpen,
+				Outcome: outcomeOpen, Deadline: deadlineToCome(call),
 			})
 		}
 	})
@@ -48,6 +49,14 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 	slices.SortFunc(s.Calls, byPlace)
 	s.Locked, err = a.lockedWith(ctx, peer)
 	return s, err
+}
+
+// deadlineToCome rounds up to a second, and is zero if the call's has passed.
+func deadlineToCome(call *ferryv1.CallStatus) time.Time {
+	if deadline := time.UnixMilli(call.GetDeadlineUnixMs()); time.Until(deadline) >= 0 {
+		return deadline.Truncate(time.Second).Add(time.Second).UTC()
+	}
+	return time.Time{}
 }
 
 // lockedWith returns a Settlement's Locked.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -53,6 +54,8 @@ type SettledCall struct {
 	Outcome  string `json:"outcome"`
 	Result   []byte `json:"result,omitempty"`
 	Attested bool   `json:"attested,omitempty"`
+	// Deadline is in a draft if it was still to come. A signed file has none, so that earlier releases can read that.
+	Deadline time.Time `json:"deadline,omitzero"`
 }
 
 func (c *SettledCall) pair() route.Pair { return route.Pair{From: c.From, To: c.To, Lane: c.Lane} }
@@ -163,10 +166,23 @@ func (s *Settlement) Undecided() (calls, deals int) {
 	return calls, len(s.Lacks(s.Locked))
 }
 
+// StillExecutable counts the calls that are to be rolled back, without the gone ledger's own verdict, before their
+// deadlines. It also returns the last of those.
+func (s *Settlement) StillExecutable(now time.Time) (calls int, until time.Time) {
+	for _, call := range s.Calls {
+		if call.Outcome != contract.Executed.String() && !call.Attested && !now.After(call.Deadline) {
+			if calls++; call.Deadline.After(until) {
+				until = call.Deadline
+			}
+		}
+	}
+	return calls, until
+}
+
 // Sign rolls back the calls that are still open, and gives the gone member's word for all.
 func (s *Settlement) Sign(key ed25519.PrivateKey) error {
 	for i := range s.Calls {
-		if s.Calls[i].Outcome == outcomeOpen {
+		if s.Calls[i].Deadline = (time.Time{}); s.Calls[i].Outcome == outcomeOpen {
 			s.Calls[i].Outcome = outcomeRolledBack
 		}
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,10 +18,8 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
-	"tidewater.example/ferry/internal/ops/process"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/member"
-	"tidewater.example/ferry/internal/wire/route"
 )
 
 // stillRunsWithin is how long a ledger that is said to be gone is given to answer.
@@ -35,7 +32,9 @@ func (a *app) settlementSignCommand() *cobra.Command {
 		Long: `Give each call in FILE the verdict that a copy of the gone ledger has for it, and sign the file. The
 ledger's archive is read, and each backup that --from names. If you know that another call was executed, first change
 its outcome in the file to "executed". A call that is left "open" is rolled back only if the archive is known to have
-the ledger's last block, or with --roll-back-rest. A fenced ledger's validators are stopped for good.
+the ledger's last block, or with --roll-back-rest.
+
+A fenced ledger's validators are stopped for good. If they cannot be, no call is rolled back before its deadline.
 
 This takes the member's record key, or in a network without records the ledger's admin key.`,
 		Args: Arguments(2, 2),
@@ -70,29 +69,9 @@ This takes the member's record key, or in a network without records the ledger's
 		if gone.Archive != "" && !*lost {
 			*from = append(*from, "archive")
 		}
-		before := s.Committed
-		var fence *process.Fence
-		for again := true; again; {
-			doubt, err := a.heedCopies(cmd, network, gone, *from, s, &fence)
-			if err == nil {
-				err = s.MarkCommitted(*committed)
-			}
-			// The survivor may have written them, so they are neither kept nor dropped without the signer's word.
-			if dropped := s.Lacks(before); err == nil && len(dropped) > 0 {
-				err = hint.Next(fmt.Errorf("the file has %s that neither a copy nor --committed now shows, such as %x",
-					count(len(dropped), "committed deal"), dropped[0][:]),
-					"nothing is signed: give the same --from and --committed as before, or edit its committed_deals")
-			}
-			if err == nil && !*rest {
-				err = checkNoGuess(s, doubt)
-			}
-			// A refusal stops nothing, and only a reading that follows the stops has all that the ledger will ever do.
-			if again = false; err == nil && fence != nil {
-				again, err = fence.Stop(cmd.Context())
-			}
-			if err != nil {
-				return err
-			}
+		g := &signing{app: a, cmd: cmd, network: network, gone: gone, file: s, copies: *from, committed: *committed}
+		if err := g.decide(*rest); err != nil {
+			return err
 		}
 		if err := s.Sign(key); err != nil {
 			return err
@@ -104,54 +83,6 @@ This takes the member's record key, or in a network without records the ledger's
 			"apply`, and never start %s again", s.Ledger, s.Gone))
 	})
 	return cmd
-}
-
-// heedCopies gives a settlement the verdicts of some copies of the gone ledger. doubt is nil if one of them is known to
-// be the latest, and wraps process.ErrStale if all are known not to be. The first reading of a fenced archive
-// sets fence.
-func (a *app) heedCopies(
-	cmd *cobra.Command, network *netfile.Network, gone *netfile.Ledger, copies []string, s *admin.Settlement,
-	fence **process.Fence,
-) (doubt, _ error) {
-	for i := range s.Calls {
-		s.Calls[i].Attested = false // Only a copy can say so.
-	}
-	s.Committed, doubt = nil, errors.New("no copy of it was read")
-	var lineages []process.Lineage
-	for i, copied := range copies {
-		err := a.readStored(cmd, network, gone, copied, func(stored *process.Stored) error {
-			lineages = append(lineages, stored.Lineage)
-			own := stored.CheckLatest(cmd.Context(), s.Ledger, route.Hash(s.Heard))
-			if found := stored.Fence(cmd.Context()); found != nil {
-				*fence = cmp.Or(*fence, found)
-				own = cmp.Or(own, (*fence).Doubt())
-			}
-			if i == 0 || own == nil || errors.Is(doubt, process.ErrStale) {
-				doubt = own
-			}
-			return s.Heed(stored.Unacked(s.Ledger, s.Pairs()))
-		})
-		if abandoned := process.CheckKept(lineages...); abandoned != nil {
-			return nil, abandoned
-		} else if errors.Is(err, process.ErrNewerRules) {
-			return nil, err
-		} else if err != nil {
-			return nil, hint.Next(err,
-				"nothing is signed: correct the file, or add --no-archive if the archive is lost")
-		}
-	}
-	return doubt, nil
-}
-
-// checkNoGuess refuses to roll back what the gone ledger may have executed after its copies end.
-func checkNoGuess(s *admin.Settlement, doubt error) error {
-	calls, deals := s.Undecided()
-	if doubt == nil || calls+deals == 0 {
-		return nil
-	}
-	return hint.Next(fmt.Errorf("nothing shows what %s did with %s and %s: %w", s.Gone, count(calls, "open call"),
-		count(deals, "locked deal"), doubt), "nothing is signed: find a later copy, or mark each call that your own "+
-		"records show as \"executed\" in the file, name each such deal with --committed, and add --roll-back-rest")
 }
 
 // checkGone refuses a ledger of which any node may still run, since the others may come back. This machine's files may

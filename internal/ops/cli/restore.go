@@ -48,7 +48,7 @@ other generation are stopped for good.`,
 		}),
 	}
 	generationFlag(cmd, &named)
-	oldValidatorsFlag(cmd, &source.OldValidators)
+	oldValidatorsFlags(cmd, &source.OldValidators)
 	cmd.Flags().BoolVar(&source.AcceptLoss, "accept-loss", false,
 		"go on with an archive that is damaged, or that may lack the last blocks")
 	cmd.Flags().BoolVar(&source.SkipHistory, "skip-history", false,

@@ -51,7 +51,7 @@ the --generation that it prints.`,
 		}),
 	}
 	generationFlag(cmd, &named)
-	oldValidatorsFlag(cmd, &old)
+	oldValidatorsFlags(cmd, &old)
 	return cmd
 }
 
@@ -65,20 +65,16 @@ func generationFlag(cmd *cobra.Command, named *process.Generation) {
 		})
 }
 
-func oldValidatorsFlag(cmd *cobra.Command, old *process.OldValidators) {
-	cmd.Flags().Func("old-validators", "your `word` on the validators that this replaces: \"stop\" goes on even if "+
-		"that may not reach them, and \"leave\" lets them run, as a rehearsal must",
-		func(word string) error {
-			if *old = process.OldValidators(word); *old != process.StopOld && *old != process.LeaveOld {
-				return errors.New(`it must be "stop" or "leave"`)
-			}
-			return nil
-		})
+func oldValidatorsFlags(cmd *cobra.Command, old *process.OldValidators) {
+	cmd.Flags().BoolVar(&old.Gone, "old-validators-gone", false,
+		"give your word that the validators which this replaces can never run again")
+	cmd.Flags().BoolVar(&old.Rehearsal, "rehearsal", false, "leave the ledger's real validators running")
+	cmd.MarkFlagsMutuallyExclusive("old-validators-gone", "rehearsal")
 }
 
 func printUnstopped(w io.Writer, done *process.Recovered) {
 	if done.Unstopped != "" {
-		fmt.Fprintf(w, "The old validators may not be stopped: %s. Keep them down: %s.\n", done.Unstopped,
+		fmt.Fprintf(w, "The old validators may not be stopped, since %s; %s.\n", done.Unstopped,
 			process.UnstoppedRisk)
 	}
 }

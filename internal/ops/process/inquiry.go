@@ -49,6 +49,12 @@ func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy }
 type finding struct {
 	hindsight.Finding
 	reseated []hindsight.Unheard
+	answers  []answer
+}
+
+// hasMember reports whether any other member has answered.
+func (f finding) hasMember() bool {
+	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.Of.Role == hindsight.Member && a.err == nil })
 }
 
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
@@ -86,12 +92,12 @@ func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	if last.Proof == nil && (q.gone || q.order != nil && !q.lossy) {
 		last.Proof = notedByGateways(p, search, tip)
 	}
-	answers := heard.sofar()
+	last.answers = heard.sofar()
 	if last.Proof == nil && err == nil {
-		last.Proof, err = q.provedBySuccessors(ctx, asked, search, tip, answers)
+		last.Proof, err = q.provedBySuccessors(ctx, asked, search, tip, last.answers)
 	}
 	if !q.acceptsLoss() {
-		last.reseated = q.toldOfAnotherOrder(asked, answers)
+		last.reseated = q.toldOfAnotherOrder(asked, last.answers)
 	}
 	return last, errors.Join(err, ctx.Err())
 }
@@ -130,8 +136,7 @@ func (q inquiry) pastAnOrder() string {
 // checkNoneSawPast refuses data that a witness has seen past, or that the archive may have. The nodes wait for the
 // members when they start, but new validators take no member's proof that the former ones signed. So before an order is
 // carried out, every member must answer too.
-func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
-	found, err := q.ask(ctx)
+func (q inquiry) checkNoneSawPast(found finding, err error, done *Restored) error {
 	if found.Proof != nil && !found.Proof.Root.Equal(q.data.Tip.Root) {
 		return hint.Next(fmt.Errorf("other validators have taken over: %s", found.Proof.Explain(q.data.Height)),
 			"if they still make blocks, just start this node; if not, "+findSuccessors)

@@ -17,6 +17,7 @@ import (
 type answer struct {
 	hindsight.Source
 	untrusted [][]byte
+	err       error
 }
 
 // A transcript keeps the answers of a search, whose requests may outlast it.
@@ -33,7 +34,7 @@ func (t *transcript) of(list hindsight.Sources) hindsight.Sources {
 				untrusted, err := source.Ask(ctx, tip)
 				t.mu.Lock()
 				defer t.mu.Unlock()
-				t.answers = append(t.answers, answer{source, untrusted})
+				t.answers = append(t.answers, answer{source, untrusted, err})
 				return untrusted, err
 			}
 		}

@@ -15,7 +15,8 @@ import (
 // expect takes the words of a refusal, or "" for none.
 func (q inquiry) expect(t *testing.T, refusal string) {
 	t.Helper()
-	err := checkNoneSawPast(t.Context(), q, &Restored{Unasked: map[string]string{}})
+	found, err := q.ask(t.Context())
+	err = q.checkNoneSawPast(found, err, &Restored{Unasked: map[string]string{}})
 	if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 		t.Errorf("got %v, want %q", err, refusal)
 	}

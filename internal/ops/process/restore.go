@@ -105,20 +105,24 @@ type restoring struct {
 	names  Nodes
 	source Source
 	named  Generation
-	// fence is nil until a try has passed its checks.
-	fence *fence
+	// stopper is nil until a try has passed its checks.
+	stopper *Stopper
 }
 
 // stopOthers follows the last check of a try, and comes before its first change to a node.
-func (r *restoring) stopOthers(ctx context.Context, data comet.End, done *Restored) error {
-	if r.fence == nil {
-		r.fence = openFence(ctx, r.local[0], data)
-		if err := r.fence.heed(r.source.OldValidators); err != nil {
-			return err
-		}
+func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, done *Restored) (err error) {
+	if r.stopper == nil {
+		r.stopper = newStopper(ctx, r.local[0], "restore", q.data)
 	}
-	next, again, err := r.fence.enter(ctx, data.Generation, done.Generation, r.named, "restore")
-	if done.Generation, done.Unstopped = next, r.fence.unstopped(); again {
+	if done.Generation, err = r.stopper.toEnter(ctx, done.Generation, r.named); err != nil {
+		return err
+	}
+	if err := q.checkUnusedOrder(found, done.Generation); err != nil {
+		return err
+	}
+	known := takeover{word: r.source.OldValidators, reseats: q.order != nil, heard: found.hasMember()}
+	again, err := r.stopper.takeOver(ctx, r.local, known, &done.Recovered, !r.named.IsZero())
+	if again {
 		return errReadAgain
 	}
 	return err
@@ -161,7 +165,8 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	question.lossy = named.Lossy || end.archived && source.AcceptLoss ||
 		end.Generation.Lossy && end.IsBaseOf(end.Generation)
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
-	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
+	found, err := question.ask(ctx)
+	if err := cmp.Or(question.checkNoneSawPast(found, err, done), remembered); err != nil {
 		return nil, err
 	}
 	if end.doubt != nil {
@@ -188,7 +193,7 @@ func (r *restoring) try(ctx context.Context) (*Restored, error) {
 	if err := completeHistory(ctx, reader, takers); err != nil {
 		return nil, err
 	}
-	if err := r.stopOthers(ctx, question.data, done); err != nil {
+	if err := r.stopOthers(ctx, question, found, done); err != nil {
 		return nil, err
 	}
 	if err := giveCopies(takers, done); err != nil {

@@ -29,6 +29,24 @@ func prepareReseating(p *process, source Source) error {
 	return nil
 }
 
+// checkUnusedOrder refuses an order whose validators have held office in another generation. A peer that trusts them
+// could not tell the two histories apart, and a relay may still hold calls of the one that was given up.
+func (q inquiry) checkUnusedOrder(found finding, entering Generation) error {
+	if q.order == nil {
+		return nil
+	}
+	for _, a := range found.answers {
+		for _, u := range unseatingsIn(a.untrusted) {
+			if u.Generation != entering && len(q.asker.signersOf(seatedBy(q.asker, q.order), []unseating{u})) > 0 {
+				return hint.Next(fmt.Errorf("%s shows that this order was carried out in generation %s: %w", a.Name,
+					u.Generation, ErrFormerSet), "to join that generation, name it with --generation; to begin "+
+					"another, make a key with `ferry member key`, and a new order with `ferry admin reseat`")
+			}
+		}
+	}
+	return nil
+}
+
 // reseat carries out an order on a data directory, and returns where that then ends.
 func reseat(p *process, dir string, order *Reseating, named Generation) (comet.Place, error) {
 	cfg := storedConfig(p)

@@ -75,7 +75,7 @@ func Vouch(
 				"run this first where the latest true data is; only to give up every block of %s, add --generation %s",
 				l.Name, done.Generation)
 		}
-		if err := stopDisowned(ctx, local[0], nodes, named, old, done); err != nil {
+		if err := stopDisowned(ctx, local, nodes, named, old, done); err != nil {
 			return nil, err
 		}
 		if err := enterAll(nodes, done.Generation); err != nil {
@@ -94,7 +94,7 @@ func Vouch(
 
 // stopDisowned reads nothing again, since a vouch gives up whatever was attested after its data.
 func stopDisowned(
-	ctx context.Context, p *process, nodes []comet.Stopped, named Generation, old OldValidators, done *Recovered,
+	ctx context.Context, local []*process, nodes []comet.Stopped, named Generation, old OldValidators, done *Recovered,
 ) (err error) {
 	var latest comet.End
 	for _, node := range nodes {
@@ -104,12 +104,11 @@ func stopDisowned(
 			latest = end
 		}
 	}
-	f := openFence(ctx, p, latest)
-	if err := f.heed(old); err != nil {
+	stopper := newStopper(ctx, local[0], "vouch", latest)
+	if done.Generation, err = stopper.toEnter(ctx, done.Generation, named); err != nil {
 		return err
 	}
-	done.Unstopped = f.unstopped()
-	done.Generation, _, err = f.enter(ctx, latest.Generation, done.Generation, named, "vouch")
+	_, err = stopper.takeOver(ctx, local, takeover{word: old}, done, !named.IsZero())
 	return err
 }
 
