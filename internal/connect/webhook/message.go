@@ -10,6 +10,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
 	"tidewater.example/ferry/internal/connect"
@@ -51,6 +55,18 @@ func render(content []byte) (text string, other []byte) {
 	return "", content
 }
 
+func encode(value any) []byte {
+	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
+	body, _ := json.Marshal(value)
+	return unescaped(body)
+}
+
+// unescaped undoes the escapes that JSON does not need. encoding/json gives six bytes to each <, > and &.
+func unescaped(body []byte) []byte {
+	_ = (*jsontext.Value)(&body).Format() // It leaves what is not JSON as it is.
+	return body
+}
+
 func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happened time.Time, height uint64) message {
 	d.From, d.To, d.Lane = pair.From, pair.To, pair.Lane
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s%s #%d", cfg.Founding, connect.Outgoing(pair), d.Index))
@@ -59,8 +75,7 @@ func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happe
 	if d.Verdict == "pending" {
 		step = d.Verdict
 	}
-	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
-	body, _ := json.Marshal(struct {
+	body := encode(struct {
 		Type      string    `json:"type"`
 		Timestamp time.Time `json:"timestamp"`
 		Data      *data     `json:"data"`
@@ -92,6 +107,10 @@ func (cfg *Config) outcomeMessage(o *ferryv1.Outcome, block *ferryv1.OutcomesRes
 	return cfg.message(&d, "outcome", connect.Outgoing(o.Pair), o.Pair, time.UnixMilli(block.TimeUnixMs), block.Height)
 }
 
+// exactly refuses what encoding/json would mend: bytes that are not UTF-8, half a surrogate and a repeated field.
+var exactly = jsonv2.JoinOptions(
+	jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), jsontext.AllowDuplicateNames(false))
+
 // parseVote takes nothing for a yes but a yes, since a server may answer 200 to requests that it does not know. A
 // result is final once its call is executed, so an answer that leaves it in doubt is no vote either.
 func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
@@ -101,12 +120,10 @@ func parseVote(offer *ferryv1.Offer, answer []byte) (client.Vote, error) {
 		ResultBase64 []byte `json:"result_base64"`
 	}
 	answer = bytes.TrimPrefix(answer, []byte("\uFEFF"))
-	err := json.Unmarshal(answer, &said)
+	err := jsonv2.Unmarshal(answer, &said, exactly)
 	result := append(said.ResultBase64, said.Result...)
 	switch {
 	case err != nil:
-	case !utf8.Valid(answer):
-		err = errors.New("it is not UTF-8")
 	case said.Vote != "accept" && said.Vote != "refuse" && said.Vote != "defer":
 		err = errors.New(`it needs a "vote" of accept, refuse or defer`)
 	case said.Result != "" && len(said.ResultBase64) > 0:

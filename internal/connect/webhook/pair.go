@@ -87,6 +87,9 @@ func (k *connector) drain(name string) {
 // vote answers one offer at a time, so that no vote waits for a later call that hangs.
 func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) ([]client.Vote, error) {
 	p, offer := k.pair(s.Pair), run.Offers[0]
+	if offer.Deal != nil && !k.Deals {
+		return []client.Vote{{Refuse: true, Result: []byte("the service takes no part in deals")}}, nil
+	}
 	if !k.awaitReplay(ctx) {
 		return nil, ctx.Err()
 	}
@@ -99,15 +102,16 @@ func (k *connector) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setba
 		}
 	}
 	var vote client.Vote
-	voted := k.insist(ctx, s, p, func() error {
+	voted := k.insist(ctx, s, p, func() (err error) {
 		if objection := p.admit(offer.Index); objection != "" {
 			vote = client.Vote{Refuse: true, Result: []byte(objection)}
 			return nil
 		}
-		return k.endpoint.post(k.ctx, k.offerMessage(run.Pair, offer), func(answer []byte) (err error) {
-			vote, err = parseVote(offer, answer)
-			return err
-		})
+		m := k.offerMessage(run.Pair, offer)
+		if vote, err = k.endpoint.ask(k.ctx, m, offer); err == nil {
+			vote, err = k.endpoint.ensureRoom(k.ctx, m, vote)
+		}
+		return err
 	})
 	if !voted {
 		return nil, ctx.Err()
