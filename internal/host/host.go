@@ -87,6 +87,8 @@ type Config struct {
 	GossipLag func() time.Duration
 	// Current, if set, fails if another node may have taken this one's place. It is asked before a call is denied.
 	Current func(context.Context) error
+	// FenceObstacle, if set, says why the node could not sign under rules that fence its ledger, or is "".
+	FenceObstacle func() string
 	// Validators, if set, says which validator keys this node holds.
 	Validators func() (*memberv1.ValidatorsResponse, error)
 	// Retire, if set, deletes those that have lost their seats.
@@ -150,6 +152,8 @@ type Host struct {
 	renewals   *renewals.Log
 	// acknowledging has a value while a block is read for anyone who asks.
 	acknowledging chan struct{}
+	// checks has a value for each call of Config.Current that has not returned.
+	checks chan struct{}
 	// mayRetire has a value when retireForEver should look.
 	mayRetire   chan struct{}
 	retiredLeft atomic.Pointer[ledgerv1.TroubleReport]
@@ -174,6 +178,7 @@ func New(config Config) (*Host, error) {
 	}
 	h := &Host{
 		config: config, ring: ring, acknowledging: make(chan struct{}, 1), mayRetire: make(chan struct{}, 1),
+		checks: make(chan struct{}, mostChecks),
 		limits: mempool.Config{
 			Target:    txn.Target{Network: config.Network, Ledger: config.Ledger},
 			Accept:    config.Broker.MayAccept,

@@ -154,22 +154,49 @@ func (s service) Lookup(ctx context.Context, request *ledgerv1.LookupRequest) (*
 				return status, len(status.GetResult()), err
 			})
 		if err == nil && slices.ContainsFunc(calls, isDenial) {
-			err = s.checkCurrent(ctx)
+			err = s.checkCurrent(ctx, request)
 		}
 		return &ledgerv1.LookupResponse{Height: r.height, Calls: calls}, err
 	})
 }
 
-func isDenial(status *ferryv1.CallStatus) bool { return status.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND }
+const (
+	// currentWithin leaves a client time to ask another node, and mostChecks is how many may be in flight.
+	currentWithin, mostChecks = 2 * time.Second, 64
+)
 
-func (s service) checkCurrent(ctx context.Context) error {
+func isDenial(status *ferryv1.CallStatus) bool {
+	return status.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND
+}
+
+func (s service) checkCurrent(ctx context.Context, request *ledgerv1.LookupRequest) error {
 	if s.config.Current == nil {
 		return nil
 	}
-	if err := s.config.Current(ctx); err != nil {
-		return connect.Errorf(connect.CodeUnavailable, "this node cannot tell that the ledger lacks a call: %v", err)
+	ctx, cancel := context.WithTimeout(ctx, currentWithin)
+	defer cancel()
+	checked := make(chan error, 1)
+	select {
+	case s.checks <- struct{}{}:
+		go func() { // Nobody waits for it, since a request to a hung file system cannot be ended.
+			defer func() { <-s.checks }()
+			checked <- s.config.Current(ctx)
+		}()
+	case <-ctx.Done():
 	}
-	return nil
+	select {
+	case err := <-checked:
+		if err == nil {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	code := connect.CodeUnavailable
+	if request.GetWithoutArchive() && len(request.GetCalls()) > 1 {
+		code = connect.CodeOutOfRange // The gateway then asks for each alone, so that the others get their answers.
+	}
+	return connect.Errorf(code, "this node cannot tell that the ledger lacks a call, since its archive does not show "+
+		"that it is up to date")
 }
 
 func (s service) recall(
@@ -289,9 +316,13 @@ func (s service) Registry(_ context.Context, request *ledgerv1.RegistryRequest) 
 		if request.GetOwnOnly() {
 			current = current.Own()
 		}
-		return &ledgerv1.RegistryResponse{
+		response := &ledgerv1.RegistryResponse{
 			Height: r.height, Registry: current.Encode(), Build: s.build(current).Encode(),
-		}, nil
+		}
+		if s.config.FenceObstacle != nil {
+			response.FenceObstacle = s.config.FenceObstacle()
+		}
+		return response, nil
 	})
 }
 

@@ -27,6 +27,9 @@ func (n *node) search() {
 		view := n.chain.executor.broker.View(state)
 		tip.Heads, tip.Registry = hindsight.HeadsIn(view), view.Registry()
 	}
+	if n.standsAlone() {
+		tip.CheckFence = n.offSite.keeper.CheckStart
+	}
 	n.stopSearch()
 	ctx, cancel := context.WithCancel(n.ctx)
 	n.stopSearch = cancel

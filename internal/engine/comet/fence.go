@@ -2,33 +2,86 @@ package comet
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"tidewater.example/ferry/internal/engine/offsite"
 )
 
-func (c *chain) noteFence(rules uint32) { c.fenced = c.cfg.History.OffSite && rules >= offsite.FenceRules }
+func (c *chain) noteFence(rules uint32) {
+	c.fenced = c.cfg.History.OffSite && rules >= offsite.FenceRules
+}
+
+// depart closes the gates that a node without off-site blocks has left. One with them leaves that to its keeper.
+func (n *node) depart() (*offsite.Departure, error) {
+	cfg := n.cfg
+	site := offsite.Site{Network: cfg.Network, Ledger: cfg.Ledger, GenesisMs: cfg.GenesisTime.UnixMilli()}
+	if cfg.History.Archive != nil {
+		site = cfg.Site()
+	}
+	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite,
+		&offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()})
+	if err != nil || cfg.History.OffSite {
+		return departure, err
+	}
+	// A node with no data may be a rehearsal's, which has yet to take its generation.
+	if n.disk.store.Height() == 0 {
+		return departure, nil
+	}
+	finished, err := departure.Begin(n.ctx)
+	if !finished && err == nil {
+		n.workers.Go(func() {
+			err := departure.Finish(n.ctx)
+			n.post(n.ctx, func() error { return whenStopped(err) })
+		})
+	}
+	return departure, whenStopped(err)
+}
+
+// whenStopped adds the next step.
+func whenStopped(err error) error {
+	if !errors.Is(err, offsite.ErrStopped) {
+		return err
+	}
+	return fmt.Errorf("%w; finish that recovery if it was cut short, and otherwise stop this node for good, or "+
+		"restart it with the recovered nodes' settings", err)
+}
 
 // followFence tells the keeper in which seat the node attests the next block, if in any.
 func (n *node) followFence() {
 	if n.chain.fenced {
 		seat, _ := n.seatOffSite(n.chain.epoch.Root)
+		seat.Root = n.chain.epoch.Root
 		n.offSite.keeper.Fence(seat)
+		n.offSite.alone.Store(n.cfg.History.Archive.IsBucket())
+	} else if n.cfg.History.OffSite && n.chain.rules > 0 {
+		n.offSite.keeper.Prepare()
 	}
 }
 
 // heedStop holds the node. It does not end it, since the node may yet take the next generation from its siblings.
 func (n *node) heedStop(stop *offsite.Stop) {
 	n.post(n.ctx, func() error {
-		n.offSite.stopped = stop.Error() + "; finish that recovery if it was cut short, and otherwise stop this node " +
-			"for good, or restart it beside the recovered nodes"
+		n.offSite.stopped = whenStopped(stop).Error()
 		return nil
 	})
 }
 
 // checkCurrent is a host.Config's Current.
 func (n *node) checkCurrent(ctx context.Context) error {
-	if n.offSite.keeper == nil {
+	if !n.cfg.History.OffSite {
 		return nil
 	}
 	return n.offSite.keeper.CheckCurrent(ctx)
 }
+
+// fenceObstacle is a host.Config's.
+func (n *node) fenceObstacle() string {
+	if !n.cfg.History.OffSite {
+		return ""
+	}
+	return n.offSite.keeper.Obstacle()
+}
+
+// standsAlone reports whether the node need wait for no other member. A directory may go back with the node's own disk.
+func (n *node) standsAlone() bool { return n.offSite.alone.Load() }

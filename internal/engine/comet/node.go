@@ -124,7 +124,11 @@ func runNode(ctx context.Context, cfg *Config) (err error) {
 		return err
 	}
 	defer n.catchup.Close()
-	defer n.openOffSite()()
+	departure, err := n.depart()
+	if err != nil {
+		return err
+	}
+	defer n.openOffSite(departure)()
 
 	defer func() {
 		cancel()
@@ -172,7 +176,7 @@ func (n *node) openHost() (err error) {
 		reads = n.injector
 	}
 	sightings, past := cfg.Sightings, cfg.History
-	sightings.Weigh = n.weigh
+	sightings.Weigh, sightings.StandsAlone = n.weigh, n.standsAlone
 	// No block is archived before the node starts.
 	past.Verify = func(block *ledgerv1.Block) error { return n.catchup.Verify(block) }
 	past.Vouch = func(ctx context.Context, siblings []string) bool { return n.catchup.Vouch(ctx, siblings) }
@@ -189,15 +193,16 @@ func (n *node) openHost() (err error) {
 		BlockSteps: cfg.BlockSteps, BlockBytes: cfg.BlockBytes, Interval: cfg.Interval, Keyring: cfg.Keyring,
 		History: past, FirstValidators: cfg.Genesis.Root,
 		Blocks: n.disk.store, Disk: n.disk.store, Gossip: n.forwarder.forward, Stuck: cfg.Stuck, Logger: cfg.Logger,
-		Metrics:    cfg.Metrics,
-		Validators: n.heldValidators,
-		Retire:     cfg.Retire,
-		Cuts:       n.plan.slots,
-		CutsAtOnce: n.plan.cutsAtOnce,
-		Reads:      reads,
-		GossipLag:  n.forwarder.lag,
-		Sightings:  sightings,
-		Current:    n.checkCurrent,
+		Metrics:       cfg.Metrics,
+		Validators:    n.heldValidators,
+		Retire:        cfg.Retire,
+		Cuts:          n.plan.slots,
+		CutsAtOnce:    n.plan.cutsAtOnce,
+		Reads:         reads,
+		GossipLag:     n.forwarder.lag,
+		Sightings:     sightings,
+		Current:       n.checkCurrent,
+		FenceObstacle: n.fenceObstacle,
 	})
 	if err != nil {
 		return err

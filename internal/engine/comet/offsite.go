@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -30,6 +31,8 @@ type offSite struct {
 	wanted int64
 	// stopped says which recovery has stopped the node's generation, or is "".
 	stopped string
+	// alone says that the ledger is fenced through a bucket.
+	alone atomic.Bool
 }
 
 // holdsUp says why a block has waited long for its copy, or "".
@@ -49,7 +52,7 @@ func (c *Config) Site() offsite.Site {
 }
 
 // openOffSite returns what must be called once the driver and the workers have ended.
-func (n *node) openOffSite() (closeIt func()) {
+func (n *node) openOffSite(departure *offsite.Departure) (closeIt func()) {
 	cfg, metrics := n.cfg, offsite.NewMetrics(n.cfg.Metrics)
 	if cfg.History.Archive == nil {
 		return func() {}
@@ -70,19 +73,15 @@ func (n *node) openOffSite() (closeIt func()) {
 		}
 		n.host.SetTrouble(report)
 	}
-	var wantBlock func()
-	if !cfg.History.OffSite { // Otherwise the archive has every block that was confirmed.
-		wantBlock = n.wantBlock
-	}
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Pace:     offsite.NewPace(cfg.Interval, func(reason string) { tell(&slow, reason) }),
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
-		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: wantBlock,
-		Openings: offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()}, Stopped: n.heedStop,
+		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: n.wantBlock,
+		OffSite: cfg.History.OffSite, Departure: departure, Stopped: n.heedStop,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
-	n.offSite = offSite{keeper: keeper, stop: func() {}}
+	n.offSite.keeper, n.offSite.stop = keeper, func() {}
 	n.workers.Go(func() { keeper.Run(n.ctx) })
 	return keeper.Close
 }

@@ -6,7 +6,8 @@
 // Invariants:
 //   - Only the validators who follow the node's last block can make a proof, so no source is trusted.
 //   - A proof outlasts a restart. It lapses when those validators hand over, since retired keys may sign any height.
-//   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block.
+//   - Silence is no answer. Data that may have gone back waits until every witness has denied a later block. A fenced
+//     ledger's archive has every attested block, so its denial is enough. The members are still asked, and heeded.
 //   - A proof that comes once the node has made a block of that height is compared with that block.
 //   - Any other source that is silent delays a start by patience, and is asked until it answers.
 //
@@ -14,6 +15,7 @@
 package hindsight
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"strings"
@@ -36,6 +38,8 @@ type Tip struct {
 	Heads map[string]uint64
 	// Registry is that of a starting node's state, or nil.
 	Registry *registry.Registry
+	// CheckFence, if set, returns nil if the archive keeps this data from signing over any later block.
+	CheckFence func(ctx context.Context, height uint64) error
 	watermark.Start
 }
 

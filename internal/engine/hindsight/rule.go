@@ -25,6 +25,8 @@ const (
 	Sibling
 	// Operator is listed once it has told the node to proceed.
 	Operator
+	// Fence is never waited for. Its answer makes the archive's enough.
+	Fence
 )
 
 // Witness is whoever may alone hold a later block. It has denied that once a Quorum of its sources have.
@@ -86,6 +88,7 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 		case source.Of == Witness{} || source.Of.Role == Member && t.Heads[source.Of.Name] == goneHead:
 		case next.Why == nil || source.Of.Role == Operator:
 			answers[source.Of]++
+		case source.Of.Role == Fence:
 		case !has || next.Objects() && !first.Objects():
 			failed[source.Of] = next
 		}
@@ -99,6 +102,8 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 	h.unheard = slices.SortedFunc(maps.Values(failed), func(a, b Unheard) int { return cmp.Compare(a.Name, b.Name) })
 	return h
 }
+
+func (h hearing) isFenced() bool { return h.denials[Fence] > 0 && h.denials[Archive] > 0 }
 
 // IsCold reports whether nothing vouches for the data.
 func (t Tip) IsCold() bool {
@@ -137,6 +142,8 @@ func (t Tip) awaited(h hearing) string {
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))
+	case h.isFenced():
+		return ""
 	case cold && len(h.unheard) > 0:
 		return fmt.Sprintf("%s, and has no answer from %s; %s", waitsForAll, Describe(h.unheard), orName)
 	case cold && t.Height > 0 && h.denials[Member]+h.denials[Operator] == 0:

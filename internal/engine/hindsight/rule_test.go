@@ -11,6 +11,7 @@ import (
 	"tidewater.example/ferry/internal/engine/watermark"
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/testkit/openbug"
+	"tidewater.example/ferry/internal/wire/attest"
 )
 
 // cast reads witnesses such as "bank++- archive!". Each sign is a source, which denies a later block, is silent, or
@@ -19,7 +20,7 @@ func cast(witnesses string) (sources []Source) {
 	for word := range strings.FieldsSeq(witnesses) {
 		name := strings.TrimRight(word, "+-!")
 		of := Witness{Role: Member, Name: name, Quorum: (len(word)-len(name))*2/3 + 1}
-		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator}[name], Member)
+		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator, "gate": Fence}[name], Member)
 		for i, sign := range word[len(name):] {
 			source := showing(fmt.Sprint(name, i), map[rune]time.Duration{'-': never}[sign])
 			if source.Of = of; sign == '!' {
@@ -60,6 +61,15 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 		{"cold", "", "knows of no member"},
 		{"cold", "archive+", "knows of no member"},
 		{"cold", "operator+", ""},
+		{"cold", "gate+ archive+ customs- bank-", ""},
+		{"cold", "gate+ archive+", ""},
+		{"cold", "gate+ archive+ customs!", "denied by customs ("},
+		{"cold", "gate+ archive! customs+", "denied by archive ("},
+		{"cold", "gate+ archive- customs+", "from archive ("},
+		{"cold", "gate+ customs-", "from customs ("},
+		{"cold", "gate- archive+ customs-", "from customs ("},
+		{"cold", "gate! archive+ customs+", ""},
+		{"remembered", "gate+ archive+ customs-", ""},
 		{"cold, unmet", "customs-", "from customs ("},
 		{"cold, settled", "customs- bank+", ""},
 		{"cold, settled", "customs+", "knows of no member"},
@@ -133,5 +143,27 @@ func TestARememberedStartHearsItsOneWitnessAmongSeveralMembers(t *testing.T) {
 			wrong = fmt.Errorf("it went on after %v", took)
 		}
 		openbug.Shows(n.t, "A ledger that is put back with its machines' memory can outrun its witness", wrong)
+	})
+}
+
+func TestAFencedStartGivesAllItsMembersOnePatienceAndHeedsALateProof(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.tip.CheckFence = func(context.Context, uint64) error { return nil }
+		sources := append(cast("archive+"), of("customs", 1, showing("customs", 20*time.Second, n.block(9, ago(0)))))
+		for member := range 1000 {
+			sources = append(sources, cast(fmt.Sprint("member", member, "----"))...)
+		}
+		search, err := Open(n.disk, "/", attest.NewVerifiers(), Fixed(sources...))
+		n.check(err)
+		began, wentOn := time.Now(), time.Duration(0)
+		n.check(search.Run(n.t.Context(), n.tip, func(found Finding) bool {
+			if wentOn == 0 && found.Awaited == "" {
+				wentOn = time.Since(began)
+			}
+			return found.Proof == nil && time.Since(began) < time.Minute
+		}))
+		if wentOn != patience || time.Since(began) > 21*time.Second {
+			n.t.Errorf("it went on after %v, and had the proof after %v", wentOn, time.Since(began))
+		}
 	})
 }

@@ -105,6 +105,17 @@ func Open(disk vfs.FS, dir string, verifiers *route.Verifiers, sources Sources) 
 // Kept returns the proof that was last kept, if it is still of a block after the tip.
 func (s *Search) Kept(tip Tip) *Proof { return s.recalled(tip) }
 
+// sourcesFor puts any fence first, so that it waits for no turn.
+func (s *Search) sourcesFor(tip Tip) []Source {
+	if tip.CheckFence == nil {
+		return s.sources()
+	}
+	return append([]Source{{
+		Name: "its gate", Of: Witness{Role: Fence, Quorum: 1},
+		Ask: func(ctx context.Context, tip Tip) ([][]byte, error) { return nil, tip.CheckFence(ctx, tip.Height) },
+	}}, s.sources()...)
+}
+
 // reply is the end of one request.
 type reply struct {
 	source    string
@@ -127,17 +138,22 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 		said: map[string]error{}, open: map[string]bool{}, proved: map[string]bool{},
 		reserves: map[Witness][]Source{},
 	}
-	p.ask(s.sources(), true)
+	p.ask(s.sourcesFor(tip), true)
 	patient, again := time.After(patience), time.After(p.retryAfter(0, false))
 	// Until the first finding, each source's patience counts from its turn.
 	reported := false
-	for {
+	// A fenced ledger gives its members one patience between them.
+	var shared <-chan time.Time
+	if tip.CheckFence != nil {
+		shared = time.After(patience)
+	}
+	for overdue := false; ; {
 		// A finding costs as much as there are sources, so replies that come together share one.
-		if len(p.open) == 0 || patient == nil {
+		if len(p.open) == 0 || patient == nil || overdue && !reported && p.hearing().isFenced() {
 			patient, reported = nil, true
 			if !settled {
 				if tip.IsCold() && tip.awaited(p.hearing()) == "" {
-					p.ask(s.sources(), false) // The answers may have named more members.
+					p.ask(s.sourcesFor(tip), false) // The answers may have named more members.
 				}
 				awaited = tip.awaited(p.hearing())
 				settled = awaited == ""
@@ -165,12 +181,14 @@ func (s *Search) Run(ctx context.Context, tip Tip, report func(Finding) bool) er
 				patient = time.After(shortestWait)
 			}
 		case <-again:
-			p.ask(s.sources(), true)
+			p.ask(s.sourcesFor(tip), true)
 			if awaited != "" {
 				p.askForTheUnheard()
 				p.askOneAgain()
 			}
 			again = time.After(p.retryAfter(time.Since(began), settled))
+		case <-shared:
+			overdue = true
 		case <-p.pace.lulled.C:
 			p.pace.makeWay()
 		case <-patient:

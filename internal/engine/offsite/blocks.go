@@ -53,8 +53,8 @@ func sizeOf(pieces [][]byte) (size int) {
 
 func (f folder) blocksPrefix(number uint64) string { return f.name("b%010d/h", number) }
 
-func (f folder) blockName(key ed25519.PrivateKey, height uint64) string {
-	return fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tagOf(key))
+func (f folder) blockName(tag string, height uint64) string {
+	return fmt.Sprintf("%s%012d.%s", f.blocksPrefix(height/folderBlocks), height, tag)
 }
 
 func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
@@ -82,7 +82,7 @@ func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []b
 	for _, piece := range slices.Concat(decided, b.Writes) {
 		content = append(content, piece...)
 	}
-	if name = f.blockName(key, b.Record.GetHeight()); b.Writes == nil {
+	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
 	}
 	return name, content, nil

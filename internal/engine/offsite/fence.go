@@ -19,13 +19,14 @@ import (
 const (
 	// FenceRules are the first under which a ledger with off-site blocks is fenced.
 	FenceRules = 7
-	// watchEvery is how soon an idle node learns that it has been stopped. No signature rests on it.
-	watchEvery = 3 * time.Second
+	// probeAgainAfter spaces the probes of a store that has shown itself unfit.
+	probeAgainAfter = time.Minute
 )
 
 var (
 	errNoGate = errors.New("the archive has lost this validator's gate: mount it again, or put back what was deleted " +
 		"there; if that is lost for good, move the archive to a new place")
+	errMoved     = errors.New("this validator has left the archive")
 	errOvertaken = errors.New("the archive shows that the ledger has gone on without this node")
 )
 
@@ -36,9 +37,21 @@ type fence struct {
 	changed wake.Signal
 	// begun is the last block that this process has begun to copy.
 	begun atomic.Uint64
+	// stop is nil until the node has seen one, wherever that was.
+	stop atomic.Pointer[Stop]
+	// probed is nil until the store has answered a probe.
+	probed atomic.Pointer[verdict]
+	// departing is raised if the node signs while a gate that it has left is still open.
+	departing wake.Signal
+	departed  atomic.Bool
 	// entering guards entered, which has the tags of the validators whose gates every later stop will reach.
 	entering *semaphore.Weighted
 	entered  []string
+}
+
+type verdict struct {
+	unfit error
+	at    time.Time
 }
 
 // Fence says that the ledger is fenced, and in which seat the node is now. A spare's has no key.
@@ -46,6 +59,40 @@ func (k *Keeper) Fence(seat Seat) {
 	if before := k.fence.seat.Swap(&seat); before == nil || !before.Key.Equal(seat.Key) {
 		wake.Raise(k.fence.changed)
 	}
+}
+
+// Prepare says that an upgrade would fence the ledger, and has the store probed in the background.
+func (k *Keeper) Prepare() {
+	if k.fence.probed.Load() == nil {
+		wake.Raise(k.fence.changed)
+	}
+}
+
+// Obstacle says why the node could not sign if the ledger were fenced now, or is "". It names no address.
+func (k *Keeper) Obstacle() string {
+	switch probed := k.fence.probed.Load(); {
+	case k.IsFenced():
+		return ""
+	case probed == nil:
+		return "its archive has yet to answer a probe"
+	case probed.unfit != nil:
+		return archive.ErrUnfit.Error() + ", and the node's log says why"
+	}
+	return ""
+}
+
+func (k *Keeper) probe(ctx context.Context) error {
+	if last := k.fence.probed.Load(); last != nil && (last.unfit == nil || time.Since(last.at) < probeAgainAfter) {
+		return last.unfit
+	}
+	err := k.Archive().Fences(ctx)
+	if err == nil || errors.Is(err, archive.ErrUnfit) {
+		k.fence.probed.Store(&verdict{err, time.Now()})
+	}
+	if err != nil && ctx.Err() == nil {
+		k.warn("the archive has not passed its probe", err)
+	}
+	return err
 }
 
 // putFenced returns nil if the validator may sign the block. The gate is read only once the copy has landed, so a stop
@@ -62,7 +109,35 @@ func (k *Keeper) putFenced(ctx context.Context, key ed25519.PrivateKey, b Block)
 	if unwritten != nil && !errors.Is(unwritten, archive.ErrTaken) {
 		return unwritten
 	}
-	return errors.Join(unwritten, k.checkGate(ctx, key, height))
+	if err := errors.Join(unwritten, k.checkGate(ctx, key, func() uint64 { return height })); err != nil {
+		return err
+	}
+	return k.depart(ctx)
+}
+
+// depart waits for the first signature. A rehearsal's nodes may have the real ones' notes, but they sign nothing in the
+// real ones' generation.
+func (k *Keeper) depart(ctx context.Context) error {
+	if k.fence.departed.Load() {
+		return nil
+	}
+	// The block may be attested by others meanwhile, which ends its context.
+	finished, err := k.config.Departure.Begin(context.WithoutCancel(ctx))
+	if k.fence.departed.Store(err == nil); err == nil && !finished {
+		wake.Raise(k.fence.departing)
+	}
+	return err
+}
+
+func (k *Keeper) finishDeparture(ctx context.Context) {
+	select {
+	case <-k.fence.departing:
+		if err := k.config.Departure.Finish(ctx); err != nil {
+			k.heedStop(err)
+			k.fence.departed.Store(false)
+		}
+	case <-ctx.Done():
+	}
 }
 
 // createBlock writes over nothing but a copy of the same block, whose note may lack the attestation of the one before.
@@ -84,14 +159,17 @@ func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block
 	return f.Put(ctx, name, content)
 }
 
-func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height uint64) error {
+// checkGate asks for the height once it has the gate, since the node may have gone on meanwhile.
+func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height func() uint64) error {
 	g, _, err := k.getGate(ctx, k.gatesPrefix()+tagOf(key))
 	switch {
 	case archive.IsLoss(err):
 		return fmt.Errorf("%w (%w)", errNoGate, err)
 	case g.Stop != nil:
 		return g.Stop
-	case g.Floor > height:
+	case g.isLeft(k.location()):
+		return g.left()
+	case g.Floor > height():
 		return errOvertaken
 	}
 	return err
@@ -100,6 +178,9 @@ func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height u
 // enter opens a validator's gate if the node has never done so in this archive and generation. It then looks for a stop
 // of the whole generation, which may have been written before there was that gate.
 func (k *Keeper) enter(ctx context.Context, key ed25519.PrivateKey) error {
+	if stop := k.fence.stop.Load(); stop != nil {
+		return stop
+	}
 	if err := k.fence.entering.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -108,15 +189,9 @@ func (k *Keeper) enter(ctx context.Context, key ed25519.PrivateKey) error {
 	if slices.Contains(k.fence.entered, tag) {
 		return nil
 	}
-	name := k.gatesPrefix() + tag
-	if err := k.config.Openings.once(k.location(), name, func() error {
-		return k.changeGate(ctx, name, func(g *gate, lost error) error {
-			if errors.Is(lost, archive.ErrDamaged) {
-				return fmt.Errorf("%w (%w)", errNoGate, lost)
-			}
-			g.Location = k.location()
-			return nil
-		})
+	own := opening{Location: k.location(), Name: k.gatesPrefix() + tag}
+	if err := k.config.Departure.openings.once(own, func(hasLeft bool) error {
+		return k.open(ctx, own, hasLeft)
 	}); err != nil {
 		return err
 	}
@@ -127,6 +202,22 @@ func (k *Keeper) enter(ctx context.Context, key ed25519.PrivateKey) error {
 	return nil
 }
 
+// open keeps any floor and stop. Only a node that has itself left an archive may open a gate that was closed.
+func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
+	if err := k.probe(ctx); err != nil {
+		return err
+	}
+	return k.changeGate(ctx, own.Name, func(g *gate, lost error) error {
+		if errors.Is(lost, archive.ErrDamaged) {
+			return fmt.Errorf("%w (%w)", errNoGate, lost)
+		} else if g.isLeft(own.Location) && !hasLeft {
+			return g.left()
+		}
+		g.Location, g.MovedTo = own.Location, ""
+		return nil
+	})
+}
+
 func (k *Keeper) checkUnstopped(ctx context.Context) error {
 	stop, err := k.StopOf(ctx, k.generation)
 	if stop != nil {
@@ -135,68 +226,8 @@ func (k *Keeper) checkUnstopped(ctx context.Context) error {
 	return err
 }
 
-// CheckCurrent fails unless the archive shows that nobody has taken the node's place: neither a recovery, nor another
-// process with its key. It does nothing unless the ledger is fenced.
-func (k *Keeper) CheckCurrent(ctx context.Context) error {
-	seat := k.fence.seat.Load()
-	if seat == nil {
-		return nil
-	}
-	if seat.Key != nil {
-		if err := k.checkNoTwin(ctx, seat.Key); err != nil {
-			return err
-		}
-	}
-	return k.checkSeat(ctx, *seat)
-}
-
-func (k *Keeper) nextHeight() uint64 { return max(k.fence.begun.Load(), k.config.Store.Height()) + 1 }
-
-// checkNoTwin comes before a look at the gate, whose floor stands in for a copy that has been deleted.
-func (k *Keeper) checkNoTwin(ctx context.Context, key ed25519.PrivateKey) error {
-	next := k.nextHeight()
-	_, err := k.getBlock(ctx, archive.Object{Name: k.blockName(key, next)}, next)
-	if isSilence(err) {
-		return err
-	} else if err == nil && next == k.nextHeight() {
-		return errOvertaken
-	}
-	return nil
-}
-
-func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (err error) {
-	if seat.Key == nil {
-		err = k.checkUnstopped(ctx)
-	} else if err = k.enter(ctx, seat.Key); err == nil {
-		err = k.checkGate(ctx, seat.Key, k.nextHeight())
-	}
-	k.heedStop(err)
-	return err
-}
-
 func (k *Keeper) heedStop(err error) {
-	if stop := (*Stop)(nil); errors.As(err, &stop) {
+	if stop, is := errors.AsType[*Stop](err); is && k.fence.stop.CompareAndSwap(nil, stop) {
 		k.config.Stopped(stop)
-	}
-}
-
-// watchGate opens the gate of each seat that the node takes, and looks at it while there are no blocks.
-func (k *Keeper) watchGate(ctx context.Context) {
-	var again <-chan time.Time
-	for told := ""; ; again = time.After(watchEvery) {
-		select {
-		case <-k.fence.changed:
-		case <-again:
-		case <-ctx.Done():
-			return
-		}
-		reason := ""
-		if err := k.checkSeat(ctx, *k.fence.seat.Load()); errors.Is(err, errNoGate) {
-			reason = err.Error()
-		}
-		if reason != told {
-			told = reason
-			k.tell(&k.gateless, reason)
-		}
 	}
 }

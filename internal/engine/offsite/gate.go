@@ -16,6 +16,15 @@ type gate struct {
 	// Floor is the first height of which no copy may have been deleted. A free name below it shows nothing.
 	Floor uint64 `json:"floor"`
 	Stop  *Stop  `json:"stop,omitempty"`
+	// MovedTo says where the validator signs now, if it has left.
+	MovedTo string `json:"moved_to,omitempty"`
+}
+
+// isLeft is false if the validator has only taken another name for the same place.
+func (g *gate) isLeft(here string) bool { return g.MovedTo != "" && g.MovedTo != here }
+
+func (g *gate) left() error {
+	return fmt.Errorf("%w, and gone on with %.200q: this node has its former settings", errMoved, g.MovedTo)
 }
 
 // fencesPrefix starts the names of the folders that hold this ledger's gates.

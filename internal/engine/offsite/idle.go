@@ -22,14 +22,36 @@ type mending struct {
 	// asks counts the blocks that have been asked for since there was no doubt.
 	asks     int
 	askAfter time.Time
+	// lost says that the archive has lost something that it had.
+	lost bool
+}
+
+// lookAgain finds out whether an idle ledger's archive still has what the validator last saw there.
+func (k *Keeper) lookAgain(ctx context.Context) {
+	last := k.schedule.last()
+	if !last.whole || time.Since(last.at) <= surveyEvery {
+		return
+	}
+	seen, err := k.look(ctx, last.root, last.checked)
+	if err != nil {
+		return
+	}
+	if k.schedule.learn(seen, 0); !seen.whole {
+		k.mending = mending{lost: true}
+		k.schedule.distrustUpTo(k.config.Store.Height())
+		k.tell(&k.unprotected, "the archive has lost its last checkpoint, or a block after that")
+	}
 }
 
 // mend leaves the ledger alone while the archive does not answer, or copies are on their way there.
 func (k *Keeper) mend(ctx context.Context) {
+	k.lookAgain(ctx)
 	m, doubted, seat := &k.mending, k.schedule.doubted(), k.running.Load()
 	if doubted <= m.whole {
 		*m = mending{whole: m.whole}
 		return
+	} else if k.config.OffSite && !m.lost {
+		return // The archive has every block that was confirmed.
 	} else if k.config.WantBlock == nil || seat == nil || k.queuedBytes.Load() > 0 || time.Now().Before(m.askAfter) {
 		return
 	}

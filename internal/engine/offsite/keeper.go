@@ -70,9 +70,11 @@ type Config struct {
 	Misuse func(reason string)
 	// Rival, if set, is told that the archive has another block than one that the node is to sign.
 	Rival func(height uint64)
-	// Openings and Stopped are needed once the ledger is fenced. The node must then give no more answers.
-	Openings Openings
-	Stopped  func(*Stop)
+	// OffSite says that the validator copies each block before it signs.
+	OffSite bool
+	// Departure and Stopped are needed once the ledger is fenced. A node that is stopped must give no more answers.
+	Departure *Departure
+	Stopped   func(*Stop)
 	// WantBlock, if set, has the ledger make a block, without which no checkpoint begins.
 	WantBlock func()
 	Logger    *slog.Logger
@@ -127,7 +129,7 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
 		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
-		fence: fence{changed: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
+		fence: fence{changed: wake.NewSignal(), departing: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -244,6 +246,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer copying.Wait()
 	copying.Go(func() { k.keepMarks(ctx) })
 	copying.Go(func() { k.watchGate(ctx) })
+	copying.Go(func() { k.finishDeparture(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {
 			select {

@@ -6,7 +6,7 @@
 //	gGENERATION/cHEIGHT.READERS.VALIDATOR  one validator's manifest of a checkpoint
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
-//	fOWNER.GENERATION/vVALIDATOR           one validator's gate, which has its floor and any stop
+//	fOWNER.GENERATION/vVALIDATOR           one validator's gate, which has its floor, and any stop or move
 //	fOWNER.GENERATION/stop                 a recovery's stop of the whole generation
 //	oOWNER.VALIDATOR                       one validator's mark, which says whose it is and whether it has moved
 //	wNODE                                  what a node keeps for other ledgers, which package sighting writes

@@ -19,7 +19,7 @@ const (
 	// weighs its bytes, and blockWeight for the requests and the sync that it costs a restore.
 	leastWeight, blockWeight = 32 << 20, 64 << 10
 	// surveyEvery is how long a validator goes by what it last saw in the archive.
-	surveyEvery = 10 * time.Minute
+	surveyEvery = time.Minute
 	// unwritten is how many of the last blocks may be on their way to the archive.
 	unwritten = 2
 )
@@ -53,6 +53,12 @@ func (s *schedule) distrustUpTo(height uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.distrusted = max(s.distrusted, height)
+}
+
+func (s *schedule) last() standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.seen
 }
 
 // doubted returns the last block that may have got no copy, or zero if the archive has been seen whole up to there.

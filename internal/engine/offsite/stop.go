@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -54,14 +55,32 @@ func (f folder) isSignedStop(s *Stop) bool {
 type Stopped struct {
 	// Seats counts them. With none, the generation is not known to have been fenced here.
 	Seats int
-	// Elsewhere has the other Locations at which validators opened them. This archive may then be a replica.
+	// Elsewhere has the other Locations at which validators opened them, or to which they have moved. This archive may
+	// then be a replica, or a former one.
 	Elsewhere []string
+	// here has the tags of the other gates.
+	here []string
 }
 
-func (s *Stopped) count(g gate, here string) {
-	if s.Seats++; g.Location != here && !slices.Contains(s.Elsewhere, g.Location) {
-		s.Elsewhere = append(s.Elsewhere, g.Location)
+func (s *Stopped) count(tag string, g gate, here string) {
+	s.Seats++
+	if at := cmp.Or(g.MovedTo, g.Location); at == here {
+		s.here = append(s.here, tag)
+	} else if !slices.Contains(s.Elsewhere, at) {
+		s.Elsewhere = append(s.Elsewhere, at)
 	}
+}
+
+// Covers reports whether so many of a set's validators sign through this archive that no quorum is left without it,
+// even if some of those are faulty.
+func (s Stopped) Covers(root route.TrustRoot) bool {
+	validators, count := quorum.Validators(root.Data), 0
+	for _, key := range validators {
+		if slices.Contains(s.here, publicTag(key)) {
+			count++
+		}
+	}
+	return count >= quorum.Threshold(len(validators))
 }
 
 // location survives JSON unchanged.
@@ -95,13 +114,16 @@ func (s Site) Stop(
 
 // Gates returns what Stop would, and writes nothing.
 func (s Site) Gates(ctx context.Context, g generation.Generation) (found Stopped, _ error) {
-	err := folder{&s, g}.changeGates(ctx, func(g *gate, lost error) error {
-		if lost == nil {
-			found.count(*g, s.location())
+	f := folder{&s, g}
+	listed, failure := f.List(ctx, f.gatesPrefix(), false)
+	for _, o := range listed {
+		if read, _, err := f.getGate(ctx, o.Name); err == nil {
+			found.count(strings.TrimPrefix(o.Name, f.gatesPrefix()), read, s.location())
+		} else if isSilence(err) {
+			return found, err
 		}
-		return nil
-	})
-	return found, err
+	}
+	return found, failure
 }
 
 // StopOf returns nil unless a generation has been stopped.

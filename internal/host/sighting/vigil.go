@@ -45,6 +45,9 @@ type vigil struct {
 func (b *Book) KeepVigil(ctx context.Context) {
 	v := &b.vigil
 	for b.config.AskForDismissal != nil && wake.Sleep(ctx, wake.NextBeat()) {
+		if b.standsAlone() {
+			b.MayBeDismissed() // The question after a pause is then over before there is work.
+		}
 		v.lock()
 		v.mu.Unlock()
 	}
@@ -63,7 +66,10 @@ func (v *vigil) lock() {
 	v.ran = time.Now()
 }
 
-// IsDismissed returns once some members have had a fresh chance to show a dismissal. It reports whether any has.
+func (b *Book) standsAlone() bool { return b.config.StandsAlone != nil && b.config.StandsAlone() }
+
+// IsDismissed returns once some members have had a fresh chance to show a dismissal. It reports whether any has. A
+// fenced ledger asks in the background, and waits only for the first question since the node stood still.
 func (b *Book) IsDismissed() bool {
 	if b.config.AskForDismissal == nil {
 		return false
@@ -71,6 +77,9 @@ func (b *Book) IsDismissed() bool {
 	for {
 		b.vigil.lock()
 		over := b.awaited()
+		if v := &b.vigil; b.standsAlone() && (!v.stoodStill || !v.asOf.Before(v.woke)) {
+			over = nil
+		}
 		b.vigil.mu.Unlock()
 		if over == nil {
 			return b.vigil.dismissed.Load()

@@ -50,3 +50,32 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 		takeAfter(time.Minute, trip, true)
 	})
 }
+
+func TestAFencedNodeTakesWorkWhileAMemberIsSilentAndStillHeedsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shows atomic.Bool
+		b := Open(Config{
+			Registry:    func() (*registry.Registry, error) { return new(registry.Registry), nil },
+			StandsAlone: func() bool { return true },
+			AskForDismissal: func(ctx context.Context, _ *registry.Registry, heard func(bool)) {
+				if shows.Load() {
+					heard(true)
+				}
+				<-ctx.Done()
+			},
+		}, slog.New(slog.DiscardHandler))
+		go b.KeepVigil(t.Context())
+		for range 3 {
+			time.Sleep(time.Minute)
+			if began := time.Now(); b.IsDismissed() || time.Since(began) > 0 {
+				t.Fatalf("it waited for %v, or is dismissed", time.Since(began))
+			}
+		}
+		time.Sleep(time.Minute)
+		shows.Store(true)
+		b.IsDismissed()
+		if synctest.Wait(); !b.IsDismissed() {
+			t.Error("it does not heed the dismissal")
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/transport/ledger"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
@@ -25,6 +26,8 @@ type Report struct {
 	Node string `json:"node"`
 	// Build is nil if the node did not answer.
 	Build *registry.Build `json:"build,omitempty"`
+	// FenceObstacle says why the node could not sign under rules that fence the ledger.
+	FenceObstacle string `json:"fence_obstacle,omitempty"`
 }
 
 // Reports asks each of the ledger's nodes.
@@ -34,23 +37,25 @@ func (a *Admin) Reports(ctx context.Context) []Report {
 	reports := make([]Report, len(a.config.Nodes))
 	var asking sync.WaitGroup
 	for i, node := range a.config.Nodes {
-		asking.Go(func() { reports[i] = Report{node.Name, a.buildOf(ctx, node)} })
+		asking.Go(func() { reports[i] = a.reportOf(ctx, node) })
 	}
 	asking.Wait()
 	return reports
 }
 
-func (a *Admin) buildOf(ctx context.Context, node ledger.Node) (build *registry.Build) {
+func (a *Admin) reportOf(ctx context.Context, node ledger.Node) Report {
+	report := Report{Node: node.Name}
 	client, err := a.alone(node.Name)
 	if err != nil {
-		return nil
+		return report
 	}
 	defer client.Close()
 	response, err := client.Registry(ctx, &ledgerv1.RegistryRequest{})
-	if err != nil || json.Unmarshal(response.GetBuild(), &build) != nil {
-		return nil
+	if err != nil || json.Unmarshal(response.GetBuild(), &report.Build) != nil {
+		return Report{Node: node.Name}
 	}
-	return build
+	report.FenceObstacle = response.GetFenceObstacle()
+	return report
 }
 
 // through returns a link that uses only some of the ledger's nodes.
@@ -191,6 +196,9 @@ func checkReports(reports []Report, wanted registry.Versions) error {
 				who = "the chain's node beside " + who
 			}
 			problems = append(problems, fmt.Errorf("%s lacks %v", who, lacking))
+		} else if wanted.Rules >= offsite.FenceRules && report.FenceObstacle != "" {
+			problems = append(problems, fmt.Errorf("%s could sign no block under those rules: %.200q", report.Node,
+				report.FenceObstacle))
 		}
 	}
 	if problems == nil {

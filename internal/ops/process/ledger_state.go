@@ -8,13 +8,14 @@ import (
 
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/ops/hint"
 )
 
 // stateFiles are all that a node writes in its Layout.NodeState, except for locks.
 var stateFiles = []string{
 	"watermark", "last-signed", "last-signed.json", "last-passed", hindsight.File, generation.File,
-	"network", "decryption", "decryption-shared-with", toldFile,
+	offsite.OpeningsFile, "network", "decryption", "decryption-shared-with", toldFile,
 }
 
 // checkState refuses a state directory that is missing, or that hides what the node wrote beside its keys.

@@ -62,6 +62,18 @@ func (a *Archive) at(location string, former bool) (*Archive, error) {
 	return &Archive{opened, a.ledger, location, former, a.keys}, err
 }
 
+// Gates returns a ledger's folder at a Location, with no key. It is only for Read and Swap.
+func Gates(ledger, location string) (Recovery, error) {
+	a, err := (&Archive{ledger: ledger}).At(location)
+	return a.Recovery(), err
+}
+
+// IsBucket is false for a directory.
+func (a *Archive) IsBucket() bool {
+	_, is := a.bucket.(*s3)
+	return is
+}
+
 // place starts the names of the objects that begin with a block.
 func (a *Archive) place(first uint64) string {
 	return fmt.Sprintf("%s/%08d/%012d", a.ledger, first/folderBlocks, first)

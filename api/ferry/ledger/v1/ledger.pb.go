@@ -3432,7 +3432,9 @@ type RegistryResponse struct {
 	// A registry.Registry as JSON.
 	Registry []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
 	// The versions that the answering node can run: a registry.Build as JSON.
-	Build         []byte `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Build []byte `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// Why the answering node could not sign if an upgrade fenced its ledger now. Empty if it could.
+	FenceObstacle string `protobuf:"bytes,4,opt,name=fence_obstacle,json=fenceObstacle,proto3" json:"fence_obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3486,6 +3488,13 @@ func (x *RegistryResponse) GetBuild() []byte {
 		return x.Build
 	}
 	return nil
+}
+
+func (x *RegistryResponse) GetFenceObstacle() string {
+	if x != nil {
+		return x.FenceObstacle
+	}
+	return ""
 }
 
 type QueryRequest struct {
@@ -4082,11 +4091,12 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
 	"\x06barred\x18\x04 \x01(\bR\x06barred\",\n" +
 	"\x0fRegistryRequest\x12\x19\n" +
-	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\\\n" +
+	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\x83\x01\n" +
 	"\x10RegistryResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1a\n" +
 	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\fR\x05build\"_\n" +
+	"\x05build\x18\x03 \x01(\fR\x05build\x12%\n" +
+	"\x0efence_obstacle\x18\x04 \x01(\tR\rfenceObstacle\"_\n" +
 	"\fQueryRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\fR\x06inputs\x12\x1d\n" +

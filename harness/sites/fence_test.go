@@ -1,0 +1,118 @@
+package sites_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"tidewater.example/ferry/harness/audit/buckettest"
+	"tidewater.example/ferry/internal/network/netfile"
+)
+
+// cutPower ends port's processes, and clears their machines' memory.
+func (w *world) cutPower() {
+	w.kill(w.portProcesses())
+	for _, p := range w.portProcesses() {
+		w.forget(p)
+	}
+}
+
+func (w *world) startPort() { w.Start(append([]string{"port.gateway0"}, portNodes...)...) }
+
+// B6: a member with a bucket depends on no other to start.
+func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.T) {
+	t.Parallel()
+	bucket, _ := startMinIO(t)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	f := w.flow("port", "bank", 1)
+	f.moves(1)
+	w.Stop("bank.node0")
+	w.cutPower()
+	w.startPort()
+	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
+	w.Start()
+	f.moves(1)
+	f.check()
+}
+
+func TestALedgerWhoseArchiveIsADirectoryStillWaitsForTheMembers(t *testing.T) {
+	t.Parallel()
+	w, _ := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Stop("bank.node0")
+	w.cutPower()
+	w.startPort()
+	w.Eventually("doctor", "its start is cold", "has no answer from bank")
+}
+
+func TestAnEmptiedArchiveConfirmsNothingUntilItIsPutBack(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call port/echo bank/echo --key first", "executed")
+	folder, aside := filepath.Join(archive, "port.recovery"), filepath.Join(t.TempDir(), "aside")
+	w.whilePaused(func() { w.Must(errors.Join(os.Rename(folder, aside), os.Mkdir(folder, 0o700))) })
+	w.Eventually("doctor", "lost this validator's gate")
+	for _, node := range portNodes {
+		w.Revive(node)
+	}
+	if said, _, code := w.Try("call", "port/echo", "bank/echo", "--key", "second", "--wait", "5s"); code == 0 {
+		t.Fatalf("a call was confirmed: %s", said)
+	}
+	w.whilePaused(func() { w.Must(addMissing(aside, folder)) })
+	w.Eventually("call port/echo bank/echo --key second", "executed", "index 2")
+}
+
+// carelessBucket ignores the conditions of uploads, until it is told otherwise.
+func carelessBucket(t *testing.T) (address string, heeds *atomic.Bool) {
+	bucket, err := buckettest.Start(t.TempDir(), "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(bucket.Close)
+	target, _ := url.Parse(strings.TrimSuffix(bucket.URL, "/bucket"))
+	proxy, heeds := httputil.NewSingleHostReverseProxy(target), new(atomic.Bool)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("location") {
+			_, _ = w.Write([]byte("<LocationConstraint/>"))
+			return
+		} else if !heeds.Load() {
+			r.Header.Del("If-None-Match")
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	return front.URL + "/bucket", heeds
+}
+
+func TestANewLedgerSignsNothingThroughAStoreThatCannotFenceIt(t *testing.T) {
+	t.Parallel()
+	bucket, _ := carelessBucket(t)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	w.Eventually("doctor", "to copy block 1", "it ignores If-None-Match")
+}
+
+func TestNoUpgradeFencesALedgerWhoseStoreCannotDoThat(t *testing.T) {
+	t.Parallel()
+	bucket, heeds := carelessBucket(t)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite, port.Rules = bucket, true, 6 })
+	w.Eventually("call port/echo bank/echo", "executed")
+	w.Eventually("admin upgrade port", "nothing was sent", "store cannot fence a ledger")
+	w.Eventually("call port/echo bank/echo --key refused", "executed")
+	heeds.Store(true)
+	for _, node := range portNodes {
+		w.Revive(node)
+	}
+	w.Succeeds("admin upgrade port", "rules 7")
+	w.Eventually("call port/echo bank/echo --key upgraded", "executed")
+	w.Stop("bank.node0")
+	w.cutPower()
+	w.startPort()
+	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
+}

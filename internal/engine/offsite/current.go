@@ -1,0 +1,132 @@
+package offsite
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
+)
+
+// A node that has been replaced signs nothing, but it could still answer from its old state. So it asks the archive.
+
+const (
+	// watchEvery is how soon an idle node learns that it has been stopped. No signature rests on it.
+	watchEvery = 3 * time.Second
+	// followWithin is how long a spare has to get a block that a validator has copied.
+	followWithin, followPoll = time.Second, 10 * time.Millisecond
+)
+
+var errUnfenced = errors.New("the ledger is not fenced")
+
+// IsFenced reports whether a recovery can stop the ledger through its archive.
+func (k *Keeper) IsFenced() bool { return k.fence.seat.Load() != nil }
+
+// CheckCurrent fails unless the archive shows that nobody has taken the node's place: neither a recovery, nor another
+// process with its key. It does nothing unless the ledger is fenced.
+func (k *Keeper) CheckCurrent(ctx context.Context) error {
+	seat := k.fence.seat.Load()
+	if seat == nil {
+		return nil
+	}
+	twin := k.checkNoTwin(ctx, *seat)
+	return errors.Join(twin, k.checkSeat(ctx, *seat))
+}
+
+// CheckStart fails unless the archive is the fence of data that ends at a height. It must have that data's last blocks,
+// since a new place knows nothing of what was signed elsewhere.
+func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
+	seat := k.fence.seat.Load()
+	if seat == nil || height == 0 {
+		return errUnfenced
+	}
+	if err := k.checkSeat(ctx, *seat); err != nil {
+		return err
+	}
+	if seat.Key == nil {
+		if found, err := k.Gates(ctx, k.generation); err != nil || !found.Covers(seat.Root) {
+			return errors.Join(errUnfenced, err)
+		}
+	}
+	// A recovery has just read the archive, if the generation has no attested block yet.
+	if !k.generation.IsZero() && height <= k.generation.Height+1 {
+		return nil
+	}
+	first := max(height, 2) - 1
+	lacking, err := k.lacking(ctx, first, height, hasWrites)
+	if uint64(len(lacking)) > height-first {
+		return fmt.Errorf("it has no copy of block %d", first)
+	}
+	return err
+}
+
+func (k *Keeper) nextHeight() uint64 { return max(k.fence.begun.Load(), k.config.Store.Height()) + 1 }
+
+// checkNoTwin comes before a look at the gate, whose floor stands in for a copy that has been deleted. A spare looks at
+// so many seats that one of them has copied any attested block.
+func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
+	var tags []string
+	patience := time.Duration(0)
+	if seat.Key != nil {
+		tags = append(tags, tagOf(seat.Key))
+	} else {
+		validators := quorum.Validators(seat.Root.Data)
+		for _, key := range validators[:quorum.Faulty(len(validators))+1] {
+			tags, patience = append(tags, publicTag(key)), followWithin
+		}
+	}
+	next := k.nextHeight()
+	for _, tag := range tags {
+		_, err := k.getBlock(ctx, archive.Object{Name: k.blockName(tag, next)}, next)
+		if isSilence(err) {
+			return err
+		} else if err != nil {
+			continue
+		}
+		for began := time.Now(); next == k.nextHeight(); {
+			if time.Since(began) >= patience || !wake.Sleep(ctx, followPoll) {
+				return errOvertaken
+			}
+		}
+		break
+	}
+	return nil
+}
+
+func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (err error) {
+	if seat.Key == nil {
+		err = k.checkUnstopped(ctx)
+	} else if err = k.enter(ctx, seat.Key); err == nil {
+		err = k.checkGate(ctx, seat.Key, k.nextHeight)
+	}
+	k.heedStop(err)
+	return err
+}
+
+// watchGate opens the gate of each seat that the node takes, and looks at it while there are no blocks. Until the
+// ledger is fenced, it only probes the store.
+func (k *Keeper) watchGate(ctx context.Context) {
+	var again <-chan time.Time
+	for told := ""; ; again = time.After(watchEvery) {
+		select {
+		case <-k.fence.changed:
+		case <-again:
+		case <-ctx.Done():
+			return
+		}
+		seat, reason := k.fence.seat.Load(), ""
+		if seat == nil {
+			_ = k.probe(ctx) // Obstacle has the result.
+		} else if err := k.checkSeat(ctx, *seat); errors.Is(err, errNoGate) || errors.Is(err, errMoved) ||
+			errors.Is(err, archive.ErrUnfit) {
+			reason = err.Error()
+		}
+		if reason != told {
+			told = reason
+			k.tell(&k.gateless, reason)
+		}
+	}
+}
