@@ -2,6 +2,8 @@ package sites_test
 
 import (
 	"errors"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -69,26 +71,36 @@ func TestAnEmptiedArchiveConfirmsNothingUntilItIsPutBack(t *testing.T) {
 	w.Eventually("call port/echo bank/echo --key second", "executed", "index 2")
 }
 
-// carelessBucket ignores the conditions of uploads, until it is told otherwise.
-func carelessBucket(t *testing.T) (address string, heeds *atomic.Bool) {
+// frontedBucket returns the URL of a bucket whose requests first pass through a function.
+func frontedBucket(t *testing.T, front func(*http.Request)) string {
 	bucket, err := buckettest.Start(t.TempDir(), "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(bucket.Close)
+	bucket.MayPrune.Store(true)
 	target, _ := url.Parse(strings.TrimSuffix(bucket.URL, "/bucket"))
-	proxy, heeds := httputil.NewSingleHostReverseProxy(target), new(atomic.Bool)
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Has("location") {
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if front(r); r.URL.Query().Has("location") {
 			_, _ = w.Write([]byte("<LocationConstraint/>"))
-			return
-		} else if !heeds.Load() {
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL + "/bucket"
+}
+
+// carelessBucket ignores a condition of uploads, until it is told otherwise.
+func carelessBucket(t *testing.T) (address string, heeds *atomic.Bool) {
+	heeds = new(atomic.Bool)
+	return frontedBucket(t, func(r *http.Request) {
+		if !heeds.Load() {
 			r.Header.Del("If-None-Match")
 		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(front.Close)
-	return front.URL + "/bucket", heeds
+	}), heeds
 }
 
 func TestANewLedgerSignsNothingThroughAStoreThatCannotFenceIt(t *testing.T) {

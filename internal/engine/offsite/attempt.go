@@ -33,7 +33,7 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	began, height := time.Now(), a.record.GetHeight()
 	k.arrears.beginAt(height)
 	seen, due, err := k.survey(ctx, a)
-	if turn := k.schedule.turn(a.Seat); due && turn > 0 {
+	if turn := k.schedule.turn(a.Seat); due && turn > 0 && !k.Archive().IsSpread() {
 		wake.Sleep(ctx, turn)
 		seen, due, err = k.survey(ctx, a)
 	}
@@ -58,7 +58,13 @@ func (k *Keeper) attempt(ctx context.Context, a attempt) {
 	a.state.Release()
 	if took > 0 && seen.height == height {
 		k.config.Logger.Info("the archive has a checkpoint", "height", height, "bytes", seen.size, "took", took)
+	}
+	// A validator that has a store of its own prunes that, whoever has completed the checkpoint.
+	if took > 0 && seen.height == height || k.Archive().IsSpread() && seen.earlier > k.pruned {
 		err := k.prune(ctx, seen.earlier)
+		if err == nil {
+			k.pruned = seen.earlier
+		}
 		if k.undeleted = ""; archive.IsDenial(err) {
 			k.undeleted = fmt.Sprint("the archive grows without end, since this node may not delete there: ", err)
 		}
@@ -103,17 +109,21 @@ func (k *Keeper) survey(ctx context.Context, a attempt) (seen standing, due bool
 // look finds the last two checkpoints that the present validators have signed for the present nodes.
 func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (standing, error) {
 	seen := standing{root: root, readers: k.Readers(), at: time.Now(), checked: upTo}
-	owners, err := k.readOwners(ctx, root)
+	all, areEnough := k.everywhere(), vouched
+	if k.Archive().IsSpread() {
+		areEnough = isQuorum
+	}
+	owners, err := all.readOwners(ctx, root)
 	if err != nil {
 		return seen, err
 	}
 	k.owners = owners
-	manifests, heights, err := k.manifests(ctx)
+	manifests, heights, err := all.manifests(ctx)
 	for _, height := range heights {
 		readable := slices.DeleteFunc(manifests[height], func(o archive.Object) bool {
 			return !strings.Contains(o.Name, "."+seen.readers+".")
 		})
-		c, _, err := k.vouchedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{root})
+		c, _, err := all.signedCheckpoint(ctx, height, readable, k.config.Verifiers, []route.TrustRoot{root}, areEnough)
 		if archive.IsLoss(err) {
 			continue
 		} else if err != nil {
@@ -137,11 +147,11 @@ func (k *Keeper) look(ctx context.Context, root route.TrustRoot, upTo uint64) (s
 // isWhole goes by the objects' names.
 func (k *Keeper) isWhole(ctx context.Context, c *checkpoint, upTo uint64) (bool, error) {
 	height := c.record.GetHeight()
-	chunks, err := k.numbered(ctx, k.chunksPrefix(height))
+	chunks, err := c.numbered(ctx, k.chunksPrefix(height))
 	if err != nil || len(chunks) < len(c.keys) {
 		return false, err
 	}
-	lacking, err := k.lacking(ctx, height+1, upTo, func(o archive.Object) bool {
+	lacking, err := c.lacking(ctx, height+1, upTo, func(o archive.Object) bool {
 		return hasWrites(o) && !k.owners.isForeign(o)
 	})
 	return lacking == nil, err

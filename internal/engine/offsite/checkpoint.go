@@ -110,11 +110,19 @@ func (f folder) manifests(ctx context.Context) (byHeight map[uint64][]archive.Ob
 	return byHeight, heights, err
 }
 
-// vouchedCheckpoint returns the one that enough validators of one of the roots have signed among some manifests, and
-// that root. Otherwise it fails with a loss, unless the archive does not answer. The loss is also errStrangers if none
-// of the roots has attested the block.
+// vouchedCheckpoint is signedCheckpoint for one that an honest validator has signed.
 func (f folder) vouchedCheckpoint(
 	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
+) (*checkpoint, route.TrustRoot, error) {
+	return f.signedCheckpoint(ctx, height, manifests, verifiers, roots, vouched)
+}
+
+// signedCheckpoint returns the one that enough validators of one of the roots have signed among some manifests, and
+// that root. Otherwise it fails with a loss, unless the archive does not answer. The loss is also errStrangers if none
+// of the roots has attested the block.
+func (f folder) signedCheckpoint(
+	ctx context.Context, height uint64, manifests []archive.Object, verifiers *route.Verifiers, roots []route.TrustRoot,
+	areEnough func(route.TrustRoot, []identity.PublicKey) bool,
 ) (*checkpoint, route.TrustRoot, error) {
 	var damage, strange error
 	signers := map[route.Hash][]identity.PublicKey{}
@@ -133,7 +141,7 @@ func (f folder) vouchedCheckpoint(
 		})
 		if at < 0 {
 			strange = fmt.Errorf("the checkpoint of block %d: %w, so %w", height, errStrangers, archive.ErrMissing)
-		} else if vouched(roots[at], signers[digest]) {
+		} else if areEnough(roots[at], signers[digest]) {
 			return c, roots[at], nil
 		}
 	}
@@ -202,10 +210,10 @@ func (c *checkpoint) getChunk(ctx context.Context, leaf route.Hash, index int) (
 		}
 		return !archive.IsLoss(err)
 	}
-	if try(archive.Object{Name: name}) || !c.Versioned {
+	if try(archive.Object{Name: name}) || !c.Versioned && !c.Archive().IsSpread() {
 		return chunk, err
 	}
-	versions, errList := c.List(ctx, name, true)
+	versions, errList := c.List(ctx, name, c.Versioned)
 	for _, version := range versions {
 		if try(version) {
 			break

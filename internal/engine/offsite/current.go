@@ -47,7 +47,7 @@ func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 		return err
 	}
 	if seat.Key == nil {
-		if found, err := k.Gates(ctx, k.generation); err != nil || !found.Covers(seat.Root) {
+		if found, err := k.everywhere().Gates(ctx, k.generation); !found.Covers(seat.Root) {
 			return errors.Join(errUnfenced, err)
 		}
 	}
@@ -56,7 +56,7 @@ func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 		return nil
 	}
 	first := max(height, 2) - 1
-	lacking, err := k.lacking(ctx, first, height, hasWrites)
+	lacking, err := k.everywhere().lacking(ctx, first, height, hasWrites)
 	if uint64(len(lacking)) > height-first {
 		return fmt.Errorf("it has no copy of block %d", first)
 	}
@@ -69,18 +69,19 @@ func (k *Keeper) nextHeight() uint64 { return max(k.fence.begun.Load(), k.config
 // so many seats that one of them has copied any attested block.
 func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 	var tags []string
-	patience := time.Duration(0)
+	from, patience := k.folder, time.Duration(0)
 	if seat.Key != nil {
 		tags = append(tags, tagOf(seat.Key))
 	} else {
 		validators := quorum.Validators(seat.Root.Data)
 		for _, key := range validators[:quorum.Faulty(len(validators))+1] {
-			tags, patience = append(tags, publicTag(key)), followWithin
+			tags = append(tags, publicTag(key))
 		}
+		from, patience = k.everywhere(), followWithin
 	}
 	next := k.nextHeight()
 	for _, tag := range tags {
-		_, err := k.getBlock(ctx, archive.Object{Name: k.blockName(tag, next)}, next)
+		_, err := from.getBlock(ctx, archive.Object{Name: k.blockName(tag, next)}, next)
 		if isSilence(err) {
 			return err
 		} else if err != nil {

@@ -101,6 +101,8 @@ type Keeper struct {
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
+	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
+	pruned uint64
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
 	failingSince time.Time
 

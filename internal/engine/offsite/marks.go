@@ -130,7 +130,7 @@ func (r *Reader) moved(root route.TrustRoot) (doubt, failure error) {
 	var left []identity.PublicKey
 	for signer, m := range last {
 		// The operator may have copied the former place to this one, marks and all.
-		if m.movedTo == "" || m.movedTo == r.site.Archive().Location {
+		if m.movedTo == "" || r.site.Archive().Includes(m.movedTo) {
 			continue
 		}
 		if left = append(left, signer); vouched(root, left) {

@@ -19,6 +19,8 @@
 //     a third of the validators, whatever the faulty ones did.
 //   - A fenced validator writes over no other block, and reads its gate between its copy and its signature. So a Reader
 //     that is made after a Stop sees every block that is ever attested. Floors rise before copies are deleted.
+//   - A node writes and deletes only in its own store. If the ledger has several, each has the checkpoints' chunks, and
+//     nothing is deleted for a checkpoint until a quorum has signed it. So a lost store is one faulty validator.
 //   - A signature here is of another kind than an attestation's, and can be no part of one.
 //   - A block before a checkpoint that has neither a copy nor a span in the archive is owed its record until it has.
 //   - A copy is deleted only behind the last two checkpoints, and once the archive has its span. No other
@@ -64,6 +66,23 @@ type Site struct {
 	Gapless bool
 	// Rerun, if set, lets a reader prove a last block of which too few copies are left.
 	Rerun Rerun
+}
+
+// in returns the same ledger's site in another archive.
+func (s Site) in(place *archive.Archive) *Site {
+	s.Recovery = place.Recovery()
+	return &s
+}
+
+// everywhere is for reading what all the validators have written, each of which may have a store of its own.
+func (f folder) everywhere() folder { return folder{f.in(f.Archive().Everywhere()), f.generation} }
+
+// stores has a folder for each store that the site reads.
+func (f folder) stores() (each []folder) {
+	for _, store := range f.Archive().Stores() {
+		each = append(each, folder{f.in(store), f.generation})
+	}
+	return each
 }
 
 // folder is one generation's part of a site.
@@ -130,4 +149,10 @@ func seated(root route.TrustRoot, keys []identity.PublicKey) (count, enough int)
 func vouched(root route.TrustRoot, keys []identity.PublicKey) bool {
 	count, enough := seated(root, keys)
 	return count >= enough
+}
+
+// isQuorum holds for validators who would still vouch if as many were lost as may be faulty.
+func isQuorum(root route.TrustRoot, keys []identity.PublicKey) bool {
+	count, _ := seated(root, keys)
+	return count >= quorum.Threshold(len(quorum.Validators(root.Data)))
 }

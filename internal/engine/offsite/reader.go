@@ -44,6 +44,7 @@ type lazyCopy struct {
 
 // Read lists a site's generations. The caller ends the context when it has finished with the Reader.
 func Read(ctx context.Context, site Site, verifiers *route.Verifiers, roots []route.TrustRoot) (*Reader, error) {
+	site = *site.in(site.Archive().Everywhere())
 	r := &Reader{site: &site, ctx: ctx, verifiers: verifiers, roots: roots}
 	listed, err := site.List(ctx, "g", site.Versioned)
 	if err != nil {

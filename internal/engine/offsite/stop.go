@@ -90,11 +90,19 @@ func (s *Site) location() string { return strings.ToValidUTF8(s.Archive().Locati
 // attest through this archive. That includes validators who are yet to be seated. It may be repeated, and never undone.
 func (s Site) Stop(
 	ctx context.Context, g generation.Generation, key ed25519.PrivateKey, reason string,
-) (done Stopped, _ error) {
-	f := folder{&s, g}
+) (Stopped, error) {
+	for _, store := range (folder{&s, g}).stores() {
+		if err := store.stop(ctx, key, reason); err != nil {
+			return Stopped{}, err
+		}
+	}
+	return s.Gates(ctx, g)
+}
+
+func (f folder) stop(ctx context.Context, key ed25519.PrivateKey, reason string) error {
 	stop := &Stop{
 		Reason: strings.ToValidUTF8(reason, "?"), TimeMs: time.Now().UnixMilli(), By: identity.Public(key),
-		Location: s.location(),
+		Location: f.location(),
 	}
 	stop.Signature = ed25519.Sign(key, f.signedBytes(stopDomain, stop.digest()))
 	shut := func(g *gate, _ error) error {
@@ -103,13 +111,9 @@ func (s Site) Stop(
 	}
 	// A validator whose gate the listing lacks has yet to read this.
 	if err := f.changeGate(ctx, f.stopName(), shut); err != nil {
-		return done, err
+		return err
 	}
-	err := f.changeGates(ctx, shut)
-	if err != nil {
-		return done, err
-	}
-	return s.Gates(ctx, g)
+	return f.changeGates(ctx, shut)
 }
 
 // Gates returns what Stop would, and writes nothing.
@@ -117,23 +121,25 @@ func (s Site) Gates(ctx context.Context, g generation.Generation) (found Stopped
 	f := folder{&s, g}
 	listed, failure := f.List(ctx, f.gatesPrefix(), false)
 	for _, o := range listed {
-		if read, _, err := f.getGate(ctx, o.Name); err == nil {
-			found.count(strings.TrimPrefix(o.Name, f.gatesPrefix()), read, s.location())
-		} else if isSilence(err) {
+		store := folder{s.in(s.StoreOf(o)), g}
+		if read, _, err := store.getGate(ctx, o.Name); isSilence(err) {
 			return found, err
+		} else if err == nil && (!read.isLeft(store.location()) || !s.Archive().Includes(read.MovedTo)) {
+			found.count(strings.TrimPrefix(o.Name, f.gatesPrefix()), read, store.location())
 		}
 	}
 	return found, failure
 }
 
-// StopOf returns nil unless a generation has been stopped.
+// StopOf returns nil unless a generation has been stopped, in any store that the site reads.
 func (s Site) StopOf(ctx context.Context, g generation.Generation) (*Stop, error) {
-	f := folder{&s, g}
-	found, _, err := f.getGate(ctx, f.stopName())
-	if errors.Is(err, archive.ErrMissing) {
-		err = nil
+	for _, store := range (folder{&s, g}).stores() {
+		found, _, err := store.getGate(ctx, store.stopName())
+		if found.Stop != nil || err != nil && !errors.Is(err, archive.ErrMissing) {
+			return found.Stop, err
+		}
 	}
-	return found.Stop, err
+	return nil, nil
 }
 
 // Gated lists the generations that have a gate or a stop, oldest first.
@@ -145,5 +151,5 @@ func (s Site) Gated(ctx context.Context) (gated []generation.Generation, _ error
 		}
 	}
 	slices.SortFunc(gated, generation.Compare)
-	return gated, err
+	return slices.Compact(gated), err
 }

@@ -2,8 +2,10 @@ package netfile
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -11,12 +13,47 @@ import (
 // the real one asks the ledger's other nodes. It has the form of a bucket, so that every release can read the file.
 const WithheldArchive = "https://withheld.invalid/ask-the-other-nodes"
 
-// ArchiveURL returns the bucket of the ledger's archive, or nil if that is a directory.
+// ArchiveURL returns the bucket of the ledger's archive, or nil if that is a directory. Of several, it is the first.
 func (l *Ledger) ArchiveURL() (*url.URL, error) {
-	if !strings.Contains(l.Archive, "://") {
+	if stores, err := l.Stores(); err != nil {
+		return nil, err
+	} else if stores != nil {
+		return stores[0].Bucket, nil
+	} else if !strings.Contains(l.Archive, "://") {
 		return nil, nil
 	}
-	bucket, err := url.Parse(l.Archive)
+	return parseBucket(l.Archive)
+}
+
+// A Store is the bucket to which one node writes.
+type Store struct {
+	Node   string
+	Bucket *url.URL
+}
+
+// Stores returns nil unless the archive is written NODE=BUCKET,NODE=BUCKET,...
+func (l *Ledger) Stores() (stores []Store, _ error) {
+	if before, _, isBucket := strings.Cut(l.Archive, "://"); !isBucket || !strings.Contains(before, "=") {
+		return nil, nil
+	}
+	for entry := range strings.SplitSeq(l.Archive, ",") {
+		node, address, _ := strings.Cut(strings.TrimSpace(entry), "=")
+		bucket, err := parseBucket(address)
+		if err != nil {
+			return nil, fmt.Errorf("several stores are written NODE=BUCKET,NODE=BUCKET, and %w", err)
+		} else if node == "" || slices.ContainsFunc(stores, func(s Store) bool { return s.Node == node }) {
+			return nil, errors.New("each store needs a node's name, and no node has two")
+		}
+		stores = append(stores, Store{node, bucket})
+	}
+	if l.ArchiveVersioned || !l.OffSite {
+		return nil, errors.New("a store for each node takes off-site blocks, and no `archive_versioned`")
+	}
+	return stores, nil
+}
+
+func parseBucket(text string) (*url.URL, error) {
+	bucket, err := url.Parse(text)
 	if err != nil || bucket.Scheme != "https" && bucket.Scheme != "http" || bucket.Host == "" ||
 		bucket.User != nil || bucket.RawQuery != "" || strings.Trim(bucket.Path, "/") == "" {
 		// It does not repeat the text, which may hold a password.

@@ -49,7 +49,8 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
 	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
 	flags.StringVar(&f.ledger.Archive, "archive", "",
-		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored")
+		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored; "+
+			"or NODE=BUCKET,... for a store for each node")
 	flags.BoolVar(&f.ledger.OffSite, "off-site", false,
 		"attest a block only once the archive has it, so that losing every disk loses no saved call; implies "+
 			"comet (default true for comet with --archive; decline with --off-site=false)")

@@ -31,6 +31,9 @@ func historyOf(p *process) (history.Config, error) {
 	}
 	place := archive.Config{Network: p.Network.Name, Ledger: p.Ledger.Name, Key: p.PrivateKey}
 	place.Bucket, _ = p.Ledger.ArchiveURL() // The file was checked when it was loaded.
+	if err := p.chooseStore(&place); err != nil {
+		return config, err
+	}
 	for _, node := range p.place().Ledger.Nodes {
 		place.Nodes = append(place.Nodes, node.Key)
 	}
@@ -44,5 +47,24 @@ func historyOf(p *process) (history.Config, error) {
 	if err != nil {
 		return config, hint.Next(fmt.Errorf("the archive of ledger %s: %w", p.Ledger.Name, err), "see docs/history.md")
 	}
+	if p.Listener == nil {
+		config.Archive = config.Archive.Whole()
+	}
 	return config, nil
+}
+
+// chooseStore gives a node its own, if the ledger has several. A command reads them all, and needs none of its own.
+func (p *process) chooseStore(place *archive.Config) error {
+	stores, err := p.Ledger.Stores()
+	hasOwn := stores == nil || p.Listener == nil
+	for _, store := range stores {
+		if place.Stores = append(place.Stores, store.Bucket.String()); store.Node == p.Name {
+			place.Bucket, hasOwn = store.Bucket, true
+		}
+	}
+	if !hasOwn {
+		return hint.Next(fmt.Errorf("the archive of ledger %s has no store for %s", p.Ledger.Name, p.Name),
+			"add %s=BUCKET to `archive` in the network file of each of its machines", p.Name)
+	}
+	return err
 }

@@ -24,6 +24,8 @@ type Config struct {
 	Bucket          *url.URL
 	Dir             string
 	Network, Ledger string
+	// Stores are the Locations of all the ledger's, if its nodes do not share one.
+	Stores []string
 	// Key is the node's identity, and Nodes are those of all the ledger's present nodes, this one included.
 	Key   ed25519.PrivateKey
 	Nodes []identity.PublicKey
@@ -39,6 +41,8 @@ type Archive struct {
 	Location string
 	// former says that the ledger has left this place. If it denies its versions, it is taken to have none.
 	former bool
+	// everywhere is nil unless this is the node's own of several stores.
+	everywhere *Archive
 	keys
 }
 
@@ -51,7 +55,7 @@ func Open(config Config) (*Archive, error) {
 	nowhere := &Archive{ledger: config.Ledger}
 	errKeys := nowhere.derive(config)
 	a, err := nowhere.at(location, false)
-	return a, errors.Join(err, errKeys)
+	return a, errors.Join(err, errKeys, a.spreadOver(config.Stores))
 }
 
 // At returns the same ledger's archive at a former Location.
@@ -59,7 +63,7 @@ func (a *Archive) At(location string) (*Archive, error) { return a.at(location, 
 
 func (a *Archive) at(location string, former bool) (*Archive, error) {
 	opened, err := openBucket(location)
-	return &Archive{opened, a.ledger, location, former, a.keys}, err
+	return &Archive{bucket: opened, ledger: a.ledger, Location: location, former: former, keys: a.keys}, err
 }
 
 // Gates returns a ledger's folder at a Location, with no key. It is only for Read and Swap.
@@ -70,7 +74,7 @@ func Gates(ledger, location string) (Recovery, error) {
 
 // IsBucket is false for a directory.
 func (a *Archive) IsBucket() bool {
-	_, is := a.bucket.(*s3)
+	_, is := a.Stores()[0].bucket.(*s3)
 	return is
 }
 

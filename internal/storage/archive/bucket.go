@@ -27,7 +27,11 @@ var (
 func IsLoss(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
 // object is one version of what has a name. An empty version is the present one.
-type object struct{ name, version string }
+type object struct {
+	name, version string
+	// store counts from one among those of a spread. It is zero if any will do.
+	store int
+}
 
 // bucket keeps objects under names with slashes.
 type bucket interface {

@@ -21,6 +21,7 @@ type Recovery struct {
 type Object struct {
 	Name    string
 	version string
+	store   int
 }
 
 // Recovery does no I/O.
@@ -28,6 +29,9 @@ func (a *Archive) Recovery() Recovery { return Recovery{a, a.ledger + ".recovery
 
 // Archive is the one that has the folder.
 func (r Recovery) Archive() *Archive { return r.archive }
+
+// StoreOf returns the one in which a listing has found an object.
+func (r Recovery) StoreOf(o Object) *Archive { return r.archive.Stores()[max(o.store, 1)-1] }
 
 // Readers stands for the nodes that can open what Put writes.
 func (r Recovery) Readers() string { return r.archive.Readers() }
@@ -38,7 +42,8 @@ func (r Recovery) List(ctx context.Context, prefix string, versions bool) (found
 	objects, err := r.archive.list(ctx, r.prefix+prefix, versions)
 	for _, o := range objects {
 		if !strings.HasSuffix(o.name, unfinishedSuffix) {
-			found = append(found, Object{strings.TrimSuffix(strings.TrimPrefix(o.name, r.prefix), "/"), o.version})
+			name := strings.TrimSuffix(strings.TrimPrefix(o.name, r.prefix), "/")
+			found = append(found, Object{name, o.version, o.store})
 		}
 	}
 	return found, err
@@ -92,7 +97,7 @@ func under(key [keyBytes]byte) splitter {
 }
 
 func (r Recovery) get(ctx context.Context, o Object, mostBytes int64, split splitter) ([]byte, error) {
-	content, err := getHeavy(ctx, r.archive.bucket, object{r.prefix + o.Name, o.version}, mostBytes)
+	content, err := getHeavy(ctx, r.archive.bucket, object{r.prefix + o.Name, o.version, o.store}, mostBytes)
 	if err == nil && !bytes.HasPrefix(content, []byte(wrappedLine)) && !bytes.HasPrefix(content, []byte(sealedLine)) {
 		err = ErrJunk
 	}

@@ -33,7 +33,7 @@ type s3 struct {
 // openS3 contacts nobody.
 func openS3(address *url.URL) (*s3, error) {
 	secure := address.Scheme == "https"
-	signer, errSigner := credentialsInEnvironment()
+	signer, errSigner := credentialsInEnvironment(address.Host)
 	transport, errTransport := newTransport(secure)
 	encryption, errEncryption := encryptionInEnvironment()
 	if err := errors.Join(errSigner, errTransport, errEncryption); err != nil {
@@ -45,10 +45,17 @@ func openS3(address *url.URL) (*s3, error) {
 	return &s3{client, bucket, prefix, encryption}, err
 }
 
-// credentialsInEnvironment uses only what the environment names, and never asks the machine for its role.
-func credentialsInEnvironment() (*credentials.Credentials, error) {
+// credentialsInEnvironment uses only what the environment names, and never asks the machine for its role. A profile
+// that is named for the host comes first, since a ledger's stores may have different providers.
+func credentialsInEnvironment(host string) (*credentials.Credentials, error) {
 	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 	tokenFile, credentialsFile := os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_SHARED_CREDENTIALS_FILE")
+	if credentialsFile != "" {
+		profile := credentials.NewFileAWSCredentials(credentialsFile, host)
+		if _, err := profile.GetWithContext(nil); err == nil {
+			return profile, nil
+		}
+	}
 	switch {
 	case id != "" && secret != "":
 		return credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
@@ -74,7 +81,7 @@ func (b *s3) upload(ctx context.Context, name string, content []byte, options mi
 	options.DisableMultipart, options.SendContentMd5, options.ServerSideEncryption = true, true, b.encryption
 	info, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
 		int64(len(content)), options)
-	return object{name, info.VersionID}, err
+	return object{name: name, version: info.VersionID}, err
 }
 
 func (b *s3) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
@@ -101,7 +108,7 @@ func (b *s3) list(ctx context.Context, prefix string, versions bool, each func(o
 	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 		err := info.Err
 		if err == nil && !info.IsDeleteMarker {
-			err = each(object{prefix + strings.TrimPrefix(info.Key, options.Prefix), info.VersionID})
+			err = each(object{name: prefix + strings.TrimPrefix(info.Key, options.Prefix), version: info.VersionID})
 		}
 		if err != nil {
 			return err

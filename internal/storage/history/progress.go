@@ -100,15 +100,15 @@ func (h *History) Formers() []*archive.Archive { return h.formers.Get() }
 
 func (h *History) isMoving() bool { return h.archive != nil && len(h.progress.get().Formers) > 0 }
 
-// places lists the archive, and then the places from which it is moving.
+// places lists the archive, and then the places from which it is moving, and the other nodes' stores.
 func (h *History) places() []*archive.Archive {
 	switch {
 	case h.archive == nil:
 		return nil
 	case h.isMoving():
-		return append([]*archive.Archive{h.archive}, h.formers.Get()...)
+		return slices.Concat([]*archive.Archive{h.archive}, h.formers.Get(), h.archive.Others())
 	}
-	return []*archive.Archive{h.archive}
+	return append([]*archive.Archive{h.archive}, h.archive.Others()...)
 }
 
 // learnFormer reports whether a sound sibling has named another place that has a span. A new disk knows only the
