@@ -70,9 +70,11 @@ type Config struct {
 	Misuse func(reason string)
 	// Rival, if set, is told that the archive has another block than one that the node is to sign.
 	Rival func(height uint64)
-	// Openings and Stopped are needed once the ledger is fenced. The node must then give no more answers.
-	Openings Openings
-	Stopped  func(*Stop)
+	// OffSite says that the validator copies each block before it signs.
+	OffSite bool
+	// Departure and Stopped are needed once the ledger is fenced. A node that is stopped must give no more answers.
+	Departure *Departure
+	Stopped   func(*Stop)
 	// WantBlock, if set, has the ledger make a block, without which no checkpoint begins.
 	WantBlock func()
 	Logger    *slog.Logger
@@ -99,6 +101,8 @@ type Keeper struct {
 	lastAtStart atomic.Pointer[uint64]
 	// owners belongs to Run, and is from the last survey.
 	owners owners
+	// pruned belongs to Run, and is the checkpoint before which it has deleted all that it could.
+	pruned uint64
 	// failingSince belongs to Run. It is when attempts began to leave the archive without a whole checkpoint.
 	failingSince time.Time
 
@@ -127,7 +131,7 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
 		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
-		fence: fence{changed: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
+		fence: fence{changed: wake.NewSignal(), departing: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
 	}
 }
 
@@ -244,6 +248,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	defer copying.Wait()
 	copying.Go(func() { k.keepMarks(ctx) })
 	copying.Go(func() { k.watchGate(ctx) })
+	copying.Go(func() { k.finishDeparture(ctx) })
 	copying.Go(func() {
 		for ctx.Err() == nil {
 			select {

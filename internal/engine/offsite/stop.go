@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -54,14 +55,32 @@ func (f folder) isSignedStop(s *Stop) bool {
 type Stopped struct {
 	// Seats counts them. With none, the generation is not known to have been fenced here.
 	Seats int
-	// Elsewhere has the other Locations at which validators opened them. This archive may then be a replica.
+	// Elsewhere has the other Locations at which validators opened them, or to which they have moved. This archive may
+	// then be a replica, or a former one.
 	Elsewhere []string
+	// here has the tags of the other gates.
+	here []string
 }
 
-func (s *Stopped) count(g gate, here string) {
-	if s.Seats++; g.Location != here && !slices.Contains(s.Elsewhere, g.Location) {
-		s.Elsewhere = append(s.Elsewhere, g.Location)
+func (s *Stopped) count(tag string, g gate, here string) {
+	s.Seats++
+	if at := cmp.Or(g.MovedTo, g.Location); at == here {
+		s.here = append(s.here, tag)
+	} else if !slices.Contains(s.Elsewhere, at) {
+		s.Elsewhere = append(s.Elsewhere, at)
 	}
+}
+
+// Covers reports whether so many of a set's validators sign through this archive that no quorum is left without it,
+// even if some of those are faulty.
+func (s Stopped) Covers(root route.TrustRoot) bool {
+	validators, count := quorum.Validators(root.Data), 0
+	for _, key := range validators {
+		if slices.Contains(s.here, publicTag(key)) {
+			count++
+		}
+	}
+	return count >= quorum.Threshold(len(validators))
 }
 
 // location survives JSON unchanged.
@@ -71,11 +90,19 @@ func (s *Site) location() string { return strings.ToValidUTF8(s.Archive().Locati
 // attest through this archive. That includes validators who are yet to be seated. It may be repeated, and never undone.
 func (s Site) Stop(
 	ctx context.Context, g generation.Generation, key ed25519.PrivateKey, reason string,
-) (done Stopped, _ error) {
-	f := folder{&s, g}
+) (Stopped, error) {
+	for _, store := range (folder{&s, g}).stores() {
+		if err := store.stop(ctx, key, reason); err != nil {
+			return Stopped{}, err
+		}
+	}
+	return s.Gates(ctx, g)
+}
+
+func (f folder) stop(ctx context.Context, key ed25519.PrivateKey, reason string) error {
 	stop := &Stop{
 		Reason: strings.ToValidUTF8(reason, "?"), TimeMs: time.Now().UnixMilli(), By: identity.Public(key),
-		Location: s.location(),
+		Location: f.location(),
 	}
 	stop.Signature = ed25519.Sign(key, f.signedBytes(stopDomain, stop.digest()))
 	shut := func(g *gate, _ error) error {
@@ -84,34 +111,35 @@ func (s Site) Stop(
 	}
 	// A validator whose gate the listing lacks has yet to read this.
 	if err := f.changeGate(ctx, f.stopName(), shut); err != nil {
-		return done, err
+		return err
 	}
-	err := f.changeGates(ctx, shut)
-	if err != nil {
-		return done, err
-	}
-	return s.Gates(ctx, g)
+	return f.changeGates(ctx, shut)
 }
 
 // Gates returns what Stop would, and writes nothing.
 func (s Site) Gates(ctx context.Context, g generation.Generation) (found Stopped, _ error) {
-	err := folder{&s, g}.changeGates(ctx, func(g *gate, lost error) error {
-		if lost == nil {
-			found.count(*g, s.location())
+	f := folder{&s, g}
+	listed, failure := f.List(ctx, f.gatesPrefix(), false)
+	for _, o := range listed {
+		store := folder{s.in(s.StoreOf(o)), g}
+		if read, _, err := store.getGate(ctx, o.Name); isSilence(err) {
+			return found, err
+		} else if err == nil && (!read.isLeft(store.location()) || !s.Archive().Includes(read.MovedTo)) {
+			found.count(strings.TrimPrefix(o.Name, f.gatesPrefix()), read, store.location())
 		}
-		return nil
-	})
-	return found, err
+	}
+	return found, failure
 }
 
-// StopOf returns nil unless a generation has been stopped.
+// StopOf returns nil unless a generation has been stopped, in any store that the site reads.
 func (s Site) StopOf(ctx context.Context, g generation.Generation) (*Stop, error) {
-	f := folder{&s, g}
-	found, _, err := f.getGate(ctx, f.stopName())
-	if errors.Is(err, archive.ErrMissing) {
-		err = nil
+	for _, store := range (folder{&s, g}).stores() {
+		found, _, err := store.getGate(ctx, store.stopName())
+		if found.Stop != nil || err != nil && !errors.Is(err, archive.ErrMissing) {
+			return found.Stop, err
+		}
 	}
-	return found.Stop, err
+	return nil, nil
 }
 
 // Gated lists the generations that have a gate or a stop, oldest first.
@@ -123,5 +151,5 @@ func (s Site) Gated(ctx context.Context) (gated []generation.Generation, _ error
 		}
 	}
 	slices.SortFunc(gated, generation.Compare)
-	return gated, err
+	return slices.Compact(gated), err
 }
