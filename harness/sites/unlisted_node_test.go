@@ -1,6 +1,7 @@
 package sites_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +11,8 @@ import (
 
 	"tidewater.example/ferry/internal/host/sighting"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -35,28 +36,32 @@ func TestANodeThatJoinedWhileTheSurvivorWasAwayHearsOfTheSettlement(t *testing.T
 		os.Rename(formerRecords, records)))
 	e.Start("bank.node0")
 	e.OK("proceed", "bank", "--without", "port")
-	file := filepath.Join(t.TempDir(), "settlement.json")
-	e.Succeeds("admin peer suspend bank port")
-	e.OK("admin", "settlement", "draft", "bank", "port", file)
-	e.OK("admin", "settlement", "sign", "port", file, "--no-archive")
-	e.OK("admin", "settlement", "apply", "bank", file)
+	e.settleWithPort()
 
-	isTold := func(m *machine) (bool, error) {
-		key, err := identity.LoadKey(m.Layout.ProcessKey(m.node))
-		e.Must(err)
-		shown, err := sighting.Dismissals(t.Context(), ledger.NodesOf(e.Network().Ledger("bank"))[0], key, "port")
+	isTold := func(key ed25519.PrivateKey, record *member.Record) bool {
+		bank := ledger.NodesOf(e.Network().Ledger("bank"))[0]
+		shown, _ := sighting.Dismissals(t.Context(), bank, key, "port", record.Encode())
 		return slices.ContainsFunc(shown, func(encoded []byte) bool {
 			change, _, err := registry.DecodeChange(encoded)
 			return err == nil && change.Settle != nil
-		}), err
+		})
 	}
-	e.until("bank tells a node that it lists", func() bool {
-		told, _ := isTold(listed)
-		return told
-	})
-	var wrong error
-	if told, err := isTold(added); !told {
-		wrong = errors.Join(errors.New("bank does not tell the new node"), err)
+	keyOf := func(m *machine) ed25519.PrivateKey {
+		key, err := identity.LoadKey(m.Layout.ProcessKey(m.node))
+		e.Must(err)
+		return key
 	}
-	openbug.Shows(t, "A survivor shows its settlement to no node that its record lacks", wrong)
+	former, latest := e.Network().Record("port"), added.Network().Record("port")
+	e.until("bank tells a node that it lists", func() bool { return isTold(keyOf(listed), former) })
+	if !isTold(keyOf(added), latest) {
+		t.Error("bank does not tell the new node")
+	}
+	// Promise 7: a settlement has calls and results.
+	forged := *latest
+	forged.Number++
+	if isTold(keyOf(added), former) || isTold(keyOf(added), &forged) || isTold(identity.NewKey(), latest) {
+		t.Error("bank tells a key that no signed record lists")
+	}
+	added.Start(added.node)
+	e.until("the new node hears of the settlement", func() bool { return added.hasLogged(signedAway) })
 }

@@ -59,6 +59,7 @@ func (h *Host) Claim(caller identity.PublicKey, procedure string) rpcserver.Clai
 		claim = smallClaim
 	}
 	if procedure == sightingv1connect.SightingServiceAttestationsProcedure {
+		claim.RequestBytes += limit.RecordBytes
 		claim.Bytes = max(claim.Bytes, 2*h.sightings.AnswerBytes())
 	}
 	claim.Known = role == Relay || sibling

@@ -148,7 +148,7 @@ func TestANodeThatIsCutOffDeniesNoSettlement(t *testing.T) {
 	f.Start()
 	for serves, want := range map[bool]error{true: nil, false: sighting.ErrUnsure} {
 		f.Host.SetServing(serves)
-		if _, err := sighting.Dismissals(f.ctx, f.Node, identity.NewKey(), peerName); !errors.Is(err, want) {
+		if _, err := sighting.Dismissals(f.ctx, f.Node, identity.NewKey(), peerName, nil); !errors.Is(err, want) {
 			t.Errorf("while serving is %v, it answers %v", serves, err)
 		}
 	}

@@ -732,7 +732,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [stuck-send-with-nul-key-cannot-be-skipped](stuck-send-with-nul-key-cannot-be-skipped.md): A stuck `Send` whose key had a NUL could not be skipped.
 - [surveying-relay-holds-off-prompts](surveying-relay-holds-off-prompts.md): A relay that only surveyed made a lone honest one wait 75 s.
 - [survivor-signs-both-sides-of-a-settlement](survivor-signs-both-sides-of-a-settlement.md): `verify` said "by agreement" of a settlement that one side had signed alone.
-- [survivor-tells-no-unlisted-node](survivor-tells-no-unlisted-node.md): A survivor shows no settlement to a node that its record lacks.
+- [survivor-tells-no-unlisted-node](survivor-tells-no-unlisted-node.md): A survivor showed no settlement to a node that its record lacked.
 - [suspended-peers-held-pairs-hide-calls-from-a-worker](suspended-peers-held-pairs-hide-calls-from-a-worker.md): One peer's held pairs hid other calls from a worker.
 - [suspension-bars-a-senders-later-keys](suspension-bars-a-senders-later-keys.md): A short suspension barred all of a Sender's later keys.
 - [synchronous-failover-pays-twice](synchronous-failover-pays-twice.md): A row left before the synchronous standby had it.

@@ -45,12 +45,13 @@ func (c *Config) keepProofs(holder identity.PublicKey, proofs [][]byte) {
 
 func (c *Config) keptProofs() (proofs [][]byte) {
 	for _, other := range c.others() {
-		proofs = append(proofs, c.keptProofsOf(other.Key)...)
+		proofs = append(proofs, c.ProofsOf(other.Key)...)
 	}
 	return proofs
 }
 
-func (c *Config) keptProofsOf(holder identity.PublicKey) [][]byte {
+// ProofsOf returns the last that another node has given this one. It takes only the Disk and the Watermark.
+func (c *Config) ProofsOf(holder identity.PublicKey) [][]byte {
 	kept, _ := files.Read(c.Disk, c.proofsFile(holder)) // There is none of a node that has never run.
 	return slices.Collect(slices.Chunk(kept, proofBytes))
 }

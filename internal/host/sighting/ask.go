@@ -32,6 +32,8 @@ type Question struct {
 	Height, Head uint64
 	// Gone says that the ledger is not to run again. A member that has settled with it takes nothing more from it.
 	Gone bool
+	// Record is that of the ledger's member, or nil. The one that is asked may know the ledger by earlier nodes.
+	Record []byte
 	// Members, if set, gets the records that the other ledger has, less those whose IDs are Held.
 	Members func(untrusted [][]byte) error
 	Held    []uint64
@@ -50,9 +52,9 @@ func Ask(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, q Questi
 	untrusted = Bounded(seen.GetAttestations())
 	stranger := connect.CodeOf(err) == connect.CodePermissionDenied
 	if stranger {
-		// An order may be why the caller is no longer listed.
+		// An order may be why the caller is no longer listed, and a settlement why it never was.
 		var failure error
-		untrusted, failure = dismissalsAt(ctx, link, q.Ledger)
+		untrusted, failure = dismissalsAt(ctx, link, q.Ledger, q.Record)
 		if !errors.Is(failure, ErrUnsure) && connect.CodeOf(failure) != connect.CodePermissionDenied {
 			return untrusted, cmp.Or(failure, err)
 		}

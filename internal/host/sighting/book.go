@@ -38,6 +38,9 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	// LedgersOf names the ledgers that list a node with this key. Any member can list another's.
 	LedgersOf func(identity.PublicKey) []string
+	// IsAdded, if set, reports whether a record is a peer's, is later than the one that is known here, and has a node
+	// with this key.
+	IsAdded func(peer string, key identity.PublicKey, untrusted []byte) bool
 	// Incoming returns the ledger's end of the routes from some peers. Moved names those for which that may have
 	// changed since it returned a mark, and all for the zero mark. Both fail while the node has no state. The host sets
 	// them.

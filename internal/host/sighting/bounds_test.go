@@ -68,7 +68,7 @@ func TestAnAskerDecodesOnlyWhatASoundNodeCouldShow(t *testing.T) {
 		"short and dense lists": {[][]byte{order, hollow("{}", 10_000), hollow("0", 10_000)}, 1},
 	} {
 		node := serve(t, parrot{shown: c.shown})
-		running, err := Dismissals(t.Context(), node, identity.NewKey(), "port")
+		running, err := Dismissals(t.Context(), node, identity.NewKey(), "port", nil)
 		must(t, err)
 		starting, err := Ask(t.Context(), node, identity.NewKey(), Question{Ledger: "port"})
 		must(t, err)

@@ -47,21 +47,30 @@ func Dismiss(ctx context.Context, node ledger.Node, key ed25519.PrivateKey, dism
 }
 
 // Dismissals returns what a node of another member holds of a ledger that is after every block, among other things.
-// With that it returns ErrUnsure, if the node does not deny that its ledger has settled with that one.
+// With that it returns ErrUnsure, if the node does not deny that its ledger has settled with that one. The record is
+// as in a Question.
 func Dismissals(
-	ctx context.Context, node ledger.Node, key ed25519.PrivateKey, of string,
+	ctx context.Context, node ledger.Node, key ed25519.PrivateKey, of string, record []byte,
 ) (untrusted [][]byte, _ error) {
 	link, err := dial(node, key)
 	if err != nil {
 		return nil, err
 	}
 	defer link.Close()
-	return dismissalsAt(ctx, link, of)
+	return dismissalsAt(ctx, link, of, record)
 }
 
-func dismissalsAt(ctx context.Context, link *rpc.Client, of string) (untrusted [][]byte, _ error) {
-	seen, err := sightingv1connect.NewSightingServiceClient(link.Client).Attestations(ctx,
-		&sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
+func dismissalsAt(ctx context.Context, link *rpc.Client, of string, record []byte) (untrusted [][]byte, _ error) {
+	client := sightingv1connect.NewSightingServiceClient(link.Client)
+	seen, err := client.Attestations(ctx, &sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of})
+	// The record takes a request of its own, since few nodes need it, and an earlier release refuses a long one.
+	mayBeStranger := connect.CodeOf(err) == connect.CodePermissionDenied || seen.GetUnsure() && !seen.GetSettled()
+	if mayBeStranger && record != nil {
+		request := &sightingv1.AttestationsRequest{Next: math.MaxUint64, Ledger: of, Record: record}
+		if more, failure := client.Attestations(ctx, request); failure == nil && more.GetSettled() {
+			seen = more
+		}
+	}
 	if seen.GetUnsure() {
 		err = ErrUnsure
 	}
@@ -69,7 +78,8 @@ func dismissalsAt(ctx context.Context, link *rpc.Client, of string) (untrusted [
 }
 
 // answerStranger shows another ledger's orders to anyone, since its record may no longer list the nodes that they have
-// replaced. They have only public keys and signatures. A settlement has calls and results, and so may a sibling's note.
+// replaced. They have only public keys and signatures. A settlement has calls and results, so it is only for a node
+// that its member has added since the last record that came here. A sibling's note is for nobody.
 func (s service) answerStranger(
 	ctx context.Context, request *sightingv1.AttestationsRequest,
 ) (*sightingv1.AttestationsResponse, error) {
@@ -82,11 +92,19 @@ func (s service) answerStranger(
 		return nil, err
 	}
 	defer done()
-	orders, _ := s.ordersOf(peer, s.listNames(peer))
-	if len(orders) == 0 {
+	response := &sightingv1.AttestationsResponse{Unsure: true}
+	response.Attestations, _ = s.ordersOf(peer, s.listNames(peer))
+	if caller, shown := rpcserver.Caller(ctx); shown && s.config.IsAdded != nil && request.GetRecord() != nil {
+		settlement := s.settlementWith(peer)
+		if settlement != nil && s.config.IsAdded(peer, caller, request.GetRecord()) {
+			response.Settled = true
+			response.Attestations = Bounded(slices.Insert(response.GetAttestations(), 0, settlement))
+		}
+	}
+	if len(response.GetAttestations()) == 0 {
 		return nil, refuseStranger()
 	}
-	return &sightingv1.AttestationsResponse{Attestations: orders, Unsure: true}, nil
+	return response, nil
 }
 
 func isDismissal(name string) bool { return strings.Contains(name, dismissalSuffix) }

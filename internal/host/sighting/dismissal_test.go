@@ -34,7 +34,7 @@ func TestANodeThatIsNoLongerListedIsShownOrdersAndNothingElse(t *testing.T) {
 	must(t, book.keepDismissal("port", author, []byte("order")))
 	must(t, book.keepDismissal("customs", author, []byte("note")))
 	node := serve(t, book)
-	shown, err := Dismissals(t.Context(), node, removed, "port")
+	shown, err := Dismissals(t.Context(), node, removed, "port", nil)
 	if fmt.Sprintf("%s", shown) != "[order]" || !errors.Is(err, ErrUnsure) {
 		t.Errorf("a running node got %q, %v", shown, err)
 	}
@@ -43,7 +43,7 @@ func TestANodeThatIsNoLongerListedIsShownOrdersAndNothingElse(t *testing.T) {
 		t.Errorf("a starting node got %q, %v", shown, err)
 	}
 	for _, of := range []string{"", "bank", "customs", "port/../customs"} {
-		shown, err := Dismissals(t.Context(), node, removed, of)
+		shown, err := Dismissals(t.Context(), node, removed, of, nil)
 		if connect.CodeOf(err) != connect.CodePermissionDenied {
 			t.Errorf("asking about %q: %q, %v", of, shown, err)
 		}

@@ -1,10 +1,14 @@
 package process
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -31,6 +35,24 @@ func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) er
 		}
 	}
 	return nil
+}
+
+// ownRecord is what a node shows to a member that may not list it. It is nil until its own member has signed one.
+func (p *process) ownRecord() []byte {
+	if record := p.Latest.after(context.Background(), nil).Record(p.Ledger.Name); record != nil && record.Number > 0 {
+		return record.Encode()
+	}
+	return nil
+}
+
+// isAdded judges what ownRecord gives on another member's node. An earlier record counts for nothing, or the key of a
+// node that has been removed could read a settlement.
+func (p *process) isAdded(peer string, key identity.PublicKey, untrusted []byte) bool {
+	var shown directory.Heard
+	network := p.Latest.withHeard()
+	shown.Take(network, [][]byte{untrusted})
+	l := shown.Over(network).Ledger(peer)
+	return l != nil && slices.ContainsFunc(l.Nodes, func(node netfile.Node) bool { return node.Key == key })
 }
 
 func dismissedSince(reason string) error {

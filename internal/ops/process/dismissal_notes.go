@@ -11,11 +11,15 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/light"
 	"tidewater.example/ferry/internal/network/netfile"
-	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -48,10 +52,9 @@ func notesAt(p *process, dir string) (untrusted [][]byte) {
 	return sighting.Config{File: filepath.Join(dir, sightingsFile), Ledger: p.Ledger.Name}.OwnDismissals()
 }
 
-// overruledIn returns the sentences that this node or over a third of the nodes hold void, each with its signers.
-func (w witnesses) overruledIn(notes []dismissalNote) map[string][]string {
-	present := w.place().Ledger
-	nodes, told := present.Nodes, map[string][]string{}
+// overruledIn returns the sentences that this node or a sound validator of a root holds void, each with its signers.
+func (w witnesses) overruledIn(root route.TrustRoot, notes []dismissalNote) map[string][]string {
+	nodes, told := w.place().Ledger.Nodes, map[string][]string{}
 	for _, note := range notes {
 		at := slices.IndexFunc(nodes, func(node netfile.Node) bool { return node.Name == note.Node })
 		if at < 0 || !ed25519.Verify(nodes[at].Key[:], w.overrulingOf(note.Overruled), note.Signature) {
@@ -64,16 +67,33 @@ func (w witnesses) overruledIn(notes []dismissalNote) map[string][]string {
 		}
 	}
 	maps.DeleteFunc(told, func(_ string, by []string) bool {
-		return !slices.Contains(by, w.Name) && len(by) < directory.EnoughSeats(present)
+		return !slices.Contains(by, w.Name) && !w.includeSoundSeat(root, nodes, by)
 	})
 	return told
 }
 
-// heedNotes takes the word of this node's operator, or that of over a third of the nodes', and then any dismissal.
+// includeSoundSeat reports whether some of the ledger's nodes must. Any number of spares may lie, so they either
+// outnumber the spares and the faulty validators together, or have proved enough seats. Those proofs are the ones that
+// they last gave this node, since any in a note would be void after a rotation.
+func (p *process) includeSoundSeat(root route.TrustRoot, nodes []netfile.Node, some []string) bool {
+	set := light.SetOf(root)
+	if spares := max(0, len(nodes)-len(quorum.Validators(root.Data))); len(some) >= spares+set.Enough() {
+		return true
+	}
+	kept := comet.Config{Disk: cmp.Or(p.Disk, vfs.Default), Watermark: p.Layout.Watermark(p.Name)}
+	for _, node := range nodes {
+		if slices.Contains(some, node.Name) {
+			set = set.With(light.Node{Name: node.Name, Key: node.Key}, kept.ProofsOf(node.Key))
+		}
+	}
+	return set.Vouch(some...)
+}
+
+// heedNotes takes the word of this node's operator, or that of over a third of the validators', and then any dismissal.
 // A word that it takes from the others becomes its own, since theirs counts only until they are replaced.
 func (w witnesses) heedNotes(tip hindsight.Tip, untrusted [][]byte) (dismissal error) {
 	notes, adopted := notesIn(untrusted), false
-	for sentence, by := range w.overruledIn(notes) {
+	for sentence, by := range w.overruledIn(tip.Root, notes) {
 		_, known := w.Latest.void.LoadOrStore(sentence, true)
 		adopted = adopted || !slices.Contains(by, w.Name) && !known
 	}
@@ -150,7 +170,7 @@ func (p *process) allNotes(ctx context.Context) [][]byte {
 	var mu sync.Mutex
 	untrusted := bookOf(p).OwnDismissals()
 	p.withSiblings(ctx, func(ctx context.Context, node ledger.Node) {
-		theirs, _ := sighting.Dismissals(ctx, node, p.PrivateKey, p.Ledger.Name)
+		theirs, _ := sighting.Dismissals(ctx, node, p.PrivateKey, p.Ledger.Name, nil)
 		mu.Lock()
 		defer mu.Unlock()
 		untrusted = append(untrusted, theirs...)

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
@@ -39,9 +41,13 @@ func TestAnOperatorCanOverruleAnyNoteThatANodeHeeds(t *testing.T) {
 }
 
 // fourShownAnOrder returns a ledger's nodes, which cannot reach each other, and a note of their dismissal.
-func fourShownAnOrder(t *testing.T) (nodes []witnesses, tip hindsight.Tip, dismissal dismissalNote) {
+func fourShownAnOrder(t *testing.T) ([]witnesses, hindsight.Tip, dismissalNote) {
+	return someShownAnOrder(t, 4)
+}
+
+func someShownAnOrder(t *testing.T, count int) (nodes []witnesses, tip hindsight.Tip, dismissal dismissalNote) {
 	w, tip, shown := shownAnOrder(t, 3, 0, 2)
-	for i := range 4 {
+	for i := range count {
 		p := &process{Network: w.Network, Latest: &latest{network: w.Network}}
 		p.Ledger, p.Name, p.PrivateKey = w.Ledger, fmt.Sprint("port.node", i), identity.NewKey()
 		p.Index, p.Layout = i, netfile.In(t.TempDir())
@@ -130,18 +136,58 @@ func TestANodeSignsNoOverrulingThatWasPlantedInItsNote(t *testing.T) {
 	}
 }
 
+// withTwoSpares returns six nodes, and the keys of their tip's four validators.
+func withTwoSpares(t *testing.T) (nodes []witnesses, tip hindsight.Tip, seats []ed25519.PrivateKey) {
+	nodes, tip, _ = someShownAnOrder(t, 6)
+	var validators []identity.PublicKey
+	for i := range 4 {
+		seats = append(seats, identity.NewKey())
+		validators = append(validators, identity.Public(seats[i]))
+	}
+	tip.Root = nodes[0].Network.TrustRoot(nodes[0].Ledger, validators)
+	return nodes, tip, seats
+}
+
+// proveTo leaves what a link would, on which the holder has shown a key.
+func proveTo(t *testing.T, w, holder witnesses, key ed25519.PrivateKey) {
+	public := identity.Public(holder.PrivateKey)
+	dir := filepath.Dir(w.Layout.Watermark(w.Name))
+	if err := errors.Join(os.MkdirAll(dir, 0o700),
+		os.WriteFile(filepath.Join(dir, "proven-"+public.String()), identity.ProvePossession(key, public), 0o600),
+	); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestSparesOverruleNothing(t *testing.T) {
-	nodes, tip, dismissal := fourShownAnOrder(t)
-	w := nodes[3]
-	for i := range 2 {
-		w.Ledger.Validators[i] = identity.Public(identity.NewKey())
+	const retired, unheard = -1, -2
+	for name, c := range map[string]struct {
+		// proved has the seat that each signer has shown.
+		proved []int
+		holds  bool
+	}{
+		"two spares":                         {[]int{unheard, unheard}, false},
+		"two spares that were validators":    {[]int{retired, retired}, false},
+		"two spares and a validator":         {[]int{unheard, unheard, 0}, false},
+		"two spares with a validator's key":  {[]int{0, 0, 0}, false},
+		"two validators":                     {[]int{0, 1}, true},
+		"four nodes, none of which is known": {[]int{unheard, unheard, unheard, unheard}, true},
+	} {
+		nodes, tip, seats := withTwoSpares(t)
+		w, dismissal := nodes[5], dismissalNote{Member: "bank", Shown: [][]byte{signedAway(tip)}}
+		for i, seat := range c.proved {
+			if seat == retired {
+				proveTo(t, w, nodes[i], identity.NewKey())
+			} else if seat != unheard {
+				proveTo(t, w, nodes[i], seats[seat])
+			}
+		}
+		sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
+		_ = w.heedNotes(tip, overruleOn(t, nodes[:len(c.proved)], sentence))
+		if err := restartAlone(w, tip, dismissal); (err == nil) != c.holds {
+			t.Errorf("after the word of %s, a restart gives %v", name, err)
+		}
 	}
-	sentence := w.heed(tip, dismissal.Member, dismissal.Shown).Error()
-	var wrong error
-	if _ = w.heedNotes(tip, overruleOn(t, nodes[:2], sentence)); restartAlone(w, tip, dismissal) == nil {
-		wrong = errors.New("two spares have overruled a dismissal")
-	}
-	openbug.Shows(t, "Faulty spares can overrule a dismissal", wrong)
 }
 
 // signedAway returns a settlement with bank, whose signer it makes the tip's admin.

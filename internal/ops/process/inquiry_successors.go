@@ -156,5 +156,5 @@ func (q inquiry) overruled(w witnesses, answers []answer) map[string][]string {
 			untrusted = append(untrusted, a.untrusted...)
 		}
 	}
-	return w.overruledIn(notesIn(untrusted))
+	return w.overruledIn(q.data.Tip.Root, notesIn(untrusted))
 }

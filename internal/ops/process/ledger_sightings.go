@@ -33,6 +33,7 @@ func bookOf(p *process) sighting.Config {
 func sightingsOf(p *process) sighting.Config {
 	config := bookOf(p)
 	config.Siblings, config.Shelves = siblingsOf(p), p.Ledger.Traits().Consensus
+	config.IsAdded = p.isAdded
 	config.Hear = func(untrusted [][]byte) {
 		p.Latest.heard.Take(p.Latest.after(context.Background(), nil), untrusted)
 	}

@@ -113,7 +113,7 @@ func (q question) judge(dismissal func() error) {
 }
 
 func (q question) put(ctx context.Context, node memberNode) error {
-	shown, failure := sighting.Dismissals(ctx, node.Node, q.PrivateKey, q.Ledger.Name)
+	shown, failure := sighting.Dismissals(ctx, node.Node, q.PrivateKey, q.Ledger.Name, q.ownRecord())
 	if q.heed(q.tip, node.member, shown) != nil {
 		q.judge(func() error {
 			q.heard(true) // It takes no work meanwhile.

@@ -177,7 +177,7 @@ func (d *dismisser) tellNode(ctx context.Context, node ledger.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, dismissWithin)
 	defer cancel()
 	if d.word.Order == nil {
-		held, err := sighting.Dismissals(ctx, node, d.PrivateKey, d.Ledger.Name)
+		held, err := sighting.Dismissals(ctx, node, d.PrivateKey, d.Ledger.Name, nil)
 		if err != nil && !errors.Is(err, sighting.ErrUnsure) { // Orders are not kept in blocks.
 			return err
 		} else if !d.addsTo(unseatingsIn(held)) {

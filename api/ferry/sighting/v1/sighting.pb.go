@@ -29,7 +29,10 @@ type AttestationsRequest struct {
 	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
 	// The caller's own ledger, or any peer's if the caller is a node of the same ledger as this one. If it is empty, the
 	// answer is for every ledger that lists the caller's key.
-	Ledger        string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Ledger string `protobuf:"bytes,2,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// The record of the caller's member. If this node has only an earlier one, which lacks the caller, it shows the
+	// caller a settlement all the same.
+	Record        []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +79,13 @@ func (x *AttestationsRequest) GetLedger() string {
 		return x.Ledger
 	}
 	return ""
+}
+
+func (x *AttestationsRequest) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
 }
 
 type AttestationsResponse struct {
@@ -940,10 +950,11 @@ var File_ferry_sighting_v1_sighting_proto protoreflect.FileDescriptor
 
 const file_ferry_sighting_v1_sighting_proto_rawDesc = "" +
 	"\n" +
-	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"A\n" +
+	" ferry/sighting/v1/sighting.proto\x12\x11ferry.sighting.v1\"Y\n" +
 	"\x13AttestationsRequest\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x16\n" +
-	"\x06ledger\x18\x02 \x01(\tR\x06ledger\"\x9e\x01\n" +
+	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\x9e\x01\n" +
 	"\x14AttestationsResponse\x12\"\n" +
 	"\fattestations\x18\x01 \x03(\fR\fattestations\x12\x14\n" +
 	"\x05taken\x18\x02 \x01(\x04R\x05taken\x12\x16\n" +
