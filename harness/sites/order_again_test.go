@@ -37,20 +37,20 @@ func TestAReseatBeginsAgainOnLongerDataOnlyWithAVouchAndANewOrder(t *testing.T) 
 	order := " --without port.archive --order " + e.order()
 	e.until("bank answers the first restore", func() bool {
 		e.Try("proceed", "bank", "--without", "port") // Its start may be cold.
-		_, _, code := first.Try(strings.Fields("restore port " + short + order)...)
+		_, _, code := first.Try(strings.Fields("restore port --old-validators-gone " + short + order)...)
 		return code == 0
 	})
 
 	data := second.Layout.NodeData(second.node)
 	e.Must(os.CopyFS(data, os.DirFS(long)))
 	second.Expect("restore port "+data+order, 1, "from before a reseat", "ferry vouch")
-	second.OK("vouch", "port")
+	second.OK("vouch", "port", "--old-validators-gone")
 	second.Expect("restore port "+data+order, 1, "this order was carried out", "ferry member key")
 	second.newKey()
 	order = " --without port.archive --order " + e.order()
 	var done struct{ Generation string }
-	e.Decode(second.OK(strings.Fields("restore port --json "+data+order)...), &done)
-	first.OK("restore", "port", data, "--generation", done.Generation, "--without", "port.archive")
+	e.Decode(second.OK(strings.Fields("restore port --old-validators-gone --json "+data+order)...), &done)
+	first.OK("restore", "port", "--old-validators-gone", data, "--generation", done.Generation, "--without", "port.archive")
 	e.startAll()
 	e.until("the ledger saves a call", func() bool {
 		for _, m := range e.machines {

@@ -51,7 +51,7 @@ func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
 	restore := "restore port " + m.Layout.NodeData(m.node) + " --order " + e.order()
 	m.Expect(restore, 1, refusal)
 	m.Expect(restore+" --without bank", 1, refusal)
-	m.OK("vouch", "port")
+	m.OK("vouch", "port", "--old-validators-gone")
 	m.Expect(restore, 0)
 	e.goOnAlone()
 }
@@ -78,7 +78,7 @@ func TestASecondOrderHeedsAFirstThatHasShownNoBlock(t *testing.T) {
 	e.machines = []*machine{m}
 	order = e.order()
 	m.Expect(restore(m)+order, 1, "from before a reseat", "bank")
-	m.OK("vouch", "port")
+	m.OK("vouch", "port", "--old-validators-gone")
 	m.Expect(restore(m)+order, 0)
 	e.goOnAlone()
 }
@@ -145,5 +145,5 @@ func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
 	}
 	m, kept := e.machines[0], filepath.Join(t.TempDir(), "kept")
 	e.Must(os.Rename(m.Layout.NodeData(m.node), kept))
-	m.Expect("restore port "+kept+" --without port.archive", 0, "Restored port")
+	m.Expect("restore port --old-validators-gone "+kept+" --without port.archive", 0, "Restored port")
 }

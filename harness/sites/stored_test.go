@@ -84,7 +84,7 @@ func TestASettlementHeedsNoCopyOfAnAbandonedHistory(t *testing.T) {
 	w.OK("backup", "port", left)
 	w.destroy(false)
 	w.copy(kept, w.Layout.NodeData("port.node0"))
-	w.OK("vouch", "port")
+	w.OK("vouch", "port", "--old-validators-gone")
 
 	sign, vouched := "admin settlement sign port "+file+" --roll-back-rest --from ", w.Layout.NodeData("port.node0")
 	w.Expect("calls port/desk --incoming --from "+left, 0, "stalled", "may be of an abandoned history")

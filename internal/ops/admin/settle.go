@@ -51,9 +51,10 @@ func (a *Admin) Draft(ctx context.Context, peer string) (*Settlement, error) {
 	return s, err
 }
 
-// deadlineToCome rounds up to a second, and is zero if the call's has passed.
+// deadlineToCome rounds up to a second. It is zero if the call's has passed, or bars nothing since its deal commits.
 func deadlineToCome(call *ferryv1.CallStatus) time.Time {
-	if deadline := time.UnixMilli(call.GetDeadlineUnixMs()); time.Until(deadline) >= 0 {
+	if deadline := time.UnixMilli(call.GetDeadlineUnixMs()); time.Until(deadline) >= 0 &&
+		!call.GetDeal().GetCommitting() {
 		return deadline.Truncate(time.Second).Add(time.Second).UTC()
 	}
 	return time.Time{}

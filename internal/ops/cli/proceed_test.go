@@ -124,7 +124,7 @@ func settledAfter(t *testing.T, engine string, fault func(*testnet.Operator)) *t
 func settle(o *testnet.Operator) {
 	file := filepath.Join(o.TempDir(), "settlement.json")
 	o.OK("admin", "peer", "suspend", "bank", "port")
-	o.OK("admin", "settlement", "draft", "bank", "port", file)
+	draftUndated(o, "bank", "port", file)
 	o.OK("admin", "settlement", "sign", "port", file, "--no-archive", "--roll-back-rest", "--without",
 		strings.Join(nodesOf(o, "port"), ","))
 	o.OK("admin", "settlement", "apply", "bank", file)

@@ -86,7 +86,7 @@ func TestRestoreSaysHowToFindANodeThatWasAddedLater(t *testing.T) {
 	machine.Must(os.MkdirAll(filepath.Dir(keys), 0o700))
 	copyDir(machine, port.Layout.ProcessKeys("port.node4"), keys)
 	copyDir(machine, port.Layout.File, machine.Layout.File)
-	restore := "restore port " + port.Layout.NodeData("port.node3")
+	restore := "restore port --old-validators-gone " + port.Layout.NodeData("port.node3")
 	machine.Expect(restore, 1, "network.records", "ferry member fetch")
 	machine.Expect("member fetch "+rollOf(bank), 0)
 	machine.Expect(restore, 0, "Restored port", "on port.node4", "Over half of the nodes")

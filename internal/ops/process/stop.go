@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,29 +39,35 @@ func newStopper(ctx context.Context, p *process, command string, data comet.End)
 		s.doubt = errors.New("the archive was named as absent")
 	} else if cfg.History, s.doubt = historyOf(p); s.doubt == nil {
 		hasRules := data.Registry != nil && data.Registry.InForce().Rules >= offsite.FenceRules
-		s.survey(ctx, cfg.Site(), cfg.History.OffSite && hasRules)
+		s.survey(ctx, cfg.Site(), data, cfg.History.OffSite && hasRules)
 	}
 	return s
 }
 
-// survey goes by the last generation that has gates, since the recovery that began it has dealt with the earlier ones.
-// A ledger that has given up its off-site blocks is stopped all the same, since some validators may still have them.
-func (s *Stopper) survey(ctx context.Context, site offsite.Site, isFenced bool) {
-	var gates offsite.Stopped
-	gated, err := site.Gated(ctx)
-	for i := len(gated) - 1; i >= 0 && err == nil && gates.Seats == 0; i-- {
-		gates, err = site.Gates(ctx, gated[i])
+// survey finds out whether a stop would reach a quorum. A ledger that has given up its off-site blocks is stopped all
+// the same, since some of its validators may still have them.
+func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End, isFenced bool) {
+	gated, errGated := site.Gated(ctx)
+	gates, err := site.Gates(ctx, data.Generation)
+	isCovered := gates.Covers(data.Tip.Root)
+	// A generation that has made no block may have no gates yet. Those of the one before then stand for them.
+	if data.Height <= data.Generation.Height && !isCovered {
+		gates = offsite.Stopped{}
+		for i := len(gated) - 1; i >= 0 && err == nil && gates.Seats == 0; i-- {
+			gates, err = site.Gates(ctx, gated[i])
+		}
+		isCovered = gates.Seats > 0 && len(gates.Elsewhere) == 0
 	}
-	switch {
+	switch err = cmp.Or(errGated, err); {
 	case !isFenced:
 		s.doubt = errNoFence
 	case err != nil:
 		s.doubt = fmt.Errorf("their gates cannot be read: %w", err)
-	case gates.Seats == 0:
-		s.doubt = fmt.Errorf("the archive at %s has none of their gates", site.Archive().Location)
-	case len(gates.Elsewhere) > 0:
+	case !isCovered && len(gates.Elsewhere) > 0:
 		s.doubt = fmt.Errorf("they read their gates at %.200q, and the archive at %s may be only a copy of that",
 			gates.Elsewhere[0], site.Archive().Location)
+	case !isCovered:
+		s.doubt = fmt.Errorf("the archive at %s has too few of their gates", site.Archive().Location)
 	}
 	if err == nil && (isFenced || len(gated) > 0) {
 		s.site = &site
