@@ -66,7 +66,6 @@ func TestARehearsalStopsNothing(t *testing.T) {
 	w.Expect("restore port --without bank --rehearsal", 0, "may not be stopped")
 	w.Expect("vouch port", 1, "as in a rehearsal")
 	w.Expect("vouch port --rehearsal", 0, "may not be stopped")
-	w.Expect("vouch port", 1, "as in a rehearsal") // The machine now remembers the nodes, but not the real ones.
 	w.wantStops(archive, 0)
 }
 
@@ -195,6 +194,7 @@ func TestASettlementHasWhatWasDecidedUntilItsStop(t *testing.T) {
 		w.Eventually("calls port/desk --incoming", "stalled")
 	})
 	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.Succeeds("proceed bank --without port")
 	w.Succeeds("admin peer suspend bank port")
 	w.OK("admin", "settlement", "draft", "bank", "port", file)
 	w.Expect("admin settlement sign port "+file, 0, "With the verdict of port itself: 1")

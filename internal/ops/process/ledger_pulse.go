@@ -38,16 +38,26 @@ func pulse(trace string) {
 	}
 }
 
-// ranRecently reports whether the node has just had a pulse on this machine, or signed a block. Any start may write the
-// empty traces.
+// ranRecently reports whether the node has just had a pulse on this machine, or signed a block.
 func ranRecently(p *process) bool {
-	trace := traceOf(p)
-	entries, _ := os.ReadDir(filepath.Dir(trace)) // What cannot be read is not recent.
+	return ranAt(traceOf(p), func(at time.Time) bool { return time.Since(at).Abs() < recentFor })
+}
+
+// ranHere reports to a command whether a node has served on this machine since that booted.
+func ranHere(p *process) bool {
+	return slices.ContainsFunc(tracesOf(p), func(trace string) bool {
+		return ranAt(trace, func(time.Time) bool { return true })
+	})
+}
+
+// ranAt reports whether the time of a node's last pulse or signature fits. Any start may write the empty traces.
+func ranAt(trace string, fits func(time.Time) bool) bool {
+	entries, _ := os.ReadDir(filepath.Dir(trace)) // What cannot be read is not remembered.
 	return trace != "" && slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		if !strings.HasPrefix(entry.Name()+"@", filepath.Base(trace)+"@") {
 			return false
 		}
 		info, err := entry.Info()
-		return err == nil && info.Size() > 0 && time.Since(info.ModTime()).Abs() < recentFor
+		return err == nil && info.Size() > 0 && fits(info.ModTime())
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 )
@@ -38,16 +37,6 @@ func tracesOf(p *process) (traces []string) {
 		}
 	}
 	return traces
-}
-
-// hasTrace reports whether a node has run on this machine, or been vouched for there, since it booted.
-func hasTrace(p *process) bool {
-	return slices.ContainsFunc(tracesOf(p), func(path string) bool {
-		traces, _ := os.ReadDir(filepath.Dir(path)) // What cannot be read is not remembered.
-		return slices.ContainsFunc(traces, func(trace os.DirEntry) bool {
-			return strings.HasPrefix(trace.Name()+"@", filepath.Base(path)+"@")
-		})
-	})
 }
 
 // memoryOf returns a user's own directory in memory, or "". The root may be "" for this process's.

@@ -74,7 +74,7 @@ func (s *Stopper) takeOver(
 			return false, err
 		}
 		t.ended = slices.DeleteFunc(running, func(g Generation) bool { return g == done.Generation })
-		t.ranHere = !slices.ContainsFunc(local, func(p *process) bool { return !hasTrace(p) })
+		t.ranHere = !slices.ContainsFunc(local, func(p *process) bool { return !ranHere(p) })
 		t.own, _ = generation.Read(vfs.Default, s.node.Layout.NodeState(s.node.Name)) // A new machine has none.
 		if err := t.check(); err != nil {
 			return false, err
