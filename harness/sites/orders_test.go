@@ -276,17 +276,16 @@ func TestUnseatedValidatorsThatReachNobodyConfirmNothing(t *testing.T) {
 	openbug.Shows(t, "Validators that reach no other member run on after a reseat", wrong)
 }
 
+// A member that runs may tell them before the reseated node does, and they then end without its message.
 func TestUnseatedValidatorsThatComeBackConfirmNothing(t *testing.T) {
 	e := newEstate(t)
 	dark := e.leaveThreeBehind()
+	e.Stop("bank.node0")
 	for _, m := range dark {
 		m.Start()
 	}
 	for _, m := range dark {
-		e.until(m.node+" stands down", func() bool {
-			log, _ := os.ReadFile(m.Layout.Log(m.node))
-			return bytes.Contains(log, []byte("shows the admins' order"))
-		})
+		e.until(m.node+" stands down", func() bool { return m.hasLogged("shows the admins' order") })
 	}
 }
 

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,16 +22,36 @@ func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) er
 	}) {
 		reasons = append(reasons, "their member has signed a settlement with "+member)
 	}
-	if in := w.unseatedIn(tip, untrusted); !in.IsZero() {
+	in := w.unseatedIn(tip, untrusted)
+	if !in.IsZero() {
 		reasons = append(reasons, replacedIn(in))
 	}
 	for _, reason := range reasons {
 		if err := dismissedSince(reason); !w.isVoid(err.Error()) {
 			w.Latest.shown.Store(member, err.Error())
+			if reason == replacedIn(in) && w.isListedFor(in, untrusted) {
+				return relistedError{err}
+			}
 			return err
 		}
 	}
 	return nil
+}
+
+// A relistedError dismisses a node that its operator means to run with the new validators. It must sign nothing more in
+// its generation, but may follow them into theirs.
+type relistedError struct{ error }
+
+func (e relistedError) Unwrap() error { return e.error }
+
+func isRelisted(dismissal error) bool { return errors.As(dismissal, new(relistedError)) }
+
+// isListedFor reports whether the latest validators in the node's network file are those of a generation's order.
+func (w witnesses) isListedFor(in Generation, untrusted [][]byte) bool {
+	roots := w.Ledger.Roots()
+	return len(roots) > 1 && slices.ContainsFunc(unseatingsIn(untrusted), func(u unseating) bool {
+		return u.Generation == in && u.Order != nil && roots[len(roots)-1].Equal(seatedBy(w.process, u.Order))
+	})
 }
 
 func dismissedSince(reason string) error {

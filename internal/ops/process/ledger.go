@@ -110,6 +110,9 @@ func afterLedger(err error) error {
 		return hint.Next(err, "stop whatever removes its files, put them back, and start it again; a node "+
 			"whose ledger goes on without it may instead have what is left moved aside")
 	}
+	if isRelisted(err) {
+		return hint.Next(err, "start it again once the new validators run, and it follows them or says why it cannot")
+	}
 	if errors.Is(err, hindsight.ErrDismissed) {
 		return hint.Next(err, "stop all of this ledger's nodes for good; only to run them all the same, stop and "+
 			"start them all, and then use `ferry proceed` as they say")

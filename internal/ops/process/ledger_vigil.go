@@ -107,7 +107,9 @@ func (q question) judge(dismissal func() error) {
 	if q.dismissal == nil {
 		q.dismissal = dismissal()
 	}
-	if q.heard(q.dismissal != nil); q.dismissal != nil {
+	// The new validators may need this node to make a block. It takes no work while it waits to meet them.
+	mayFollow := isRelisted(q.dismissal) && !q.served.Load()
+	if q.heard(q.dismissal != nil); q.dismissal != nil && !mayFollow {
 		q.standDown(q.dismissal)
 	}
 }
