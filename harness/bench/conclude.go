@@ -91,7 +91,7 @@ func (p *part) checkLies(result *report.Report) error {
 	return nil
 }
 
-// noteSettings gives the checker what it needs to judge stalls. That comes from the scenario, not from the ledgers.
+// noteSettings gives the checker what it needs to judge stalls and counters, from the set-up and not from the ledgers.
 func (p *part) noteSettings() {
 	limitsMs := map[string]int64{}
 	for _, service := range p.plan.Services {
@@ -100,6 +100,7 @@ func (p *part) noteSettings() {
 	for _, planned := range p.plan.Ledgers {
 		l := p.record.Ledger(planned.Name)
 		l.IntervalMs, l.StallLimitsMs = int64(planned.BlockMS), limitsMs
+		l.FoundedUnder(p.bed.Network.Ledger(planned.Name).Rules)
 	}
 }
 

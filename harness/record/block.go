@@ -3,13 +3,11 @@ package record
 import (
 	"fmt"
 	"math"
-	"strings"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/internal/wire/event"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // addBlock appends the ledger's next block to its history.
@@ -43,9 +41,8 @@ func (r *Record) addBlock(ledger *Ledger, block *ledgerv1.Block) error {
 		if err != nil {
 			return fmt.Errorf("notices of block %d: %w", height, err)
 		}
-		mended := registry.Versions{Rules: registry.MendedRules}
-		if notice.Kind == event.Upgraded && strings.HasPrefix(notice.Text, mended.String()) {
-			ledger.LastUnmended = height - 1
+		if notice.Kind == event.Upgraded {
+			ledger.noteUpgrade(height, notice.Text)
 		}
 	}
 	for offer, err := range event.Offers(block.GetOffers()) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +11,6 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/harness/app"
-	"tidewater.example/ferry/internal/wire/registry"
 )
 
 // Source reads one ledger's finalized blocks and state, as one of its members. *ledger.Client is one.
@@ -121,19 +119,6 @@ func (r *Record) readRest(ctx context.Context, ledger *Ledger, source Source) er
 		return err
 	}
 	return r.readBlocks(ctx, ledger, source)
-}
-
-// readRules comes before the last blocks are read, one of which may raise the rules.
-func readRules(ctx context.Context, ledger *Ledger, source Source) error {
-	response, err := source.Registry(ctx, &ledgerv1.RegistryRequest{OwnOnly: true})
-	if err != nil {
-		return err
-	}
-	registered, err := registry.Decode(response.GetRegistry())
-	if err == nil && registered.InForce().Rules < registry.MendedRules {
-		ledger.LastUnmended = math.MaxUint32
-	}
-	return err
 }
 
 // readBlocks extends the ledger's history to the last block that is final now.
