@@ -38,6 +38,8 @@ type leg struct {
 	verdict contract.Reason
 	// These are the legs that have said so, this one included.
 	locks, doubts, sures, nevers route.LegSet
+	// wavers is like those, and is empty before waverRules. If it has this leg, so has doubts.
+	wavers route.LegSet
 	// inDoubt says that it has had to ask the others.
 	inDoubt, waived bool
 	// failure is the last error of its Commit or Abort.
@@ -56,6 +58,9 @@ func (s *state) leg(id route.Hash) *leg {
 		verdict: contract.Reason(r.Byte()), locks: set(), doubts: set(), sures: set(), nevers: set(),
 		inDoubt: r.Bool(), waived: r.Bool(), failure: r.Text(),
 	}
+	if r.Len() > 0 {
+		l.wavers = set()
+	}
 	mustDecode("leg", r.Done())
 	l.own = l.Find(s.broker.config.Ledger)
 	return l
@@ -65,6 +70,9 @@ func (b *Block) setLeg(l *leg) {
 	out := codec.AppendUints(l.Append(b.value[:0]), l.size, uint64(l.sinceMs))
 	out = append(out, byte(l.stage), byte(l.verdict), byte(l.locks), byte(l.doubts), byte(l.sures), byte(l.nevers))
 	out = codec.AppendBytes(codec.AppendBool(codec.AppendBool(out, l.inDoubt), l.waived), l.failure)
+	if l.wavers != 0 {
+		out = append(out, byte(l.wavers))
+	}
 	b.set(b.keys.plain(tagLeg, l.id[:]), out)
 }
 

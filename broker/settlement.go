@@ -266,6 +266,9 @@ func (b *Block) hearTheGone(l *leg) (ended bool) {
 	}
 	for i, other := range l.Legs {
 		if i != l.own && b.routesWith(other.To.Ledger).gone() {
+			if b.settings.legsWaver() && !l.doubts.Has(l.own) && !l.sures.Has(i) {
+				l.wavers.Add(l.own)
+			}
 			b.hearLeg(l, i, route.SaysNever)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
+	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
 )
 
@@ -29,7 +30,13 @@ func split(ledgers ...*brokertest.Ledger) error {
 }
 
 func dealUnder(t *testing.T, rules uint32, legs int) *dealing {
-	f := newDealing(t, brokertest.Terms(), legs, slices.Repeat([]uint32{rules}, legs+1)...)
+	return dealAmong(t, slices.Repeat([]uint32{rules}, legs+1)...)
+}
+
+// dealAmong takes the rules of the source, and then those of each leg.
+func dealAmong(t *testing.T, rules ...uint32) *dealing {
+	legs := len(rules) - 1
+	f := newDealing(t, brokertest.Terms(), legs, rules...)
 	f.codes(f.source.Do(f.deal(slices.Repeat([]string{"ok"}, legs)...)), event.Saved)
 	return f
 }
@@ -69,6 +76,7 @@ func settleAmidLateWords(f *dealing, random *rand.Rand, lost int, copied bool) (
 		f.wait(10 * time.Minute)
 		f.rounds(3, survivors...)
 	}
+	f.tidy(f.without(append(gone, f.source)...)...)
 	return survivors
 }
 
@@ -120,28 +128,58 @@ func TestR29ALateVoteCommitsNoDealThatASettlementHasRolledBack(t *testing.T) {
 	})
 }
 
-// Only one word is wrong: that of the leg which has committed, and has left no copy.
-func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
-	underEachRules(t, func(t *testing.T, rules uint32) {
-		f := dealUnder(t, rules, 4)
-		slow, quick, committed, other := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
-		f.rounds(3, f.all...)
-		committed.Receive(slow, quick, other)
-		f.settle(slow, other.Name)
-		f.settle(quick, other.Name)
-		f.settle(quick, committed.Name)
-		f.wait(2 * time.Minute)
-		f.rounds(3, slow, quick)
+// loseTwoLegs has one wrong settlement: that of the leg which has committed, and has left no copy. Its sure reaches one
+// survivor late, or never.
+func loseTwoLegs(f *dealing, arrives bool) error {
+	slow, quick, committed, other := f.legs[0], f.legs[1], f.legs[2], f.legs[3]
+	f.rounds(3, f.all...)
+	committed.Receive(slow, quick, other)
+	f.settle(slow, other.Name)
+	f.settle(quick, other.Name)
+	f.settle(quick, committed.Name)
+	f.wait(2 * time.Minute)
+	f.rounds(3, slow, quick)
+	want := "undone"
+	if arrives {
 		slow.Receive(committed)
-		f.settle(slow, committed.Name)
-		f.wait(10 * time.Minute)
-		f.rounds(4, slow, quick)
-		f.tidy(slow, quick)
-		openbug.Shows(t, "A deal that has lost two legs can be split by a wrong settlement", split(slow, quick))
+		want = "done"
+	}
+	f.settle(slow, committed.Name)
+	f.wait(10 * time.Minute)
+	f.rounds(4, slow, quick)
+	f.tidy(slow, quick)
+	f.equal(endAt(slow), want)
+	return split(slow, quick)
+}
+
+func TestR29ALateWordSplitsNoDealThatHasLostTwoLegs(t *testing.T) {
+	underEachRules(t, func(t *testing.T, quick uint32) {
+		under := func(slow uint32) *dealing { return dealAmong(t, quick, slow, quick, quick, quick) }
+		f := &fixture{T: t}
+		f.equal(loseTwoLegs(under(broker.NewestRules), true), nil)
+		f.equal(loseTwoLegs(under(broker.NewestRules), false), nil)
+		f.equal(loseTwoLegs(under(registry.MendedRules), false), nil)
+		if loseTwoLegs(under(registry.MendedRules), true) == nil {
+			t.Error("under rules 6 the deal is not split, so the test misses the fault")
+		}
 	})
 }
 
-// To the slow leg this looks like the case above, and it must end the other way.
+func TestR29TwoWrongSettlementsDoNotPartALegFromItsSource(t *testing.T) {
+	f := dealUnder(t, broker.NewestRules, 3)
+	left := f.legs[0]
+	f.rounds(3, f.all...)
+	for _, gone := range f.legs[1:] {
+		gone.Receive(f.without(gone)...)
+		f.settle(left, gone.Name)
+	}
+	f.rounds(3, f.without(left)...)
+	f.wait(2 * time.Minute)
+	f.rounds(4, f.source, left)
+	openbug.Shows(t, "Two wrong settlements can split a deal", split(f.source, left))
+}
+
+// To the slow leg this looks like loseTwoLegs under rules 6, and it must end the other way.
 func TestR29ALiarsNeverDoesNotOutweighALateSureAfterASettlement(t *testing.T) {
 	underEachRules(t, func(t *testing.T, rules uint32) {
 		f := dealUnder(t, rules, 4)

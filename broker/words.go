@@ -23,6 +23,11 @@ func (b *Block) say(ledger string, about *route.Manifest, word *route.DealWord) 
 // owesResults reports whether the peer has yet to ack a full window of results and words.
 func (r *peerRoutes) owesResults() bool { return r.inbound.resultBytes > r.peer.Accept.RouteBytes }
 
+// waverRules is the first version in which a leg says route.SaysWaver. spec/gone.pml is the model.
+const waverRules = 7
+
+func (s *settings) legsWaver() bool { return s.versions.Rules >= waverRules }
+
 // stance is all that a leg has to tell the others.
 func (l *leg) stance() (stance route.Stance) {
 	switch {
@@ -30,6 +35,9 @@ func (l *leg) stance() (stance route.Stance) {
 		return route.SaysSure
 	case !l.open():
 		return route.SaysNever
+	case l.wavers.Has(l.own) && l.wavers|l.doubts != l.All():
+		// A silent leg may have committed and be gone too, and another would abort on this doubt and its settlement.
+		stance = route.SaysWaver
 	case l.doubts.Has(l.own):
 		stance = route.SaysDoubt
 	}
@@ -99,6 +107,8 @@ func (b *Block) hearLeg(l *leg, speaker int, stance route.Stance) {
 		l.doubts.Add(l.own)
 	case stance&route.SaysDoubt != 0:
 		l.doubts.Add(speaker)
+	case stance&route.SaysWaver != 0 && b.settings.legsWaver():
+		l.wavers.Add(speaker)
 	}
 	if stance&route.SaysLocked != 0 {
 		l.locks.Add(speaker)

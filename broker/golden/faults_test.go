@@ -63,6 +63,7 @@ var faults = map[string]story{
 	"counters of pending calls":   {play: countersOfPendingCalls},
 	"silent stranger":             {play: silentStranger},
 	"stranger that was suspended": {play: strangerThatWasSuspended},
+	"two legs outlive a third":    {play: twoLegsOutliveAThird},
 	"gone leg disagrees":          {play: goneLegDisagrees},
 	"flood of rotations":          {play: floodOfRotations},
 	"room on a low disk":          {play: roomOnALowDisk},

@@ -2,6 +2,7 @@ package golden_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -159,23 +160,39 @@ func goneLegDisagrees(w *world) {
 		s.do(s.a, s.deal("", time.Minute, "b/app", "c/app"))
 		s.rounds(2)
 		s.step(s.a, s.all[2].Pending(s.a)...)
-		settle := func(l *brokertest.Ledger, calls ...registry.Agreed) {
-			peer := *l.View().Registry().Peer("c")
-			peer.Suspended = true
-			heard, _, _ := l.View().Receiver("c")
-			settlement := registry.Settlement{Peer: "c", Heard: heard.Cursor.Link, Calls: calls}
-			settlement.Sign(brokertest.Network, l.Name, brokertest.Key("the admin of c"))
-			s.change(l, registry.Change{SetPeer: &peer}, registry.Change{Settle: &settlement})
-		}
 		committed := registry.Agreed{From: "app", To: "app", First: 1, Count: 1, Attested: true}
-		if settle(s.b); sourceFirst {
-			settle(s.a, committed)
+		if s.settleWithC(s.b); sourceFirst {
+			s.settleWithC(s.a, committed)
 		}
 		s.jump(2 * time.Minute)
 		if s.rounds(3, s.a, s.b); !sourceFirst {
-			settle(s.a, committed)
+			s.settleWithC(s.a, committed)
 		}
 		s.is([]int{s.ran(s.b, "Abort"), s.ran(s.all[2], "Commit")}, []int{1, 1})
 		s.mends(reasons(s.a), "[]", "[failed]")
 	}
+}
+
+func (s *stage) settleWithC(l *brokertest.Ledger, calls ...registry.Agreed) {
+	peer := *l.View().Registry().Peer("c")
+	peer.Suspended = true
+	heard, _, _ := l.View().Receiver("c")
+	settlement := registry.Settlement{Peer: "c", Heard: heard.Cursor.Link, Calls: calls}
+	settlement.Sign(brokertest.Network, l.Name, brokertest.Key("the admin of c"))
+	s.change(l, registry.Change{SetPeer: &peer}, registry.Change{Settle: &settlement})
+}
+
+func twoLegsOutliveAThird(w *world) {
+	s := w.stage("abcd", clerk()).acquainted()
+	d := s.all[3]
+	s.do(s.a, s.deal("", time.Minute, "b/app", "c/app", "d/app"))
+	s.rounds(1)
+	s.step(s.a, slices.Concat(s.b.Pending(s.a), s.all[2].Pending(s.a), d.Pending(s.a))...)
+	for _, l := range []*brokertest.Ledger{s.b, d} {
+		s.is(s.ran(s.b, "Abort"), 0)
+		s.settleWithC(l)
+		s.jump(10 * time.Minute)
+		s.rounds(4, s.a, s.b, d)
+	}
+	s.is([]any{s.ran(s.b, "Abort"), s.ran(d, "Abort"), reasons(s.a)}, "[1 1 [failed]]")
 }

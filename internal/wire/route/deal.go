@@ -156,6 +156,10 @@ const (
 	allStances = 1<<iota - 1
 )
 
+// SaysWaver is between legs. This one has given up a leg that is gone, and will not commit on the locks, but does not
+// yet say SaysDoubt. It takes a bit that means nothing from a leg before rules 7, so any ledger may be told.
+const SaysWaver = SaysCommit
+
 // DealWord is the body of a message of kind Word.
 type DealWord struct {
 	Stance Stance
