@@ -11,7 +11,7 @@ It saw that every test named here exists. It did not undo the fixes to see them 
 
 | | What it is | State | Evidence |
 |---|---|---|---|
-| N1 | A ledger runs after it was settled with | Partly fixed | [Entry](bugs/settled-member-returns-and-executes-refunded-calls.md), `TestALedgerThatWasSettledWithDoesNotRunAgain`. Open: "A ledger that has been settled with can run", `TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown` |
+| N1 | A ledger runs after it was settled with | Partly fixed | [Entry](bugs/settled-member-returns-and-executes-refunded-calls.md), `TestALedgerThatWasSettledWithDoesNotRunAgain`. Open: "A ledger that its settlement did not stop can run", `TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown` |
 | N2 | A settlement trusts a stale copy | Fixed | [Entry](bugs/settlement-trusts-a-backup-that-is-known-to-be-stale.md), `TestASettlementRollsNothingBackOnACopyThatMayBeOld` |
 | N3 | A refused `Invoke` takes effect | Fixed | [Entry](bugs/refused-invoke-takes-effect.md), `TestAnErrorAfterAnUnansweredAttemptIsUnknownL5` |
 | N4 | A rolled-back long call keeps its writes | Fixed | Rules 6. [Entry](bugs/rolled-back-long-call-keeps-its-writes.md), the golden story "effects with no handler" |

@@ -6,6 +6,8 @@ one member down needed an operator.
 
 The invariant is now that **a block is attested only if every later recovery will read it.**
 
+[Stops](stops.md) has the recoveries' side.
+
 ## Create, read the gate, sign
 
 A validator creates its copy of a block only if the name is free. It then reads its gate, and signs only if that exists, has no stop, has not been left, and has a floor at or

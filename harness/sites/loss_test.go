@@ -68,7 +68,8 @@ func TestALossStaysAcceptedThroughAReseat(t *testing.T) {
 	w.Must(os.Remove(w.Layout.SeenFile("port.gateway0")))
 	order, keys := filepath.Join(t.TempDir(), "order.json"), w.validatorKey(0)+","+w.validatorKey(1)
 	w.OK("admin", "reseat", "port", order, "--validators", keys)
-	w.OK("restore", "port", "--old-validators-gone", w.Layout.NodeData("port.node0"), "--order", order, "--without", "bank")
+	w.OK("restore", "port", "--old-validators-gone", w.Layout.NodeData("port.node0"), "--order", order,
+		"--without", "bank")
 	w.Start()
 	w.Succeeds("admin peer trust bank port --validators " + keys)
 	w.Succeeds("admin peer reseal port bank")

@@ -50,7 +50,8 @@ func TestAReseatBeginsAgainOnLongerDataOnlyWithAVouchAndANewOrder(t *testing.T) 
 	order = " --without port.archive --order " + e.order()
 	var done struct{ Generation string }
 	e.Decode(second.OK(strings.Fields("restore port --old-validators-gone --json "+data+order)...), &done)
-	first.OK("restore", "port", "--old-validators-gone", data, "--generation", done.Generation, "--without", "port.archive")
+	first.OK("restore", "port", "--old-validators-gone", data, "--generation", done.Generation,
+		"--without", "port.archive")
 	e.startAll()
 	e.until("the ledger saves a call", func() bool {
 		for _, m := range e.machines {

@@ -117,8 +117,8 @@ func TestARestoreFromAReplicaNeedsTheOperatorsWord(t *testing.T) {
 	m.Expect("restore port --old-validators-gone", 0, process.UnstoppedRisk)
 }
 
-// lateLanding is a lost port whose last blocks reach its bucket just before the first stop does, as when validators that
-// were only cut off go on while a recovery reads. No witness has seen those blocks, which last makes.
+// lateLanding is a lost port whose last blocks reach its bucket just before the first stop does, as when validators
+// that were only cut off go on while a recovery reads. No witness has seen those blocks, which last makes.
 func lateLanding(t *testing.T, before, last func(*world)) *world {
 	bucket, s3 := startMinIO(t)
 	var land atomic.Pointer[func()]
@@ -247,7 +247,9 @@ func TestValidatorsThatASettlementHasStoppedConfirmNothing(t *testing.T) {
 func (e *estate) expectStopped(machines []*machine) {
 	e.Helper()
 	e.until("every validator has found its stop", func() bool {
-		told := !slices.ContainsFunc(machines, func(m *machine) bool { return !m.hasLogged(offsite.ErrStopped.Error()) })
+		told := !slices.ContainsFunc(machines, func(m *machine) bool {
+			return !m.hasLogged(offsite.ErrStopped.Error())
+		})
 		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
 			e.Fatalf("they have confirmed a call: %s", said)
 		}

@@ -135,7 +135,7 @@ func TestNoBlockRunsTheInboxOfASilentSource(t *testing.T) {
 	f, _ := besideSource(t)
 	block := heldCalls["in an inbox"](f)
 	f.waitFor(func() bool { return f.Host.MaySign(block) })
-	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+	openbug.Shows(t, "A ledger that its settlement did not stop can run while the survivor is away",
 		errors.New("it signs a block that may run the survivor's call"))
 }
 

@@ -4,6 +4,8 @@ A developer, a model, found it on running programs. A ledger was reseated, saved
 
 A relay holds pushed segments that wait behind one which fails verification, and `SourceConnected` keeps them. Both histories have the same validators, so the peer's new root verifies either.
 
-It is open. A relay could drop what it holds when its stream to the source changes. That touches every change of node on every route, and was not tried under load. It would not stop a faulty relay, which takes a root that names the generation.
+A relay could drop what it holds when its stream to the source changes, but a faulty one would not. So the two histories must not share a root. `restore` now refuses an order if a member shows that one of its validators has held office in another generation. A signature covers the whole set, so one new key is enough.
 
-`TestARelayDeliversNothingOfAHistoryThatTheSourceHasGivenUp` shows it in the relay's core, as an expected failure. A test on whole programs froze the route in only five of eight runs.
+It can still happen if the operator names every member that was told with `--without`.
+
+`TestAReseatBeginsAgainOnLongerDataOnlyWithAVouchAndANewOrder` shows the refusal. It replaces an expected failure in the relay's core, which showed only that a relay holds such a segment.

@@ -167,7 +167,7 @@ func TestALateSealIsNoWordOfASourceWhoseLeadWasNeverSeen(t *testing.T) {
 		if b.Assured("bank", 1, sealed); !b.IsAsking("bank") {
 			wrong = errors.New("a seal that is a minute old passes for the source's word")
 		}
-		openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor", wrong)
+		openbug.Shows(t, "A ledger that its settlement did not stop can run while the survivor is away", wrong)
 	})
 }
 

@@ -144,7 +144,7 @@ func TestALedgerThatWasSettledWithDoesNotRunWhileTheSurvivorIsDown(t *testing.T)
 	o.Stop("bank.node0")
 	o.Start("port.node0")
 	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
-	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+	openbug.Shows(t, "A ledger that its settlement did not stop can run while the survivor is away",
 		errors.New("it has made a call"))
 	o.Start("bank.node0")
 	waitForLog(o, []string{"port.node0"}, signedAway)
@@ -217,7 +217,7 @@ func TestALedgerThatNeverStoppedEndsOnceItReachesTheSurvivor(t *testing.T) {
 	o.Stop("bank.node0")
 	resume()
 	o.Eventually("call port/echo customs/echo --key ghost --wait 5s", "executed")
-	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+	openbug.Shows(t, "A ledger that its settlement did not stop can run while the survivor is away",
 		errors.New("it has made a call"))
 	o.Start("bank.node0")
 	waitUntil(o, "port has heard of the settlement", func() bool {
