@@ -42,6 +42,6 @@ func TestALedgerThatIsLostDuringAMoveComesBackFromBothPlaces(t *testing.T) {
 	e.setArchive(e.Layout)
 	e.handOutFile()
 	e.Must(addMissing(former, e.archive))
-	e.restore()
+	e.restore("--old-validators-gone") // Two of them read their gates at the former place.
 	e.check()
 }

@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -77,6 +79,7 @@ func TestASettlementHeedsNoCopyOfAnAbandonedHistory(t *testing.T) {
 	w.Stop("relay-0", "relay-1")
 	w.OK("admin", "peer", "suspend", "bank", "port")
 	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.editSettlement(file, file, func(s *admin.Settlement) { s.Calls[0].Deadline = time.Time{} }) // It need not wait.
 	w.Stop("bank.node0")
 	w.OK("backup", "port", kept)
 	w.Expect("admin service set port/desk --stall-limit 1s", 0)

@@ -58,7 +58,7 @@ func (g *signing) read(rollBackRest bool) error {
 			count(len(dropped), "committed deal"), dropped[0][:]),
 			"nothing is signed: give the same --from and --committed as before, or edit its committed_deals")
 	}
-	unstopped := errors.New("its archive was not read")
+	unstopped := errors.New("no archive of it was read")
 	if g.stopper != nil {
 		unstopped = g.stopper.Doubt()
 	}
