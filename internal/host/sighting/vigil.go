@@ -88,8 +88,8 @@ func (b *Book) IsDismissed() bool {
 	}
 }
 
-// MayBeDismissed is IsDismissed for work that the node already has. It asks only if the node has stood still, and does
-// not wait.
+// MayBeDismissed is IsDismissed for work that the node already has. It asks only if the node has stood still, or has
+// a dismissal that may have been overruled. It does not wait.
 func (b *Book) MayBeDismissed() bool {
 	if b.config.AskForDismissal == nil {
 		return false
@@ -97,6 +97,9 @@ func (b *Book) MayBeDismissed() bool {
 	v := &b.vigil
 	v.lock()
 	defer v.mu.Unlock()
+	if v.dismissed.Load() {
+		b.awaited()
+	}
 	v.stoodStill = v.stoodStill && v.asOf.Before(v.woke) && b.awaited() != nil
 	return v.stoodStill || v.dismissed.Load()
 }

@@ -52,6 +52,15 @@ func (p *process) isOverruled(member string) bool {
 	return shown && p.isVoid(sentence.(string))
 }
 
+func (p *process) areAllOverruled() bool {
+	for member := range p.Latest.shown.Range {
+		if !p.isOverruled(member.(string)) {
+			return false
+		}
+	}
+	return true
+}
+
 func (w witnesses) hasSigned(tip hindsight.Tip, survivor string, s *registry.Settlement) bool {
 	if s == nil || s.Peer != w.Ledger.Name || !s.IsSigned(w.Network.Name, survivor) {
 		return false

@@ -101,13 +101,18 @@ func (v *vigil) begin(ctx context.Context, own *registry.Registry, heard func(bo
 	return q, err == nil
 }
 
+// judge ends a node that has served. One that is still starting only signs nothing, since it may yet take a new
+// generation from its siblings, or be told to go on.
 func (q question) judge(dismissal func() error) {
 	q.judging.Lock()
 	defer q.judging.Unlock()
+	if q.dismissal != nil && q.areAllOverruled() {
+		q.dismissal = nil
+	}
 	if q.dismissal == nil {
 		q.dismissal = dismissal()
 	}
-	if q.heard(q.dismissal != nil); q.dismissal != nil {
+	if q.heard(q.dismissal != nil); q.dismissal != nil && q.served.Load() {
 		q.standDown(q.dismissal)
 	}
 }
