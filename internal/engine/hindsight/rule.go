@@ -117,6 +117,9 @@ func (t Tip) isRemembered() bool {
 
 func (t Tip) isNew() bool { return t.Continuity == watermark.Founded && t.Height == 0 }
 
+// OverruleWith follows a dismissal that holds up a start.
+const OverruleWith = "only to run them all the same, name that node's member with `ferry proceed LEDGER --without NAME`"
+
 const (
 	waitsForAll = "its start is cold, so it waits for every member to say that it has seen no later block"
 	orName      = "start or reconnect them, or name the absent with `ferry proceed LEDGER --without NAME,...`"
@@ -137,8 +140,7 @@ func (t Tip) awaited(h hearing) string {
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
 	switch {
 	case h.dismissal.Why != nil:
-		return fmt.Sprintf("%s: %v; only to run them all the same, name that node's member with "+
-			"`ferry proceed LEDGER --without NAME`", h.dismissal.Source, h.dismissal.Why)
+		return fmt.Sprintf("%s: %v; %s", h.dismissal.Source, h.dismissal.Why, OverruleWith)
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))

@@ -110,7 +110,11 @@ func (q question) judge(dismissal func() error) {
 		q.dismissal = nil
 	}
 	if q.dismissal == nil {
-		q.dismissal = dismissal()
+		if q.dismissal = dismissal(); q.dismissal != nil && !q.served.Load() {
+			reason := q.dismissal.Error() + "; " + hindsight.OverruleWith
+			q.Logger.Warn("not signing", "reason", reason)
+			q.Waiting(reason)
+		}
 	}
 	if q.heard(q.dismissal != nil); q.dismissal != nil && q.served.Load() {
 		q.standDown(q.dismissal)

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"log/slog"
 	"sync/atomic"
 	"testing"
 )
@@ -10,6 +11,7 @@ func TestANodeThatIsStillStartingHoldsOnADismissalUntilThatIsOverruled(t *testin
 	var held, ended bool
 	v := &vigil{witnesses: nodes[0]}
 	v.served, v.standDown = new(atomic.Bool), func(error) { ended = true }
+	v.Logger, v.Waiting = slog.New(slog.DiscardHandler), func(string) {}
 	q := question{v, tip, func(dismissed bool) { held = dismissed }}
 	show := func() { q.judge(func() error { return v.heed(tip, note.Member, note.Shown) }) }
 	show()
