@@ -407,27 +407,6 @@ func TestD6ALegThatOutlastsTheOutcomeStillCountsAgainstRetiring(t *testing.T) {
 	}
 }
 
-func TestD2WordsThatAreNotAckedAreBounded(t *testing.T) {
-	terms := brokertest.Terms()
-	terms.PayloadBytes, terms.PairBytes, terms.RouteBytes = 1024, 2048, 4096
-	// A source under later rules would stop making deals whose legs do not end.
-	f := newDealing(t, terms, 2, registry.MendedRules-1, broker.NewestRules, broker.NewestRules)
-	a, b := f.legs[0], f.legs[1]
-	for range 150 {
-		f.source.Do(f.deal("x", "x"))
-		f.rounds(2, f.source, a)
-		b.Receive(f.source)
-		a.Receive(b)
-		f.source.Receive(a, b)
-		a.Receive(f.source)
-		b.Receive(f.source)
-	}
-	outcomes := f.source.Outcomes()
-	f.equal(string(outcomes[len(outcomes)-1].Result)[:len("window_full")], "window_full")
-	f.rounds(5, f.all...)
-	f.tidy(f.all...)
-}
-
 func TestD2ALegDoesNotVoteUntilItCanSpeakToTheOthers(t *testing.T) {
 	f := strangers(t, brokertest.Terms(), 2, 0)
 	f.source.Do(f.deal("x", "x"))

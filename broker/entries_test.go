@@ -146,7 +146,7 @@ func TestEveryBrokerReadsTheRegistryThatTheChangesMade(t *testing.T) {
 	}
 	change(60, false)
 	upgraded := *l.View().Registry()
-	upgraded.Versions.Rules = 5
+	upgraded.Versions.Rules = broker.OldestRules
 	l.Admin(registry.Change{Upgrade: &registry.Upgrade{Versions: upgraded.Versions}})
 	l.Step()
 	check(&upgraded)

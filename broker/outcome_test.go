@@ -189,9 +189,6 @@ func TestR7AWithdrawalBarsTheCallsThatNeedItsKeyUnused(t *testing.T) {
 	withdrawal := txn.Op{Kind: txn.Withdraw, Service: first.Service, Key: "fence"}
 	f.codes(f.a.Do(withdrawal, late, lateBehind, first),
 		event.Done, event.AfterMissing, event.AfterMissing, event.Known)
-
-	old := newFixtureUnder(t, brokertest.Terms(), 5)
-	old.codes(old.a.Do(first), event.AfterMissing)
 }
 
 func TestR7AKeyThatWasUsedUnderRules1IsNotUnused(t *testing.T) {

@@ -1,7 +1,6 @@
 package broker_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/skip"
@@ -204,25 +202,4 @@ func TestR23AnOrderIsObeyedOnlyAsTheAdminGaveIt(t *testing.T) {
 			f.reasons(contract.Executed)
 		})
 	}
-}
-
-func TestR23UnderRules5AnOrderSparesAnotherCallThatGetsItsNumber(t *testing.T) {
-	ran := func(orders []byte, key string) skip.Order {
-		f := newFixtureUnder(t, brokertest.Terms(), registry.MendedRules-1)
-		seen, op := watch(f.a), f.calls(0, "ok")[0]
-		f.a.Env.Orders, op.Key = orders, key
-		f.a.Do(op)
-		f.roundTrip()
-		f.equal(len(f.a.Outcomes()), 1)
-		return seen.order("Callback", 1)
-	}
-	hung := ran(nil, "hung")
-	if hung.Handler == "" {
-		t.Fatal("the callback does not run without an order")
-	}
-	var wrong error
-	if ran(signed(hung, "a", "admin"), "other").Handler == "" {
-		wrong = errors.New("another call's callback is waived")
-	}
-	openbug.Shows(t, "Under rules 5 a skip can hit another call", wrong)
 }

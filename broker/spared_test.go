@@ -106,18 +106,3 @@ func TestR23AnExecuteWhoseDeliveryWasLostIsSparedByItsDeadlineOrABar(t *testing.
 	f.setSuspended(f.b, "a", true)
 	f.equal(f.b.View().Spares(suspect, 0), true)
 }
-
-func TestR23ASuspectWithNoMarkIsForgottenOnceItsRunsHaveOne(t *testing.T) {
-	f := newFixtureUnder(t, brokertest.Terms(), 5)
-	seen := watch(f.a)
-	f.failing = true
-	f.a.Do(f.calls(0, "ok")...)
-	f.roundTrip()
-	spared := func(run broker.Run) bool { return f.a.View().Spares(run.Suspect(), 0) }
-	before := (*seen)[len(*seen)-1]
-	f.equal([]any{before.Handler, spared(before)}, []any{"Callback", false})
-	f.admin(f.a, registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: broker.NewestRules}}})
-	f.roundTrip()
-	after := (*seen)[len(*seen)-1]
-	f.equal([]bool{after.Call() == before.Call(), spared(before), spared(after)}, []bool{false, true, false})
-}

@@ -71,12 +71,12 @@ func TestR8HandlersThatSendMoreThanTheyGetDoNotDeadlock(t *testing.T) {
 		brood
 		lanes int
 	}{
-		"two calls":               {brood{calls: []int{2}}, 1},
-		"from many lanes":         {brood{calls: []int{3}}, 8},
-		"the most calls":          {brood{calls: []int{broker.MaxSends}}, 1},
-		"the most, under rules 5": {brood{calls: []int{broker.MaxSends}, rules: broker.OldestRules}, 1},
-		"several generations":     {brood{calls: []int{2, 2, 1}}, 1},
-		"one larger call":         {brood{calls: []int{1}, bytes: 900}, 1},
+		"two calls":                        {brood{calls: []int{2}}, 1},
+		"from many lanes":                  {brood{calls: []int{3}}, 8},
+		"the most calls":                   {brood{calls: []int{broker.MaxSends}}, 1},
+		"the most, under the oldest rules": {brood{calls: []int{broker.MaxSends}, rules: broker.OldestRules}, 1},
+		"several generations":              {brood{calls: []int{2, 2, 1}}, 1},
+		"one larger call":                  {brood{calls: []int{1}, bytes: 900}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := c.ledgers(t)

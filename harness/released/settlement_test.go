@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// The release would overlook the words that the newest rules keep in other outboxes, and so split deals.
+// The release could overlook what the newest rules keep.
 func signWithIt(t *testing.T, released string) {
 	t.Parallel()
 	n := foundOn(t, released, func(file string) string { return file })
@@ -25,7 +25,7 @@ func signWithIt(t *testing.T, released string) {
 	for _, name := range nodes {
 		sign += " --from " + n.Layout.NodeData(name)
 	}
-	n.old.Expect(sign, 1, "route record", "nothing is signed")
+	n.old.Expect(sign, 1, "which this program lacks")
 	n.Expect(sign, 0)
 	n.old.Expect("admin settlement apply bank "+file, 0, "final at height")
 

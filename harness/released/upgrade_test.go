@@ -34,7 +34,6 @@ func TestTheLastRelease(t *testing.T) {
 	t.Run("verifies a recovered ledger", func(t *testing.T) { recoverBesideIt(t, released) })
 	t.Run("signs nothing from newer rules", func(t *testing.T) { signWithIt(t, released) })
 	t.Run("serves a new PostgreSQL connector", func(t *testing.T) { drawAKeyBesideIt(t, released) })
-	t.Run("serves a connector with a backlog", func(t *testing.T) { restartWithABacklogBesideIt(t, released) })
 	t.Run("serves a new Go worker", func(t *testing.T) { hangAVoteBesideIt(t, released) })
 	t.Run("serves a shared copy that hangs", func(t *testing.T) { hangASharedCopyBesideIt(t, released) })
 }

@@ -2,7 +2,6 @@ package released_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -52,11 +50,9 @@ func hangAVoteBesideIt(t *testing.T, released string) {
 	})
 	next, err := port.Call(n.ctx, call)
 	n.Must(err)
-	var wrong error
 	if next.Reason == ferryv1.Reason_REASON_STALLED {
-		wrong = fmt.Errorf("call %d has stalled, though Vote never had it", next.Index)
+		t.Errorf("call %d has stalled, though Vote never had it", next.Index)
 	}
-	openbug.Shows(t, "The last release's gateway can stall a new Go worker's calls", wrong)
 }
 
 // The copy is taken out, and comes back after two stall limits with no free hand. One slow vote has had the gateway
@@ -100,13 +96,11 @@ func hangASharedCopyBesideIt(t *testing.T, released string) {
 	_, err := port.Call(ctx, client.Call{From: "echo", To: "customs/desk"})
 	n.Must(err)
 	join(func() { <-ctx.Done() })
-	var wrong error
-	for began, sound := time.Now(), time.Now(); wrong == nil && time.Since(began) < 2*time.Minute; {
+	for began, sound := time.Now(), time.Now(); time.Since(began) < 2*time.Minute; {
 		if allRun() {
 			sound = time.Now()
 		} else if time.Since(sound) > 2*stallLimit {
-			wrong = fmt.Errorf("calls have expired for %v beside a sound copy", time.Since(sound))
+			t.Fatalf("calls have expired for %v beside a sound copy", time.Since(sound))
 		}
 	}
-	openbug.Shows(t, "The last release's gateway can stall a new Go worker's calls", wrong)
 }

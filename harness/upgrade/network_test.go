@@ -2,6 +2,7 @@ package upgrade_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -29,7 +30,7 @@ type release struct{ source, ferry string }
 func TestTheLastRelease(t *testing.T) {
 	source := testnet.LastRelease(t)
 	own := filepath.Join(source, "harness", "upgrade")
-	if err := os.CopyFS(own, os.DirFS(".")); err != nil {
+	if err := errors.Join(os.RemoveAll(own), os.CopyFS(own, os.DirFS("."))); err != nil {
 		t.Fatal(err)
 	}
 	r := release{source, testnet.Build(t, filepath.Join(own, "testdata", "node"))}

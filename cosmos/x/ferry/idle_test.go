@@ -4,12 +4,12 @@ import (
 	"maps"
 	"testing"
 
+	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/api/modulev1"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
-// R17. Under rules 5, an idle ledger makes no block that the last release would not.
 func TestAnIdleLedgerTakesItsUpgrade(t *testing.T) {
 	f := withDesk(t, contract.Contract{})
 	contracts := maps.Clone(f.world.Contracts)
@@ -27,12 +27,8 @@ func TestAnIdleLedgerTakesItsUpgrade(t *testing.T) {
 		return f.status().Height - planned
 	}
 
-	mended := registry.Versions{Rules: registry.MendedRules}
-	if made := blocksAfter(registry.Upgrade{Height: f.status().Height + 5, Versions: mended}); made != 0 {
-		t.Errorf("under rules 5, a later upgrade causes %d blocks", made)
-	}
-	blocksAfter(registry.Upgrade{})
-	if blocksAfter(registry.Upgrade{Versions: mended}); f.registry().InForce().Rules != mended.Rules {
+	newest := registry.Versions{Rules: broker.NewestRules}
+	if blocksAfter(registry.Upgrade{Versions: newest}); f.registry().InForce().Rules != newest.Rules {
 		t.Fatalf("the ledger stays under %v", f.registry().InForce())
 	}
 	second := registry.Versions{Contracts: map[string]uint32{"desk": 2}}

@@ -100,11 +100,6 @@ func (a *Admin) Settle(ctx context.Context, s *Settlement) (height uint64, _ err
 	if err := errors.Join(errCurrent, errRoute, errMade); err != nil {
 		return 0, err
 	}
-	if current.InForce().Rules < registry.MendedRules {
-		if err := a.checkFitsRules5(ctx, s, parts); err != nil {
-			return 0, err
-		}
-	}
 	for _, part := range parts {
 		if err := current.CheckSettlement(a.network.Name, a.Ledger.Name, part); err != nil {
 			return 0, hint.Next(err, "have the admin of %s sign this file as it is", s.Gone)

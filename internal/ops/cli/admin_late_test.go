@@ -28,7 +28,7 @@ func loggedRecord(o *testnet.Operator, number string) *member.Record {
 }
 
 func TestG1AnApproverReadsARecordAndAReaderCannotSpreadIt(t *testing.T) {
-	port, _ := membersUnder(t, 5)
+	port, _ := twoMembers(t)
 	reader := colleague(port, "oncall", "reader")
 	approver, key := requireApprover(port), anyKey()
 	relay := propose(port, "admin relay add port.far --replace port.relay-0 --key "+key)
@@ -53,24 +53,6 @@ func TestG1AnApproverChecksTheNodesAgain(t *testing.T) {
 	approver.RunsOut("admin approve port "+slip+" --wait 8s", "would stop ledger port", "port.node3")
 	port.Start("port.node3")
 	approver.Expect("admin approve port "+slip, 0, "is approved")
-}
-
-func TestG1UnderRules5AnApproverRefusesWhatTheBrokerWouldMake(t *testing.T) {
-	port, bank := membersUnder(t, 5)
-	port.Expect("admin relay remove bank.relay-0", 0)
-	third := colleague(port, "third", "admin")
-	approver, next := requireApprover(port), anyKey()
-	relay, window := propose(port, "admin relay add bank.relay-0"), propose(third, "admin key-window port 2h")
-
-	bank.Expect("admin relay add bank.relay-0 --replace bank.relay-0 --key "+next, 0)
-	port.Eventually("admin show port", next)
-	approver.Expect("admin approve port "+relay, 1, "has no relay bank.relay-0 with that key")
-
-	mislaid, err := identity.LoadKey(third.Layout.AdminKey("port"))
-	port.Must(err)
-	seeThrough(port, approver, "admin key add port third "+anyKey())
-	seeThrough(port, approver, "admin key add port third "+identity.Public(mislaid).String())
-	approver.Expect("admin approve port "+window, 1, "was made to key third")
 }
 
 func TestG1ApprovedRenewalsFinishUnderANewAdminKey(t *testing.T) {
@@ -174,7 +156,7 @@ func TestG1ARecordKeyAloneRetiresNoMemberThatRequiresApprovals(t *testing.T) {
 }
 
 func TestG1AnApproverChecksAnUpgradeAgain(t *testing.T) {
-	port := (&stage{rules: 5}).foundAlone(t)
+	port := (&stage{rules: registry.OldestRules}).foundAlone(t)
 	approver := requireApprover(port)
 	number := propose(port, "admin upgrade port")
 	port.Stop("port.node3")
@@ -185,7 +167,7 @@ func TestG1AnApproverChecksAnUpgradeAgain(t *testing.T) {
 
 // The change is that of a command which saw the plan a moment before it took effect.
 func TestG1AnUpgradeThatHasTakenEffectIsNotCalledOff(t *testing.T) {
-	port := (&stage{rules: 5}).found(t)
+	port := (&stage{rules: registry.OldestRules}).found(t)
 	port.Expect("admin upgrade port", 0)
 	approver, network := requireApprover(port), port.Network()
 	client, err := admin.Dial(network, port.Layout, network.Ledger("port"))

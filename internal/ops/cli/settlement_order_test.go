@@ -8,10 +8,10 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// withBothLegsLost returns a network under rules 5, in which port has told bank and customs to commit a deal, and
+// withBothLegsLost returns a network in which port has told bank and customs to commit a deal, and
 // neither runs.
 func withBothLegsLost(t *testing.T) *testnet.Operator {
-	o := (&stage{rules: 5}).found(t, "--ledgers", "port,customs,bank")
+	o := new(stage).found(t, "--ledgers", "port,customs,bank")
 	o.Eventually("deal port/echo bank/echo a customs/echo b --key first", "executed")
 	o.Stop("customs.node0")
 	o.Expect("deal port/echo bank/echo a customs/echo b --key sale --timeout 1h --detach", 0)
@@ -37,23 +37,9 @@ func signedAs(o *testnet.Operator, gone, outcome string) string {
 	return "admin settlement apply port " + file
 }
 
-func TestR29UnderRules5TheLastSettlementDoesNotDecideADeal(t *testing.T) {
+func TestR29TheLastSettlementDoesNotDecideADeal(t *testing.T) {
 	o := withBothLegsLost(t)
-	executed := signedAs(o, "bank", "executed")
-	o.Expect(executed, 0, "final at height")
-	rolledBack := signedAs(o, "customs", "rolled-back")
-	o.Expect(rolledBack, 1, "needs rules 6", "ferry admin upgrade port")
-
-	o.OK("admin", "upgrade", "port")
-	o.Eventually(rolledBack, "final at height")
-	o.Expect(executed, 0, "final at height")
+	o.Expect(signedAs(o, "bank", "executed"), 0, "final at height")
+	o.Expect(signedAs(o, "customs", "rolled-back"), 0, "final at height")
 	o.Eventually("calls port/echo", "index 2 executed")
-}
-
-// Both could wait for their approvals at once, and neither peer would be gone yet.
-func TestR29UnderRules5NoTwoSettlementsOfADealsLastLegsAreUnderWay(t *testing.T) {
-	o := withBothLegsLost(t)
-	for _, apply := range []string{signedAs(o, "bank", "executed"), signedAs(o, "customs", "rolled-back")} {
-		o.Expect(apply, 1, "needs rules 6")
-	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // lastRelease is the commit whose networks must upgrade while they run. Its newest rules are broker.OldestRules.
-const lastRelease = "3cac4e4d5fbedfeeee0a68695aa2ebb8817f0580"
+const lastRelease = "56d5d29148a68384ab90a32f7ceb1c6eb03508e4"
 
 // BuildLastRelease compiles the program in one of that release's folders from the repository's history.
 func BuildLastRelease(t testing.TB, folder string) (binary string) {

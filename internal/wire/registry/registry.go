@@ -16,7 +16,7 @@ import (
 )
 
 // OldestRules is the first version of the rules that this release runs or serves.
-const OldestRules = 5
+const OldestRules = 6
 
 // DefaultStallLimit is how long a call may be not ready, unless its service says otherwise (R5).
 const DefaultStallLimit = 30 * time.Second
