@@ -32,10 +32,14 @@ const (
 	codePeerClosed      = "peer_closed"
 
 	codeNoDeals  = "no_deals"
+	codeNoTerms  = "no_terms"
 	codeDisowned = "disowned"
 )
 
-var errNoDeals = errors.New(codeNoDeals)
+var (
+	errNoDeals = errors.New(codeNoDeals)
+	errNoTerms = errors.New(codeNoTerms)
+)
 
 // sendError is what a handler hears when its call is refused.
 func sendError(refusal event.Result) error {

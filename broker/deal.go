@@ -48,7 +48,10 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 	b, before := h.block, len(h.sends)
 	legs, _ := txn.DecodeLegs(op.Body) // The operation is valid.
 	d := &deal{}
-	d.Source, d.DeadlineMs = b.ownPair(op.Service).From, b.deadlineOf(op)
+	d.Source, d.DeadlineMs, d.Terms = b.ownPair(op.Service).From, b.deadlineOf(op), string(op.Terms)
+	if !b.settings.features().Has(d.Needs()) {
+		return call, refuse(event.Unsupported, "a deal's terms need rules %d", txn.DealTermsRules)
+	}
 	salts := make([][]byte, len(legs))
 	for i, leg := range legs {
 		d.Legs = append(d.Legs, route.LegEntry{To: leg.To, Lane: leg.Lane})
@@ -86,7 +89,7 @@ func (h *handlerContext) reserveDeal(op *txn.Op, t *target) (call contract.Call,
 }
 
 // proposer returns the handler that runs for an app's deal. A contract that vets its calls, and knows of no deals,
-// would otherwise have all but one of the legs pass it by.
+// would otherwise have all but one of the legs pass it by. One that knows of no terms would lend them its name.
 func (s *service) proposer(body []byte) func(contract.Context, contract.Call) error {
 	if s.handlers.Propose == nil && s.handlers.Send == nil {
 		return nil
@@ -94,6 +97,9 @@ func (s *service) proposer(body []byte) func(contract.Context, contract.Call) er
 	return func(ctx contract.Context, call contract.Call) error {
 		if s.handlers.Propose == nil {
 			return errNoDeals
+		}
+		if call.Deal.Terms != nil && !s.handlers.ReadsTerms {
+			return errNoTerms
 		}
 		call.Deal.Legs, _ = txn.DecodeLegs(append([]byte(nil), body...))
 		return s.handlers.Propose(ctx, call)

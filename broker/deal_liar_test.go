@@ -88,7 +88,7 @@ func (s *story) begin() {
 func (s *story) saved(block brokertest.Block) route.Manifest {
 	s.equal(block.Results[0].Code, event.Saved)
 	for _, m := range brokertest.Messages(block.Segments[0].Body) {
-		if body, err := route.DecodeLegBody(m.Body); m.Leg && err == nil {
+		if body, err := route.DecodeLegBody(m.Body, allFeatures); m.Leg && err == nil {
 			return body.Manifest
 		}
 	}

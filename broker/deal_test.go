@@ -70,7 +70,8 @@ func strangers(t *testing.T, terms registry.Terms, legs int, lastRules ...uint32
 	var specs []brokertest.Spec
 	for _, name := range "sabcdefgh"[:1+legs] {
 		specs = append(specs, brokertest.Spec{
-			Name: string(name), Services: map[string]contract.Contract{"app": f.dealer(), "vetting": vetting},
+			Name:     string(name),
+			Services: map[string]contract.Contract{"app": f.dealer(), "vetting": vetting, "termed": f.termed()},
 		})
 	}
 	for i, rules := range lastRules {

@@ -67,7 +67,10 @@ func (b *Block) decide(p *pair) bool {
 		b.noteVerdict(p, &call, service, &m, ruled.reason)
 	}
 	if ruled.reason == contract.Pending {
-		verdict.Deal = b.keepDeferred(p, &call, &ruled)
+		if verdict.Deal = b.keepDeferred(p, &call, &ruled); call.Leg {
+			verdict.Terms = ruled.leg.Manifest.CopyOfTerms()
+			b.produced += len(verdict.Terms)
+		}
 	}
 	b.events.Verdicts = verdict.AppendTo(b.events.Verdicts)
 	b.emit(&outgoing{

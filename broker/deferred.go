@@ -230,7 +230,9 @@ func (b *Block) endDeferred(e *ending) {
 	verdict := event.Verdict{Place: p.place(e.index), Reason: e.reason, WasPending: true}
 	var payload []byte
 	if d.isLeg() {
-		verdict.Deal, payload = d.deal[:], b.dropLeg(p, d.deal)
+		verdict.Deal = d.deal[:]
+		payload, verdict.Terms = b.dropLeg(p, d.deal)
+		b.produced += len(verdict.Terms)
 	}
 	if b.service(p.name.To).isWorker() {
 		verdict.Payload, verdict.Result = payload, e.result

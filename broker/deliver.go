@@ -252,7 +252,7 @@ func (b *Block) vetArrival(r *peerRoutes, message *arrival) error {
 	problem, kind := "", errOrder
 	switch {
 	case message.kind == route.Word:
-		_, err := route.DecodeDealWord(message.body)
+		_, err := route.DecodeDealWord(message.body, b.settings.features())
 		return err
 	case countedBytes(message.body, message.leg, b.settings.features()) > terms.PayloadBytes:
 		problem, kind = "is over the size in the terms", errTerms

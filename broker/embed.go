@@ -16,7 +16,7 @@ func (b *Block) Send(op txn.Op) (event.Result, error) {
 	if b.Room() == 0 {
 		return event.Result{}, ErrNoRoom
 	}
-	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
+	op.Digest = op.ContentDigest()
 	result := b.send(&op, b.targetOf(&op))
 	if result.Code != event.Saved {
 		b.stats.Steps++

@@ -295,7 +295,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 	}
 	op := txn.Op{
 		Kind: txn.Send, Service: h.service, Key: "unset", Peer: request.To, Lane: request.Lane,
-		Timeout: request.Timeout, Body: bytes.Clone(request.Payload), Long: request.Long,
+		Timeout: request.Timeout, Body: bytes.Clone(request.Payload), Long: request.Long, Terms: request.Terms,
 	}
 	if len(request.Legs) > 0 {
 		if request.To != (contract.Address{}) || request.Lane != 0 || len(request.Payload) > 0 {
@@ -311,7 +311,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		return contract.Call{}, errors.New(codeInvalidRequest)
 	}
 	op.Key = txn.BrokerKeyPrefix + strconv.FormatUint(b.env.Height, 10) + "." + strconv.FormatUint(b.brokerKeys, 10)
-	op.Digest = txn.ContentDigest(op.Peer, op.Lane, op.Body)
+	op.Digest = op.ContentDigest()
 
 	var call contract.Call
 	var refusal event.Result
@@ -328,7 +328,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		return contract.Call{}, sendError(refusal)
 	}
 	b.brokerKeys++
-	h.sentBytes += len(op.Body)
+	h.sentBytes += len(op.Body) + len(op.Terms)
 	call.Payload = request.Payload
 	return call, nil
 }

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // Peers upgrade on other days, so each ledger tells the others what it reads (R26). It greets one of which it knows
@@ -22,6 +23,9 @@ const firstFeatures = route.ReadsTerms | route.ReadsBacklog | route.ReadsLoad | 
 
 // features are what the ledger reads. A later one must wait for the rules that bring it.
 func (s *settings) features() route.Features {
+	if s.versions.Rules >= txn.DealTermsRules {
+		return firstFeatures | route.ReadsFullLegs | route.ReadsDealTerms
+	}
 	if s.mended() {
 		return firstFeatures | route.ReadsFullLegs
 	}

@@ -89,7 +89,7 @@ func (s *state) ownPlace(m *route.Manifest, own int) (*pair, uint64) {
 
 // openLeg returns the body of a leg's call, if its manifest describes that very call.
 func (s *state) openLeg(p *pair, call *route.Message) (body route.LegBody, sound bool) {
-	body, err := route.DecodeLegBody(call.Body)
+	body, err := route.DecodeLegBody(call.Body, s.settings.features())
 	m, named := &body.Manifest, s.addresses(p)
 	own := m.Find(named.To.Ledger)
 	return body, err == nil && own >= 0 && m.Source == named.From && m.DeadlineMs == call.DeadlineMs &&
@@ -124,8 +124,14 @@ func (b *Block) ruleOnLeg(p *pair, call *route.Message, service *service, m *rem
 	switch prepare := service.handlers.Prepare; {
 	case service.isWorker():
 		ruled = b.ruleByVote(p, call, m)
+		// A deferral counts too, since its completion prepares the leg.
+		if ruled.reason == contract.Pending && body.Manifest.Terms != "" && !m.answer.OnTerms() {
+			ruled = ruling{reason: contract.Failed, result: []byte(codeNoTerms)}
+		}
 	case prepare == nil:
 		ruled = ruling{reason: contract.Refused, result: []byte(codeNoDeals)}
+	case body.Manifest.Terms != "" && !service.handlers.ReadsTerms:
+		ruled = ruling{reason: contract.Refused, result: []byte(codeNoTerms)}
 	default:
 		ruled = b.execute(p, call, "Prepare", func(ctx contract.Context, c contract.Call) ([]byte, error) {
 			c.Payload, c.Deal = c.Payload[len(c.Payload)-len(body.Payload):], body.Manifest.Deal()
@@ -182,7 +188,7 @@ func (b *Block) consent(l *leg) {
 func (b *Block) tryVote(l *leg) {
 	strangers := b.settings.mended() && !b.knows(b.routesWith(l.Source.Ledger), route.ReadsDeals)
 	for i, other := range l.Legs {
-		strangers = i != l.own && !b.knows(b.routesWith(other.To.Ledger), route.ReadsDeals) || strangers
+		strangers = i != l.own && !b.knows(b.routesWith(other.To.Ledger), l.Needs()) || strangers
 	}
 	if !strangers {
 		l.stage = prepared
@@ -299,8 +305,8 @@ func (b *Block) runForLeg(
 	})
 }
 
-// dropLeg forgets a leg that has ended, and returns its payload.
-func (b *Block) dropLeg(p *pair, id route.Hash) []byte {
+// dropLeg forgets a leg that has ended, and returns its payload and its deal's terms.
+func (b *Block) dropLeg(p *pair, id route.Hash) (payload, terms []byte) {
 	l := b.leg(id)
 	b.editLongTally(p.routes.id, func(t *longTally) {
 		if t.legBytes -= l.size; l.inDoubt {
@@ -308,11 +314,11 @@ func (b *Block) dropLeg(p *pair, id route.Hash) []byte {
 		}
 	})
 	b.store.Delete(b.keys.plain(tagLeg, id[:]))
-	payload := b.store.Get(b.keys.plain(tagLegPayload, id[:]))
+	payload = b.store.Get(b.keys.plain(tagLegPayload, id[:]))
 	if payload != nil {
 		b.store.Delete(b.keys.plain(tagLegPayload, id[:]))
 	}
-	return payload
+	return payload, l.CopyOfTerms()
 }
 
 // waiveLeg reports whether a leg waits for its Commit or Abort, and if so waives that.

@@ -10,7 +10,7 @@ import (
 // ask this, so a source never sends what its peer would freeze it for (R26).
 func countedBytes(body []byte, leg bool, reads route.Features) uint64 {
 	if leg && reads.Has(route.ReadsFullLegs) {
-		if decoded, err := route.DecodeLegBody(body); err == nil {
+		if decoded, err := route.DecodeLegBody(body, reads); err == nil {
 			return uint64(len(decoded.Payload))
 		}
 	}

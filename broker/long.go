@@ -85,12 +85,14 @@ func (p *pair) longID() []byte {
 // refuseLong returns the refusal of a long call on a pair, if there is one.
 func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) {
 	b, r := h.block, p.routes
-	needs, kind := route.ReadsLong, "long calls"
-	if op.Deal {
+	needs, kind, rules := route.ReadsLong, "long calls", txn.LongRules
+	if len(op.Terms) > 0 {
+		needs, kind, rules = route.ReadsDeals|route.ReadsDealTerms, "deals with terms", txn.DealTermsRules
+	} else if op.Deal {
 		needs, kind = route.ReadsDeals, "deals"
 	}
 	if !b.knows(r, needs) {
-		return b.refuseStranger(r, kind)
+		return b.refuseStranger(r, kind, rules)
 	}
 	whyFull := h.fullOfOpenCalls
 	if b.settings.mended() {
@@ -117,14 +119,14 @@ func (b *Block) knows(r *peerRoutes, feature route.Features) bool {
 	return r.told.reads.Has(feature)
 }
 
-func (b *Block) refuseStranger(r *peerRoutes, kind string) event.Result {
+func (b *Block) refuseStranger(r *peerRoutes, kind string, rules int) event.Result {
 	if b.nowMs < b.longTally(r.id).askedMs+askPatience.Milliseconds() {
 		refusal := refuse(event.Unsupported, "%s is being asked whether it takes %s", r.peer.Name, kind)
 		refusal.RetryAfter = b.retryAfter()
 		return refusal
 	}
 	refusal := refuse(event.Unsupported, "%s has not said that it takes %s: it is out of reach, or needs rules %d",
-		r.peer.Name, kind, txn.LongRules)
+		r.peer.Name, kind, rules)
 	if b.settings.mended() && r.told.reads == 0 {
 		refusal.RetryAfter = b.retryAfter()
 	}

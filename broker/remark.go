@@ -53,7 +53,7 @@ func (s *state) remark(p *pair, index uint64) remark {
 		m.hiddenFrom = r.Uint()
 	}
 	m.waived, m.voted = r.Bool(), r.Bool()
-	m.answer, m.round, m.result = txn.Answer(r.UpTo(uint64(txn.Prepares))), r.Uint(), r.Rest()
+	m.answer, m.round, m.result = txn.ReadAnswer(&r), r.Uint(), r.Rest()
 	mustDecode("remark", r.Done())
 	m.voted = m.voted && m.round == s.round(p)
 	return m

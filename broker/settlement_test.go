@@ -200,7 +200,8 @@ func (f *dealing) byGuess(l, gone *brokertest.Ledger) registry.Settlement {
 func (f *dealing) byCopy(l, gone *brokertest.Ledger) registry.Settlement {
 	s := f.byGuess(l, gone)
 	for m := range gone.View().Unacked(l.Name, []route.Pair{{From: "app", To: "app"}}) {
-		if word, _ := route.DecodeDealWord(m.Body); m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
+		word, _ := route.DecodeDealWord(m.Body, route.ReadsDealTerms)
+		if m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
 			s.Committed = append(s.Committed, word.ID)
 		} else if m.Kind == route.Ending {
 			s.Calls[0].Reason, s.Calls[0].Attested = m.Reason, true

@@ -234,7 +234,7 @@ func (v *View) Inbox(
 		for size, index := 0, max(after, p.done); index < p.received && len(calls) < limit &&
 			size < maxInboxBytes; index++ {
 			if call := v.inbox(p, index+1); v.offers(p, &call) {
-				calls = append(calls, waitingCall(&call))
+				calls = append(calls, v.waitingCall(&call))
 				size += len(call.Body)
 			}
 		}
@@ -242,12 +242,12 @@ func (v *View) Inbox(
 	return v.pairStatus(p), calls, nil
 }
 
-func waitingCall(call *route.Message) *ferryv1.WaitingCall {
+func (v *View) waitingCall(call *route.Message) *ferryv1.WaitingCall {
 	waiting := &ferryv1.WaitingCall{
 		Index: call.Index, DeadlineUnixMs: call.DeadlineMs, Payload: call.Body, Long: call.Long,
 	}
 	if call.Leg {
-		body, _ := route.DecodeLegBody(call.Body) // Only a sound one is offered.
+		body, _ := route.DecodeLegBody(call.Body, v.settings.features()) // Only a sound one is offered.
 		waiting.Payload, waiting.Deal = body.Payload, (&event.Deal{Manifest: body.Manifest}).Status()
 	}
 	return waiting

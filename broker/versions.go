@@ -146,6 +146,8 @@ func (b *Broker) handlers(name string, versions registry.Versions) contract.Cont
 		return contract.Contract{
 			Execute: func(_ contract.Context, call contract.Call) ([]byte, error) { return call.Payload, nil },
 			Prepare: func(contract.Context, contract.Call) error { return nil },
+			// It commits nothing, so any terms suit it.
+			ReadsTerms: true,
 		}
 	}
 	for number, found := range b.config.Contracts[name].Versions() {

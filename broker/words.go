@@ -59,7 +59,7 @@ func (b *Block) askOthers(l *leg) {
 
 // takeWord passes over whatever its speaker has no standing to say.
 func (b *Block) takeWord(r *peerRoutes, body []byte) {
-	word, _ := route.DecodeDealWord(body) // It was vetted.
+	word, _ := route.DecodeDealWord(body, b.settings.features()) // It was vetted.
 	if word.Stance == route.SaysPrepared {
 		b.takePrepared(r, word.ID)
 		return

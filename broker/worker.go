@@ -157,13 +157,13 @@ func (b *Block) ruleByVote(p *pair, call *route.Message, m *remark) ruling {
 		return ruling{hold: ferryv1.Hold_HOLD_WORKER}
 	case m.answer == txn.Passes:
 		return ruling{reason: contract.Stalled}
-	case m.answer == txn.Defers && b.mayDefer(p, call):
+	case m.answer.Plain() == txn.Defers && b.mayDefer(p, call):
 		return ruling{reason: contract.Pending}
-	case m.answer == txn.Defers:
+	case m.answer.Plain() == txn.Defers:
 		return ruling{reason: contract.Failed, result: []byte(contract.ErrNotLong.Error())}
-	case m.answer == txn.Prepares && call.Leg:
+	case m.answer.Plain() == txn.Prepares && call.Leg:
 		return ruling{reason: contract.Pending, prepared: true}
-	case m.answer == txn.Prepares:
+	case m.answer.Plain() == txn.Prepares:
 		return ruling{reason: contract.Failed, result: []byte(codeInvalidRequest)}
 	case m.accepts() && call.Leg:
 		return ruling{reason: contract.Failed, result: []byte(codeNoDeals)}

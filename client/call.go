@@ -42,6 +42,9 @@ type Call struct {
 	// Legs, in place of To, Lane and Payload, make the call a deal with two to eight other ledgers, all of which commit
 	// or none. Its pair and index are its first leg's.
 	Legs []Leg
+	// Terms, of up to 1 KiB, say what a deal is about. Every leg sees them, and its proof shows them. A service that
+	// does not read terms refuses the deal. All its ledgers need rules 7.
+	Terms []byte
 }
 
 // Matches reports whether a saved call has this one's destination, lane and content.
@@ -226,6 +229,9 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 			&ferryv1.Leg{To: leg.To, Lane: uint32(leg.Lane), Payload: bytes.Clone(leg.Payload)})
 		validNames = validNames && utf8.ValidString(leg.To)
 	}
+	if len(call.Terms) > 0 {
+		p.call.Payload = bytes.Clone(call.Terms) // That is the API's place for them.
+	}
 	if own {
 		p.open = 1
 	}
@@ -244,6 +250,10 @@ func newPending(call Call, own bool) (*Pending, *CallError) {
 		problem = fmt.Sprintf("Unless needs From, and a key that does not start with %q", txn.BrokerKeyPrefix)
 	case len(call.Unless) > txn.UnusedKeyBytes || !utf8.ValidString(call.Unless):
 		problem = fmt.Sprintf("Unless has at most %d bytes of UTF-8", txn.UnusedKeyBytes)
+	case len(call.Legs) > 0 && len(call.Payload) > 0:
+		problem = "a deal has no Payload of its own: each leg has one, and all see its Terms"
+	case len(call.Legs) == 0 && len(call.Terms) > 0:
+		problem = "only a deal has Terms"
 	case !validNames:
 		problem = "names and keys must be UTF-8"
 	default:

@@ -268,6 +268,7 @@ func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*
 		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])
 		cast[i] = &ferryv1.Vote{
 			Index: offers[i].Index, Refuse: v.Refuse, Defer: v.Defer, Prepare: v.Prepare, Result: result,
+			ReadsTerms: w.ReadsTerms && offers[i].Deal != nil,
 		}
 	}
 	return cast

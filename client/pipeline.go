@@ -378,7 +378,8 @@ func sameContent(call *ferryv1.Call, saved *ferryv1.CallStatus) bool {
 	}
 	if legs != nil {
 		op.SetLegs(legs)
+		op.Terms = call.Payload
 	}
-	digest := txn.ContentDigest(op.Peer, op.Lane, op.Body)
+	digest := op.ContentDigest()
 	return bytes.Equal(digest[:], saved.GetContentDigest())
 }

@@ -52,6 +52,9 @@ type Worker struct {
 	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
 	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.
 	Shared bool
+	// ReadsTerms says that Vote checks each leg against its offer's Deal.Terms. The other legs count on that, so
+	// without it a vote that prepares or defers a leg with terms fails the deal.
+	ReadsTerms bool
 }
 
 // Vote is a worker's answer to one offer.

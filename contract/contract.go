@@ -40,6 +40,9 @@ type Contract struct {
 	// Commit or Abort follows each Prepare that succeeded, once, in no order. An error is retried each second.
 	// Without both, a Prepare that writes, sends or defers has failed.
 	Commit, Abort func(Context, Call) error
+	// ReadsTerms says that Propose and Prepare check what they are given against Deal.Terms. The other legs count on
+	// that, so without it the contract refuses every deal that has terms.
+	ReadsTerms bool
 	// Invoke runs for an app of the service's own ledger, and succeeds at most once for a key. An error refuses it.
 	Invoke func(Context, Invocation) error
 	// Timer runs once a timer is due. After ErrNotReady it is asked again each second. ErrNotPending ends the timer.
@@ -133,6 +136,8 @@ type Request struct {
 	Long bool
 	// Legs, in place of To, Lane and Payload, make the call a deal with two to eight other ledgers.
 	Legs []Leg
+	// Terms, of up to 1 KiB, say what a deal is about, and every leg sees them. All its ledgers need rules 7.
+	Terms []byte
 }
 
 // Call is a request with its place on a pair.

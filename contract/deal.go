@@ -10,8 +10,10 @@ type Leg struct {
 
 // Deal is a call to several ledgers, all of which commit or none.
 type Deal struct {
-	// ID is the same on every ledger, and binds each leg's place and payload.
+	// ID is the same on every ledger, and binds the terms and each leg's place and payload.
 	ID string
 	// Legs have their payloads only in Propose.
 	Legs []Leg
+	// Terms are a copy of what every leg sees, or nil. The deal commits only if all prepared on these very bytes.
+	Terms []byte
 }

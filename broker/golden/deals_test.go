@@ -11,7 +11,11 @@ import (
 
 // Three deals are saved on ledgers of their own. One commits, one is refused, and one is disowned, since its source is
 // cut off before it has reached the last leg.
-func deals(w *world) {
+func deals(w *world) { dealsOn(w, "") }
+
+func dealsWithTerms(w *world) { dealsOn(w, "shipment S1") }
+
+func dealsOn(w *world, terms string) {
 	all := brokertest.New(w, brokertest.Terms(), brokertest.Spec{Name: "s", Rules: w.rules},
 		brokertest.Spec{Name: "a", Rules: w.rules}, brokertest.Spec{Name: "b", Rules: w.rules})
 	carry := func(rounds int, among ...*brokertest.Ledger) {
@@ -27,7 +31,7 @@ func deals(w *world) {
 	}
 	deal := func(service string) {
 		w.keys++
-		op := txn.Op{Kind: txn.Send, Service: "echo", Key: fmt.Sprint("k", w.keys)}
+		op := txn.Op{Kind: txn.Send, Service: "echo", Key: fmt.Sprint("k", w.keys), Terms: []byte(terms)}
 		op.SetLegs([]contract.Leg{
 			{To: txn.AddressOf("a/echo"), Payload: []byte("x")}, {To: txn.AddressOf("b/" + service)},
 		})

@@ -16,7 +16,8 @@ func committedDealInALaterPart(w *world) {
 	s.rounds(2)
 	var committed []registry.Key
 	for m := range s.all[2].View().Unacked("b", nil) {
-		if word, _ := route.DecodeDealWord(m.Body); m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
+		word, _ := route.DecodeDealWord(m.Body, route.ReadsDealTerms)
+		if m.Kind == route.Word && word.Stance&route.SaysSure != 0 {
 			committed = append(committed, word.ID)
 		}
 	}

@@ -81,6 +81,8 @@ type Call struct {
 	Long bool
 	// Legs, in place of To, Lane and Payload, make the call a deal.
 	Legs []contract.Leg
+	// Terms are what every leg of a deal sees.
+	Terms []byte
 }
 
 // Send saves a call and returns its key, or returns the reason for which the source refused it.
@@ -90,6 +92,7 @@ func (n *Network) Send(call Call) (key string, err error) {
 	call.Key = n.keyOr(call.Key)
 	op := txn.Op{
 		Kind: txn.Send, Key: call.Key, Lane: call.Lane, Timeout: call.Timeout, Body: call.Payload, Long: call.Long,
+		Terms: call.Terms,
 	}
 	if len(call.Legs) > 0 {
 		op.SetLegs(call.Legs)

@@ -161,8 +161,8 @@ func (t *trace) Log(data []byte) {
 }
 
 func (t *trace) Send(request contract.Request) (contract.Call, error) {
-	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t, legs %q)", request.Payload, request.To,
-		request.Lane, request.Timeout, request.Long, request.Legs)
+	what := fmt.Sprintf("(%q to %v, lane %d, timeout %v, long: %t, legs %q, terms %q)", request.Payload,
+		request.To, request.Lane, request.Timeout, request.Long, request.Legs, request.Terms)
 	return t.ask(what, func() (contract.Call, error) { return t.Context.Send(request) })
 }
 

@@ -62,12 +62,21 @@ func TestADealOnEachEngine(t *testing.T) {
 			verify := "verify " + dir + "/proof --payload " + dir + "/gate --payload " + dir
 			o.Expect(verify+"/X1", 0, "executed", "matches", "leg bank/echo -> customs/desk index 1")
 			o.Expect(verify+"/gate", 1, "NOT proven")
+
+			o.Expect(deal+"X1 --key one --terms S1", 1, "other content")
+			o.Expect(deal+"X1 --terms=", 2, "the terms are empty")
+			o.Expect(deal+"X1 --terms S2", 1, "refused", "customs/desk index 6, which said no")
+			o.Expect(deal+"X1 --terms X1 --key seven", 0, "executed", `terms "X1"`)
+			commits("6 VERDICT_ROLLED_BACK false ", "7 VERDICT_PENDING false X1X1", "7 VERDICT_EXECUTED true X1X1")
+			o.Expect("proof bank/echo seven --out "+dir+"/proof", 0)
+			o.Expect(verify+"/X1", 0, "matches", `terms "X1"`)
 			o.Eventually("doctor", "0 problems")
 		})
 	}
 }
 
-// serveDesk runs a worker that votes as each payload says, and by default prepares. It returns a check of its commits.
+// serveDesk runs a worker that votes as each payload says, and by default prepares, unless the deal has terms that
+// are not the payload. It returns a check of its commits.
 func serveDesk(t *testing.T, o *testnet.Operator) (commits func(want ...string)) {
 	token, err := identity.LoadToken(o.Layout.Token("customs", netfile.AppToken))
 	o.Must(err)
@@ -80,13 +89,15 @@ func serveDesk(t *testing.T, o *testnet.Operator) (commits func(want ...string))
 	working.Go(func() {
 		defer close(committed)
 		_ = desk.Work(ctx, client.Worker{ // It ends with ctx, or the test misses a decision.
-			Service: "desk",
+			Service: "desk", ReadsTerms: true,
 			Vote: func(_ context.Context, run *ferryv1.Run) (votes []client.Vote, _ error) {
 				for _, offer := range run.Offers {
 					verb := string(offer.Payload)
 					prepares := offer.Deal != nil && verb != "accept"
+					terms := string(offer.Deal.GetTerms())
+					refuses := verb == "refuse" || terms != "" && terms != verb
 					votes = append(votes,
-						client.Vote{Refuse: verb == "refuse", Defer: verb == "defer", Prepare: prepares})
+						client.Vote{Refuse: refuses, Defer: verb == "defer", Prepare: prepares})
 				}
 				return votes, nil
 			},
@@ -102,7 +113,8 @@ func serveDesk(t *testing.T, o *testnet.Operator) (commits func(want ...string))
 		t.Helper()
 		for _, want := range wanted {
 			d := <-committed
-			got := fmt.Sprintf("%d %v %t %s", d.GetIndex(), d.GetVerdict(), d.GetWasPending(), d.GetPayload())
+			got := fmt.Sprintf("%d %v %t %s%s",
+				d.GetIndex(), d.GetVerdict(), d.GetWasPending(), d.GetPayload(), d.GetDealTerms())
 			if got != want || (d.GetDealId() != "") != (len(d.GetPayload()) > 0) {
 				t.Fatalf("the worker committed %q of deal %q, want %q", got, d.GetDealId(), want)
 			}

@@ -13,9 +13,12 @@ import (
 // A sale is one deal that the bank makes. The seller is paid, the carrier releases the shipment, customs issues its
 // permit and the port opens its gate, or none of that happens.
 // Each contract only reserves, and then keeps or gives back.
+//
+// The deal's terms are the shipment's name. Each leg checks its own payload against them, so a bank that lies cannot
+// have one shipment released on the permit of another.
 
-// Sale returns the legs of a sale. Only the carrier learns the price, and only customs the goods.
-func Sale(payment Payment, goods string) []contract.Leg {
+// Sale returns a sale's legs and terms. Only the carrier learns the price, and only customs the goods.
+func Sale(payment Payment, goods string) (legs []contract.Leg, terms []byte) {
 	leg := func(to contract.Address, payload any) contract.Leg {
 		encoded, _ := json.Marshal(payload) // The payloads are plain structs.
 		return contract.Leg{To: to, Payload: encoded}
@@ -23,7 +26,7 @@ func Sale(payment Payment, goods string) []contract.Leg {
 	return []contract.Leg{
 		leg(Carrier, payment), leg(Customs, Declaration{payment.Shipment, goods}),
 		leg(Port, Declaration{Shipment: payment.Shipment}),
-	}
+	}, []byte(payment.Shipment)
 }
 
 // isSale checks who takes part. A deal binds only its own legs, so a caller must not be able to leave one out.
@@ -38,6 +41,31 @@ var errNoSale = fmt.Errorf("a sale is from %s to %s, %s and %s", Bank, Carrier, 
 func shipmentOf(payload []byte) string {
 	named, _ := decode[Declaration](payload) // One that does not decode names none.
 	return named.Shipment
+}
+
+// checkTerms also refuses a sale that has none, or a caller could leave them out.
+func checkTerms(deal *contract.Deal, payload []byte) error {
+	if shipment := shipmentOf(payload); shipment == "" || shipment != string(deal.Terms) {
+		return fmt.Errorf("a sale's terms name its shipment, and this leg is of %.80q, not %.80q", shipment, deal.Terms)
+	}
+	return nil
+}
+
+// onTerms has a leg prepare only the shipment that all the others prepare.
+func onTerms(prepare func(contract.Context, contract.Call) error) func(contract.Context, contract.Call) error {
+	return func(ctx contract.Context, call contract.Call) error {
+		if err := checkTerms(call.Deal, call.Payload); err != nil {
+			return err
+		}
+		return prepare(ctx, call)
+	}
+}
+
+func proposeOnTerms(ctx contract.Context, call contract.Call) error {
+	if err := checkTerms(call.Deal, call.Deal.Legs[0].Payload); err != nil {
+		return err
+	}
+	return proposeSale(ctx, call)
 }
 
 func proposeSale(ctx contract.Context, call contract.Call) error {

@@ -12,7 +12,8 @@ import (
 
 func sale(goods string) contracttest.Call {
 	payment := trade.Payment{Shipment: "S1", Buyer: "buyer", Seller: "seller", Amount: 400}
-	return contracttest.Call{From: trade.Bank.String(), Legs: trade.Sale(payment, goods)}
+	legs, terms := trade.Sale(payment, goods)
+	return contracttest.Call{From: trade.Bank.String(), Legs: legs, Terms: terms}
 }
 
 func expectSold(t *testing.T, network *contracttest.Network) {
@@ -40,6 +41,26 @@ func TestASaleThatIsRefusedLeavesNothingReserved(t *testing.T) {
 	network.Call(sale("coffee"))
 	network.Call(sale("coffee"))
 	expectSold(t, network)
+}
+
+func TestABankThatLiesGetsNoShipmentReleasedOnAnothersPermit(t *testing.T) {
+	services := map[string]contract.Contract{trade.Bank.String(): {}} // It checks nothing.
+	for _, service := range []contract.Address{trade.Port, trade.Customs, trade.Carrier} {
+		services[service.String()] = trade.Contracts()[service.Ledger]
+	}
+	network := contracttest.New(t, services)
+	for liedTo := range 3 {
+		for _, terms := range []string{"", "S1", "S2"} {
+			lie := sale("coffee")
+			lie.Legs[liedTo].Payload, lie.Terms = []byte(`{"shipment": "S2", "goods": "tea"}`), []byte(terms)
+			if outcome := network.Call(lie); outcome.Reason != contract.Refused {
+				t.Errorf("with another shipment in leg %d and the terms %q, got %+v", liedTo, terms, outcome)
+			}
+		}
+	}
+	if outcome := network.Call(sale("coffee")); outcome.Reason != contract.Executed {
+		t.Errorf("a sound sale got %+v", outcome)
+	}
 }
 
 func TestASaleWaitsForItsInspection(t *testing.T) {

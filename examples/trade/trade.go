@@ -28,19 +28,22 @@ func Contracts() map[string]contract.Contract {
 	return map[string]contract.Contract{
 		"port": {
 			Send: declareUnsold, Callback: cleared, Rollback: rolledBack,
-			Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &portV2,
+			Prepare: onTerms(reserve), Commit: release, Abort: giveBack, ReadsTerms: true,
+			Query: queryStatus, Version: 4, Previous: &portV3,
 		},
 		"customs": {
 			Execute: unlessReserved(inspect), Invoke: rule,
-			Prepare: screen, Commit: permit, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &customsV2,
+			Prepare: onTerms(screen), Commit: permit, Abort: giveBack, ReadsTerms: true,
+			Query: queryStatus, Version: 4, Previous: &customsV3,
 		},
 		"bank": {
-			Send: lockEscrow, Propose: proposeSale, Callback: payOut, Rollback: refund,
-			Query: queryAccount, Version: 2, Previous: &bankV1,
+			Send: lockEscrow, Propose: proposeOnTerms, Callback: payOut, Rollback: refund, ReadsTerms: true,
+			Query: queryAccount, Version: 3, Previous: &bankV2,
 		},
 		"carrier": {
 			Execute: unlessReserved(handleCargo),
-			Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 2, Previous: &carrierV1,
+			Prepare: onTerms(reserve), Commit: release, Abort: giveBack, ReadsTerms: true,
+			Query: queryStatus, Version: 3, Previous: &carrierV2,
 		},
 	}
 }

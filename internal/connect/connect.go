@@ -21,7 +21,9 @@ type Config struct {
 	FromBlock uint64
 	// Connections bounds how many pairs the member's system works on at once.
 	Connections int
-	Logger      *slog.Logger
+	// ReadsTerms says that the member's system checks each leg against its deal's terms.
+	ReadsTerms bool
+	Logger     *slog.Logger
 	// Ready hears whether the connector is at work.
 	Ready func(bool)
 }

@@ -29,10 +29,11 @@ var errOtherHands = errors.New("the connector needs another number of hands")
 type Server struct {
 	Service string
 	Retries *Retries
-	// Cursor, Commit and MaxRun are as in client.Worker.
-	Cursor *ferryv1.Cursor
-	Commit func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error
-	MaxRun int
+	// ReadsTerms, Cursor, Commit and MaxRun are as in client.Worker.
+	ReadsTerms bool
+	Cursor     *ferryv1.Cursor
+	Commit     func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error
+	MaxRun     int
 	// Vote gets the pair's setback, which lasts from one run to the next.
 	Vote func(context.Context, *ferryv1.Run, *Setback) ([]client.Vote, error)
 
@@ -50,6 +51,7 @@ func (s *Server) Run(ctx context.Context, c *client.Client) error {
 		var failure error
 		err := c.Work(working, client.Worker{
 			Service: s.Service, Cursor: s.Cursor, Vote: s.vote, MaxRun: s.MaxRun, Concurrency: hands, Shared: true,
+			ReadsTerms: s.ReadsTerms,
 			Commit: func(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 				s.Cursor, failure = next, s.Commit(ctx, decisions, next)
 				return failure

@@ -12,6 +12,9 @@ type Deal struct {
 	ID string `json:"id"`
 	// Legs are the services that take part.
 	Legs []string `json:"legs,omitempty"`
+	// Terms has those that a connector shows as text, and TermsBase64 any others.
+	Terms       string `json:"terms,omitempty"`
+	TermsBase64 []byte `json:"terms_base64,omitempty"`
 }
 
 // DealOf returns nil for no deal.
@@ -19,7 +22,7 @@ func DealOf(deal *ferryv1.Deal) *Deal {
 	if deal == nil {
 		return nil
 	}
-	shown := &Deal{ID: deal.Id}
+	shown := &Deal{ID: deal.Id, TermsBase64: deal.Terms}
 	for _, leg := range deal.Legs {
 		shown.Legs = append(shown.Legs, leg.Pair.GetTo())
 	}

@@ -39,9 +39,11 @@ func appendSends(entries []submit.Entry, t *grant, calls ...*ferryv1.Call) []sub
 
 // setLegs takes an operation that has what the call says beside its legs.
 func setLegs(op *txn.Op, call *ferryv1.Call) (failure *ferryv1.Failure) {
-	if call.To != "" || call.Lane != 0 || len(op.Body) > 0 {
-		return cause.Invalid("a call with legs has no to, lane or payload of its own")
+	if call.To != "" || call.Lane != 0 {
+		return cause.Invalid("a call with legs has no to or lane of its own")
 	}
+	// Terms come as the payload because an older gateway refuses that, where it would drop a field of their own.
+	op.Terms = op.Body
 	legs := make([]contract.Leg, min(len(call.Legs), limit.DealLegs+1))
 	for i := range legs {
 		leg := call.Legs[i]

@@ -222,7 +222,8 @@ func (g *gateway) Verdicts(
 			}
 			d.Payload, d.Text, d.Json = content.Render(e.Payload, req.Encoding)
 			d.Result, d.ResultText, d.ResultJson = content.Render(e.Result, req.Encoding)
-			return d, len(e.Payload) + len(e.Result)
+			d.DealTerms = e.Terms
+			return d, len(e.Payload) + len(e.Result) + len(e.Terms)
 		},
 		send: func(b *ledgerv1.Block, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 			longs := event.LongsIn(b.GetNotices())

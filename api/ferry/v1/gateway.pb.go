@@ -331,8 +331,10 @@ type Call struct {
 	// Lets the destination defer the call, and end it at any time until its deadline. Its outcome then comes out of
 	// index order. Both ledgers need rules 5.
 	Long bool `protobuf:"varint,11,opt,name=long,proto3" json:"long,omitempty"`
-	// In place of `to`, `lane` and a payload: two to eight legs, each on another ledger. The call is then a deal, whose
+	// In place of `to` and `lane`: two to eight legs, each on another ledger. The call is then a deal, whose
 	// legs all commit or all roll back. Its pair and index are its first leg's. Every ledger needs rules 5.
+	// The call's own payload, if it has one, is the deal's terms, which every leg sees. They have 1 KiB at most, and need
+	// rules 7.
 	Legs          []*Leg `protobuf:"bytes,12,rep,name=legs,proto3" json:"legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3787,7 +3789,9 @@ type Vote struct {
 	Defer bool `protobuf:"varint,6,opt,name=defer,proto3" json:"defer,omitempty"`
 	// Promise to commit a deal's leg. Verdicts gives it as PENDING, and later says how the deal ended. It overrides a
 	// result, and `refuse` and `defer` override it. Any other call fails.
-	Prepare       bool `protobuf:"varint,7,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	Prepare bool `protobuf:"varint,7,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// The worker checks each leg against its deal's terms. Without this, to prepare or defer a leg that has terms fails it.
+	ReadsTerms    bool `protobuf:"varint,8,opt,name=reads_terms,json=readsTerms,proto3" json:"reads_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3867,6 +3871,13 @@ func (x *Vote) GetDefer() bool {
 func (x *Vote) GetPrepare() bool {
 	if x != nil {
 		return x.Prepare
+	}
+	return false
+}
+
+func (x *Vote) GetReadsTerms() bool {
+	if x != nil {
+		return x.ReadsTerms
 	}
 	return false
 }
@@ -4524,7 +4535,9 @@ type Decision struct {
 	// Set in both verdicts of a deal's leg that was prepared or deferred. Both have the payload.
 	DealId string `protobuf:"bytes,14,opt,name=deal_id,json=dealId,proto3" json:"deal_id,omitempty"`
 	// Whether a call that was executed at once was long. It is absent if the block is from before rules 6.
-	Long          *bool `protobuf:"varint,15,opt,name=long,proto3,oneof" json:"long,omitempty"`
+	Long *bool `protobuf:"varint,15,opt,name=long,proto3,oneof" json:"long,omitempty"`
+	// With `deal_id`: that deal's terms.
+	DealTerms     []byte `protobuf:"bytes,16,opt,name=deal_terms,json=dealTerms,proto3" json:"deal_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4662,6 +4675,13 @@ func (x *Decision) GetLong() bool {
 		return *x.Long
 	}
 	return false
+}
+
+func (x *Decision) GetDealTerms() []byte {
+	if x != nil {
+		return x.DealTerms
+	}
+	return nil
 }
 
 var File_ferry_v1_gateway_proto protoreflect.FileDescriptor
@@ -4931,7 +4951,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x12\n" +
 	"\x04long\x18\x06 \x01(\bR\x04long\x12\"\n" +
-	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xbc\x01\n" +
+	"\x04deal\x18\a \x01(\v2\x0e.ferry.v1.DealR\x04deal\"\xdd\x01\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06refuse\x18\x02 \x01(\bR\x06refuse\x12\x16\n" +
@@ -4939,7 +4959,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tR\x04text\x12*\n" +
 	"\x04json\x18\x05 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12\x14\n" +
 	"\x05defer\x18\x06 \x01(\bR\x05defer\x12\x18\n" +
-	"\aprepare\x18\a \x01(\bR\aprepare\"\x82\x01\n" +
+	"\aprepare\x18\a \x01(\bR\aprepare\x12\x1f\n" +
+	"\vreads_terms\x18\b \x01(\bR\n" +
+	"readsTerms\"\x82\x01\n" +
 	"\x06Ballot\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12$\n" +
@@ -4978,7 +5000,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x120\n" +
 	"\tdecisions\x18\x03 \x03(\v2\x12.ferry.v1.DecisionR\tdecisions\x12(\n" +
-	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\xf7\x03\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\"\x96\x04\n" +
 	"\bDecision\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12+\n" +
@@ -4998,7 +5020,9 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\vwas_pending\x18\r \x01(\bR\n" +
 	"wasPending\x12\x17\n" +
 	"\adeal_id\x18\x0e \x01(\tR\x06dealId\x12\x17\n" +
-	"\x04long\x18\x0f \x01(\bH\x00R\x04long\x88\x01\x01B\a\n" +
+	"\x04long\x18\x0f \x01(\bH\x00R\x04long\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"deal_terms\x18\x10 \x01(\fR\tdealTermsB\a\n" +
 	"\x05_long*J\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x11\n" +

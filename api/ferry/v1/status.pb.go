@@ -599,13 +599,15 @@ func (x *CallStatus) GetAgreed() bool {
 // Deal is a call to several ledgers, all of which commit or none.
 type Deal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same on every ledger. It binds each leg's place and payload.
+	// The same on every ledger. It binds the terms, and each leg's place and payload.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Legs []*LegStatus `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
 	// While it is open: every leg has prepared, and the source has said commit. It can no longer be cancelled.
 	Committing bool `protobuf:"varint,3,opt,name=committing,proto3" json:"committing,omitempty"`
 	// It is open past its deadline, and waits to hear from another ledger.
-	InDoubt       bool `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,4,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// What every leg sees, as the caller gave it. The deal commits only if all prepared on these very bytes.
+	Terms         []byte `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *Deal) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *Deal) GetTerms() []byte {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 // LegStatus is one ledger's part of a deal.
@@ -1509,14 +1518,15 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
 	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\"z\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"\x90\x01\n" +
 	"\x04Deal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +
 	"\n" +
 	"committing\x18\x03 \x01(\bR\n" +
 	"committing\x12\x19\n" +
-	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\"o\n" +
+	"\bin_doubt\x18\x04 \x01(\bR\ainDoubt\x12\x14\n" +
+	"\x05terms\x18\x05 \x01(\fR\x05terms\"o\n" +
 	"\tLegStatus\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +

@@ -67,7 +67,7 @@ func (c Caller) Send(ctx sdk.Context, service string, request contract.Request) 
 	call := &modulev1.Call{
 		Service: service, Key: newKey(c.keeper.atLedgerTime(ctx), s, q),
 		ToLedger: op.Peer.Ledger, ToService: op.Peer.Service, Long: op.Long, Deal: op.Deal,
-		Lane: uint32(op.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: op.Body,
+		Lane: uint32(op.Lane), TimeoutMs: request.Timeout.Milliseconds(), Payload: op.Body, Terms: request.Terms,
 	}
 	op = opOf(call)
 	if err := op.Validate(); err != nil {
@@ -97,7 +97,7 @@ func opOf(call *modulev1.Call) broker.Op {
 	return broker.Op{
 		Kind: broker.SendOp, Service: call.Service, Key: call.Key, Lane: uint8(call.Lane), Body: call.Payload,
 		Peer:    contract.Address{Ledger: call.ToLedger, Service: call.ToService},
-		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond, Long: call.Long, Deal: call.Deal,
+		Timeout: time.Duration(call.TimeoutMs) * time.Millisecond, Long: call.Long, Deal: call.Deal, Terms: call.Terms,
 	}
 }
 

@@ -23,7 +23,7 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	var runs []string
 	noting := func(what string) func(sdk.Context, contract.Call) error {
 		return func(_ sdk.Context, call contract.Call) error {
-			runs = append(runs, fmt.Sprintf("%s %s%s", what, call.Payload, call.Deal.Legs[1].Payload))
+			runs = append(runs, fmt.Sprintf("%s %s%s %s", what, call.Payload, call.Deal.Legs[1].Payload, call.Deal.Terms))
 			return nil
 		}
 	}
@@ -31,11 +31,12 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	f.restart(f.world.Contracts, nil)
 	caller := f.Ferry.Register("tester", ferry.Handlers{
 		Propose: noting("propose"), Prepare: noting("prepare"), Commit: noting("commit"), Abort: noting("abort"),
+		ReadsTerms: true,
 	})
 	at := func(ledger string) contract.Address { return contract.Address{Ledger: ledger, Service: "tester"} }
 	leg := route.LegBody{Salt: make([]byte, route.SaltBytes), Payload: []byte("cargo")}
 	leg.Manifest = route.Manifest{
-		Source: at("peer"), DeadlineMs: time.Now().Add(time.Hour).UnixMilli(),
+		Source: at("peer"), DeadlineMs: time.Now().Add(time.Hour).UnixMilli(), Terms: "S1",
 		Legs: []route.LegEntry{
 			{To: at(f.world.Ledger), Index: 1, Digest: route.LegDigest(leg.Salt, leg.Payload)},
 			{To: at("other"), Index: 1},
@@ -49,7 +50,7 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 		Kind: route.Call, Leg: true, Pair: leg.Manifest.Pair(0), Index: 1, DeadlineMs: leg.Manifest.DeadlineMs,
 		Body: leg.Encode(),
 	}
-	greeting := route.Greeting(route.ReadsLong | route.ReadsDeals)
+	greeting := route.Greeting(route.ReadsLong | route.ReadsDeals | route.ReadsDealTerms)
 	for _, delivery := range [][]byte{
 		other.Forge(greeting), f.peer.Forge(greeting), f.peer.Forge(call.AppendTo(nil)),
 		f.peer.Forge(word(route.SaysCommit)), other.Forge(word(route.SaysLocked)),
@@ -63,6 +64,7 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	ctx := sdk.NewContext(f.CommitMultiStore(), cmtproto.Header{Time: time.Now()}, false, f.Logger())
 	key, err := caller.Send(ctx, "tester", contract.Request{
 		Timeout: time.Minute, Legs: []contract.Leg{{To: at("peer")}, {To: at("other"), Payload: []byte("money")}},
+		Terms: []byte("S2"),
 	})
 	must(t, err)
 	f.block()
@@ -72,7 +74,8 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 		must(t, err)
 		runs = append(runs, fmt.Sprint(outcome.Key == key, outcome.Reason, len(outcome.Deal.Legs)))
 	}
-	if want := []string{"prepare cargo", "commit cargo", "propose money", "true expired 2"}; !slices.Equal(runs, want) {
+	want := []string{"prepare cargo S1", "commit cargo S1", "propose money S2", "true expired 2"}
+	if !slices.Equal(runs, want) {
 		t.Errorf("got %q, want %q", runs, want)
 	}
 }

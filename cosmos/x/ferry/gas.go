@@ -38,7 +38,7 @@ func (m metered) Set(key string, value []byte) {
 func (m metered) Delete(key string) { m.Set(key, nil) }
 
 func (m metered) Send(request contract.Request) (contract.Call, error) {
-	m.charge(len(request.Payload))
+	m.charge(len(request.Payload) + len(request.Terms)*len(request.Legs))
 	for _, leg := range request.Legs {
 		m.charge(len(leg.Payload))
 	}

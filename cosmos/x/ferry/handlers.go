@@ -31,6 +31,8 @@ type Handlers struct {
 	// can make none.
 	Propose, ProposeForApp func(sdk.Context, contract.Call) error
 	Prepare, Commit, Abort func(sdk.Context, contract.Call) error
+	// ReadsTerms is as in [contract.Contract], for all three handlers that vet a deal.
+	ReadsTerms bool
 	// Invoke comes through a gateway, so no account has signed it either.
 	Invoke func(sdk.Context, contract.Invocation) error
 }
@@ -61,7 +63,7 @@ func (k *Keeper) Register(name string, handlers Handlers) Caller {
 		Commit: wrap(k, forQueues, handlers.Commit), Abort: wrap(k, forQueues, handlers.Abort),
 		Callback: wrap(k, forQueues, handlers.Callback), Rollback: wrap(k, forQueues, handlers.Rollback),
 		Abandon: wrap(k, forQueues, handlers.Abandon), Timer: wrap(k, forQueues, handlers.Timer),
-		Invoke: wrap(k, forApps, handlers.Invoke),
+		Invoke: wrap(k, forApps, handlers.Invoke), ReadsTerms: handlers.ReadsTerms,
 	}
 	if handlers.Execute != nil {
 		wrapped.Execute = func(inner contract.Context, call contract.Call) (result []byte, err error) {

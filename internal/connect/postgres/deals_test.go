@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/testnet"
@@ -57,4 +58,45 @@ func TestADealCommitsInBothDatabasesOrInNeither(t *testing.T) {
 	} {
 		north.is(fmt.Sprintf("INSERT INTO ferry.calls (legs) VALUES ('%s')", legs), want)
 	}
+}
+
+func TestADatabaseChecksItsLegAgainstTheTermsAndAgainAfterARestore(t *testing.T) {
+	t.Parallel()
+	n := testnet.Start(t, ledger("north"), ledger("south"), ledger("east"))
+	north, south, east := open(n, "north"), open(n, "south"), open(n, "east")
+	north.exec("DROP TRIGGER settle ON ferry.calls")
+	south.exec("INSERT INTO bank.accounts VALUES ('bob', 1000)")
+	east.exec("INSERT INTO bank.accounts VALUES ('eve', 0)")
+	south.prefix("reserve", `IF call.deal -> 'terms' -> 'debit' IS DISTINCT FROM call.payload -> 'amount'
+		THEN RETURN ferry.refuse('not as agreed: ' || (call.deal ->> 'terms_base64')); END IF;`)
+	north.connect()
+	blind := east.connect()
+	south.connect().Kill()
+	behind := south.server.Backup()
+	south.connect("--reads-terms", "--database",
+		fmt.Sprintf("host=%s,%s user=ferry dbname=postgres", south.server.Dir, behind.Dir))
+	on := func(key, column, terms string) string {
+		return strings.NewReplacer("legs)", "legs, "+column+")", "]');", "]', '"+terms+"');").
+			Replace(deal(key, "eve", 300))
+	}
+	const outcome, agreed = "SELECT outcome, detail FROM ferry.calls WHERE key = ", `{"debit": -300}`
+
+	north.exec(on("a", "payload", agreed))
+	north.becomes(outcome+"'a'", "rolled_back no_terms")
+	blind.Kill()
+	east.connect("--reads-terms")
+	north.exec(on("b", "bytes", `\x00ff`) + on("c", "payload", agreed))
+	north.becomes(outcome+"'b'", "rolled_back not as agreed: AP8=")
+	north.becomes(outcome+"'c'", "executed <nil>")
+	south.becomes(accounts, "bob 700 0")
+	east.becomes(accounts, "eve 300 0")
+
+	south.server.Kill()
+	behind.Start()
+	south.use(behind)
+	south.becomes(accounts, "bob 700 0")
+	south.becomes(problems, "")
+
+	north.is(on("d", "bytes", ""), "1 to 1,024 bytes")
+	north.is(on("d", "bytes", strings.Repeat("x", 1025)), "1 to 1,024 bytes")
 }

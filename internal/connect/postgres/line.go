@@ -96,6 +96,8 @@ func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
 	}
 	if call.Legs == nil {
 		call.To, call.Lane, call.Payload, call.Long = pair.To, uint8(pair.Lane), r.Body, r.Long
+	} else {
+		call.Terms = r.Body
 	}
 	if r.Drawn {
 		call.Unless = fence

@@ -117,7 +117,7 @@ func (t *term) run(ctx context.Context) error {
 	if t.Serve != "" {
 		server := &connect.Server{
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
-			Commit: t.takeVerdicts, MaxRun: maxRun,
+			Commit: t.takeVerdicts, MaxRun: maxRun, ReadsTerms: t.ReadsTerms,
 		}
 		start(func() error { return server.Run(ctx, t.client) })
 	}

@@ -48,7 +48,7 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, offers []
 	deals := make([]string, n)
 	for i, o := range offers {
 		if deal := connect.DealOf(o.Deal); deal != nil {
-			text, _ := json.Marshal(deal) // It has only strings.
+			text, _ := json.Marshal(deal) // It has only strings and bytes.
 			deals[i] = string(text)
 		}
 		indexes[i], payloads[i], longs[i], deadlines[i] = o.Index, o.Payload, o.Long, connect.Deadline(o)

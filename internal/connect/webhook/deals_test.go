@@ -40,3 +40,29 @@ func TestAServiceThatHasNotAskedForDealsSeesNoOfferOfOne(t *testing.T) {
 	d.Must(err)
 	d.hears(0, "verdict 1 rolled_back refused the service takes no part in deals")
 }
+
+func TestALegWithTermsNeedsAServiceThatReadsThem(t *testing.T) {
+	t.Parallel()
+	deal := func(d *desk, lane uint8, terms string) {
+		_, err := d.Client("port").Call(d.Ctx, client.Call{
+			From: "echo", Legs: []client.Leg{{To: "bank/echo"}, {To: "customs/desk", Lane: lane}}, Terms: []byte(terms),
+		})
+		d.Must(err)
+	}
+	blind := newDesk(t, testnet.Ledger("bank"))
+	blind.start("hook", "--deals")
+	deal(blind, 0, "S1")
+	blind.hears(0, "offer 1", "verdict 1 rolled_back failed no_terms")
+
+	d := newDesk(t, testnet.Ledger("bank"))
+	d.start("hook", "--deals", "--reads-terms")
+	for lane, c := range []struct{ terms, text, other string }{{"<S1>", "<S1>", ""}, {"\xff", "", "\xff"}} {
+		deal(d, uint8(lane), c.terms)
+		d.hears(uint64(lane), "offer 1", "verdict 1 pending", "verdict 1 executed")
+		for _, e := range d.lane(uint64(lane)) {
+			if shown := e.Data.Deal; shown.Terms != c.text || string(shown.TermsBase64) != c.other {
+				t.Errorf("%s shows the terms %q as %+v", e, c.terms, shown)
+			}
+		}
+	}
+}

@@ -55,6 +55,14 @@ func render(content []byte) (text string, other []byte) {
 	return "", content
 }
 
+func renderDeal(deal *ferryv1.Deal) *connect.Deal {
+	shown := connect.DealOf(deal)
+	if shown != nil {
+		shown.Terms, shown.TermsBase64 = render(deal.Terms)
+	}
+	return shown
+}
+
 func encode(value any) []byte {
 	// Only a time past the year 9999 could fail, and connect.Deadline bounds the one that a peer chooses.
 	body, _ := json.Marshal(value)
@@ -85,7 +93,7 @@ func (cfg *Config) message(d *data, kind, name string, pair *ferryv1.Pair, happe
 
 func (cfg *Config) offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
 	d := data{Index: o.Index, Long: o.Long, Deadline: connect.Deadline(o)}
-	d.Deal = connect.DealOf(o.Deal)
+	d.Deal = renderDeal(o.Deal)
 	d.Payload, d.PayloadBase64 = render(o.Payload)
 	return cfg.message(&d, "offer", connect.Incoming(pair), pair, time.Now(), 0)
 }
@@ -93,7 +101,7 @@ func (cfg *Config) offerMessage(pair *ferryv1.Pair, o *ferryv1.Offer) message {
 func (cfg *Config) verdictMessage(v *ferryv1.Decision) message {
 	d := data{Index: v.Index, Verdict: connect.Word(v.Verdict), Reason: connect.Word(v.Reason)}
 	if d.WasPending = v.WasPending; v.DealId != "" {
-		d.Deal = &connect.Deal{ID: v.DealId}
+		d.Deal = renderDeal(&ferryv1.Deal{Id: v.DealId, Terms: v.DealTerms})
 	}
 	d.Payload, d.PayloadBase64 = render(v.Payload)
 	d.Result, d.ResultBase64 = render(v.Result)
@@ -102,7 +110,7 @@ func (cfg *Config) verdictMessage(v *ferryv1.Decision) message {
 
 func (cfg *Config) outcomeMessage(o *ferryv1.Outcome, block *ferryv1.OutcomesResponse) message {
 	d := data{Index: o.Index, Key: o.Key, Verdict: connect.Word(o.Verdict), Reason: connect.Word(o.Reason)}
-	d.Deal = connect.DealOf(o.Deal)
+	d.Deal = renderDeal(o.Deal)
 	d.Result, d.ResultBase64 = render(o.Result)
 	return cfg.message(&d, "outcome", connect.Outgoing(o.Pair), o.Pair, time.UnixMilli(block.TimeUnixMs), block.Height)
 }

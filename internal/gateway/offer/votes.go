@@ -35,12 +35,16 @@ func (srv *Server) Worker(ctx context.Context, name string) (*registry.Service, 
 
 // castOf leaves out a result that no transaction could hold, so that it fails its own call and not the request. A
 // reason for refusing keeps its start.
-func castOf(vote *ferryv1.Vote, maxBytes int) (txn.Cast, *ferryv1.Failure) {
+func castOf(vote *ferryv1.Vote, maxBytes int, rules uint32) (txn.Cast, *ferryv1.Failure) {
+	defers, prepares := txn.Defers, txn.Prepares
+	if vote.ReadsTerms && rules >= txn.DealTermsRules { // Under earlier rules no leg has terms.
+		defers, prepares = txn.DefersOnTerms, txn.PreparesOnTerms
+	}
 	if vote.Defer {
-		return txn.Cast{Index: vote.Index, Answer: txn.Defers}, nil
+		return txn.Cast{Index: vote.Index, Answer: defers}, nil
 	}
 	if vote.Prepare && !vote.Refuse {
-		return txn.Cast{Index: vote.Index, Answer: txn.Prepares}, nil
+		return txn.Cast{Index: vote.Index, Answer: prepares}, nil
 	}
 	result, failure := content.Body(vote.Result, vote.Text, vote.Json)
 	if failure != nil {
@@ -97,9 +101,9 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 		return blank.Failure
 	}
 	op, votes := blank.Op, make([]txn.Cast, len(ballot.Votes))
-	maxBytes := srv.gateway.MaxOpBytes() - op.MaxSize()
+	maxBytes, rules := srv.gateway.MaxOpBytes()-op.MaxSize(), srv.gateway.Rules()
 	for i, vote := range ballot.Votes {
-		if votes[i], failure = castOf(vote, maxBytes); failure != nil {
+		if votes[i], failure = castOf(vote, maxBytes, rules); failure != nil {
 			return failure
 		}
 	}
@@ -127,8 +131,7 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 	default:
 		for _, vote := range votes {
 			op.Index, op.Body = vote.Index, vote.Result
-			op.Long, op.Deal = vote.Answer >= txn.Defers, vote.Answer == txn.Prepares
-			op.Accept, op.Oversized = vote.Answer != txn.Refuses, vote.Answer == txn.AcceptsOversized
+			op.SetAnswer(vote.Answer)
 			p.ops = append(p.ops, op)
 		}
 	}

@@ -155,7 +155,7 @@ func (s *Submitter) Add(box *Mailbox, first uint64, entries []Entry) (refused in
 			continue
 		}
 		if op.Kind == txn.Send {
-			op.Body = bytes.Clone(op.Body)
+			op.Body, op.Terms = bytes.Clone(op.Body), bytes.Clone(op.Terms)
 		}
 		q.holding.add(op, t)
 		q.bytes += t.size

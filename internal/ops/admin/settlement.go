@@ -97,7 +97,7 @@ func (s *Settlement) Heed(unacked iter.Seq[route.Message]) error {
 	for m := range unacked {
 		call := calls[place{m.Pair, m.Index}]
 		if m.Kind == route.Word {
-			word, _ := route.DecodeDealWord(m.Body) // The gone ledger's own broker made it.
+			word, _ := route.DecodeDealWord(m.Body, route.ReadsDealTerms) // The gone ledger's own broker made it.
 			if word.Stance&route.SaysSure != 0 && !committed[word.ID] {
 				s.Committed, committed[word.ID] = append(s.Committed, word.ID), true
 			}

@@ -40,6 +40,9 @@ specification says, and is repeated until it is answered. Each pair's requests c
 		if cfg.Deals && !cfg.Serve {
 			return usageError{errors.New("--deals needs --serve")}
 		}
+		if common.ReadsTerms && !cfg.Deals {
+			return usageError{errors.New("--reads-terms needs --deals")}
+		}
 		if err := loadSecrets(); err != nil {
 			return err
 		}

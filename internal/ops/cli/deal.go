@@ -23,12 +23,19 @@ func (a *app) dealCommand() *cobra.Command {
 		Short: "Call services on two to eight ledgers, all or nothing",
 		Long: "Call services on two to eight other ledgers, so that all of them commit or none does. The exit code " +
 			"is 0 only if the deal is executed, or with --detach, saved.",
-		Example: `  ferry deal bank/echo port/echo hello customs/echo there
+		Example: `  ferry deal bank/echo port/echo hello customs/echo there --terms "shipment S1"
   ferry deal bank/payments carrier/cargo cargo.json port/gate gate.json --payload-files --key sale-s1`,
 		Args: Arguments(1+2*limit.LeastDealLegs, 1+2*limit.DealLegs),
 	}
 	detach := addCallFlags(cmd, &call)
-	inFiles := cmd.Flags().Bool("payload-files", false, "take each PAYLOAD as the name of a file that has it")
+	inFiles := cmd.Flags().Bool("payload-files", false, "take each PAYLOAD, and the terms, as the name of a file that has it")
+	terms := cmd.Flags().String("terms", "", "show this `text`, of up to 1 KiB, to every leg and in the deal's proof")
+	content := func(given string) ([]byte, error) {
+		if *inFiles {
+			return readPayload(cmd, nil, given)
+		}
+		return []byte(given), nil
+	}
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(args)%2 == 0 {
 			return usageError{errors.New("each leg is a service and a payload, and the last has no payload")}
@@ -38,16 +45,21 @@ func (a *app) dealCommand() *cobra.Command {
 			if err := a.checkCall(args[0], leg[0], call); err != nil {
 				return err
 			}
-			payload := []byte(leg[1])
-			if *inFiles {
-				if payload, err = readPayload(cmd, nil, leg[1]); err != nil {
-					return err
-				}
+			payload, err := content(leg[1])
+			if err != nil {
+				return err
 			}
 			call.Legs = append(call.Legs, client.Leg{To: leg[0], Lane: call.Lane, Payload: payload})
 			legs = append(legs, contract.Leg{To: txn.AddressOf(leg[0]), Payload: payload})
 		}
-		op := txn.Op{Kind: txn.Send, Service: "any", Key: "any"}
+		if cmd.Flags().Changed("terms") {
+			if call.Terms, err = content(*terms); err != nil {
+				return err
+			} else if len(call.Terms) == 0 { // A script's unset variable must not make a deal without them.
+				return usageError{errors.New("the terms are empty")}
+			}
+		}
+		op := txn.Op{Kind: txn.Send, Service: "any", Key: "any", Terms: call.Terms}
 		op.SetLegs(legs)
 		if call.Lane, err = 0, op.Validate(); err != nil {
 			return usageError{err}
@@ -60,12 +72,19 @@ func (a *app) dealCommand() *cobra.Command {
 	})
 }
 
+func writeTerms(w io.Writer, terms inspect.Data) {
+	if len(terms) > 0 {
+		fmt.Fprintf(w, "terms\t%q\n", terms)
+	}
+}
+
 // writeLegs writes nothing for nil. A proof or an outcome holds for every leg, whatever was last heard from it.
 func writeLegs(w io.Writer, deal *inspect.Deal, reason string) {
 	if deal == nil {
 		return
 	}
 	fmt.Fprintf(w, "deal\t%s\n", deal.ID)
+	writeTerms(w, deal.Terms)
 	for _, leg := range deal.Legs {
 		fmt.Fprintf(w, "leg\t%s index %d", leg.Pair, leg.Index)
 		if leg.State == "rolled back" && reason == "refused" {

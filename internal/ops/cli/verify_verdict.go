@@ -22,8 +22,9 @@ type verifiedVerdict struct {
 	// Payload and Result are in the proof only if the service is a worker's.
 	Payload inspect.Data `json:"payload,omitempty"`
 	Result  inspect.Data `json:"result,omitempty"`
-	// Deal is the ID of a leg's deal.
-	Deal string `json:"deal,omitempty"`
+	// Deal is the ID of a leg's deal, and Terms are that deal's.
+	Deal  string       `json:"deal,omitempty"`
+	Terms inspect.Data `json:"terms,omitempty"`
 	// Waived says that the destination's admin gave up the call's Commit, Abort or Abandon.
 	Waived bool `json:"waived,omitempty"`
 }
@@ -46,7 +47,7 @@ func (a *app) verifyVerdict(cmd *cobra.Command, known *validators, untrusted *pr
 	result := verifiedVerdict{
 		provenCall: provenCallOf(proven.Peer, untrusted.Ledger, proven.Pair, proven.Index, proven.Reason),
 		Height:     proven.Height, Time: proven.Time, Payload: proven.Payload, Result: proven.Result,
-		Deal: hex.EncodeToString(proven.Deal), Waived: proven.Waived(),
+		Deal: hex.EncodeToString(proven.Deal), Terms: proven.Terms, Waived: proven.Waived(),
 	}
 	return Print(cmd, result, result.write)
 }
@@ -57,6 +58,7 @@ func (v verifiedVerdict) write(w io.Writer) {
 	fmt.Fprintf(w, "verdict\t%s\ntime\t%s\n", ending(v.Verdict, v.Reason), v.Time.Format(timeToMillisecond))
 	if v.Deal != "" {
 		fmt.Fprintf(w, "deal\t%s\n", v.Deal)
+		writeTerms(w, v.Terms)
 	}
 	if v.Waived {
 		fmt.Fprintln(w, "handler\twaived")

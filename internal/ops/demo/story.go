@@ -86,9 +86,10 @@ func (s *story) tell(ctx context.Context) {
 }
 
 func sale(key, shipment, goods string) client.Call {
-	deal := client.Call{From: trade.Bank.String(), Key: key}
 	payment := trade.Payment{Shipment: shipment, Buyer: "buyer", Seller: "seller", Amount: 300}
-	for _, leg := range trade.Sale(payment, goods) {
+	legs, terms := trade.Sale(payment, goods)
+	deal := client.Call{From: trade.Bank.String(), Key: key, Terms: terms}
+	for _, leg := range legs {
 		deal.Legs = append(deal.Legs, client.Leg{To: leg.To.String(), Payload: leg.Payload})
 	}
 	return deal

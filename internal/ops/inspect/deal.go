@@ -11,6 +11,7 @@ import (
 type Deal struct {
 	ID         string `json:"id"`
 	Legs       []Leg  `json:"legs"`
+	Terms      Data   `json:"terms,omitempty"`
 	Committing bool   `json:"committing,omitempty"`
 	InDoubt    bool   `json:"in_doubt,omitempty"`
 }
@@ -28,7 +29,7 @@ func DealOf(d *ferryv1.Deal) *Deal {
 	if d == nil {
 		return nil
 	}
-	deal := &Deal{ID: d.Id, Committing: d.Committing, InDoubt: d.InDoubt}
+	deal := &Deal{ID: d.Id, Terms: d.Terms, Committing: d.Committing, InDoubt: d.InDoubt}
 	for _, leg := range d.Legs {
 		state := strings.TrimSuffix(strings.TrimPrefix(words(leg.State), "state "), "unspecified")
 		deal.Legs = append(deal.Legs, Leg{pairOf(leg.Pair), leg.Index, state})

@@ -35,7 +35,7 @@ func (d *Deal) Status() *ferryv1.Deal {
 		return nil
 	}
 	id := d.ID()
-	status := &ferryv1.Deal{Id: hex.EncodeToString(id[:])}
+	status := &ferryv1.Deal{Id: hex.EncodeToString(id[:]), Terms: d.CopyOfTerms()}
 	for i, leg := range d.Legs {
 		state := ferryv1.LegState_LEG_STATE_UNSPECIFIED
 		switch {

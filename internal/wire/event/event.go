@@ -172,6 +172,8 @@ type Verdict struct {
 	WasPending bool
 	// Deal is the deal's ID, in both verdicts of a leg that was not refused.
 	Deal []byte
+	// Terms are that deal's, if it has any.
+	Terms []byte
 }
 
 const (
@@ -181,13 +183,17 @@ const (
 	// longMark follows the reason in both verdicts of a call that was deferred. It is no length, so a program of the
 	// fourth release fails there, where it would take either verdict for a rollback.
 	longMark = "\x80\x00"
+	// termsMark takes its place if terms follow, so that a program which knows of none fails there too.
+	termsMark = "\x81\x00"
 )
 
 // AppendTo adds the verdict to its section.
 func (v *Verdict) AppendTo(section []byte) []byte {
 	return record(section, func(out []byte) []byte {
 		reason := byte(v.Reason) | flag(v.WasPending, wasPendingBit) | flag(v.Deal != nil, legBit)
-		if out = append(v.Append(out), reason); reason >= byte(contract.Pending) {
+		if out = append(v.Append(out), reason); len(v.Terms) > 0 {
+			out = append(codec.AppendBytes(append(out, termsMark...), v.Terms), v.Deal...)
+		} else if reason >= byte(contract.Pending) {
 			out = append(append(out, longMark...), v.Deal...)
 		}
 		return append(codec.AppendBytes(out, v.Payload), v.Result...)
@@ -197,15 +203,21 @@ func (v *Verdict) AppendTo(section []byte) []byte {
 // ReadVerdict decodes one record, without its length.
 func ReadVerdict(r *codec.Reader) Verdict {
 	place, reason := ReadPlace(r), r.Byte()
+	var deal, terms []byte
 	if reason >= byte(contract.Pending) {
-		r.Expect(longMark)
+		if mark := string(r.Take(uint64(len(longMark)))); mark == termsMark && reason&legBit != 0 {
+			if terms = r.Bytes(); len(terms) == 0 {
+				r.Fail()
+			}
+		} else if mark != longMark {
+			r.Fail()
+		}
 	}
-	var deal []byte
 	if reason&legBit != 0 {
 		deal = r.Take(uint64(len(route.Hash{})))
 	}
 	bare := contract.Reason(reason &^ (wasPendingBit | legBit))
-	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal}
+	return Verdict{place, bare, r.Bytes(), r.Rest(), reason&wasPendingBit != 0, deal, terms}
 }
 
 // Verdicts decodes a section.

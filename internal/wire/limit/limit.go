@@ -40,6 +40,8 @@ const (
 const (
 	LeastDealLegs = 2
 	DealLegs      = 8
+	// DealTermsBytes is small, since the terms go wherever the deal's manifest does.
+	DealTermsBytes = 1 << 10
 )
 
 // Timers (L6).

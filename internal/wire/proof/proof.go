@@ -83,10 +83,11 @@ func (p *Proven) Sent(payloads ...[]byte) bool {
 			legs[i].Payload = payloads[i]
 		}
 		op.SetLegs(legs)
+		op.Terms = p.Deal.CopyOfTerms()
 	default:
 		return false
 	}
-	return txn.ContentDigest(op.Peer, op.Lane, op.Body) == p.Digest
+	return op.ContentDigest() == p.Digest
 }
 
 // Verify returns the outcome only if the proof leads to it from the trusted root.

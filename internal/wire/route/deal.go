@@ -14,6 +14,8 @@ import (
 const (
 	dealDomain = "ferry/deal/v1"
 	legDomain  = "ferry/leg/v1"
+	// withTerms is added to a manifest's count of legs, and makes it malformed to a program that knows of no terms.
+	withTerms = 0x10
 )
 
 // Manifest is what every ledger of a deal knows of it. An index is decided once, so no deal can be replayed (D1).
@@ -21,6 +23,8 @@ type Manifest struct {
 	Source     contract.Address
 	DeadlineMs int64
 	Legs       []LegEntry
+	// Terms are any bytes. The ID covers them, so legs that were shown different terms are in different deals (D7).
+	Terms string
 }
 
 // LegEntry names one leg, and hides its payload.
@@ -42,7 +46,12 @@ func LegDigest(salt, payload []byte) Hash {
 
 // Append encodes the manifest.
 func (m *Manifest) Append(out []byte) []byte {
-	out = codec.AppendUints(appendAddress(out, m.Source), uint64(m.DeadlineMs), uint64(len(m.Legs)))
+	out = codec.AppendUints(appendAddress(out, m.Source), uint64(m.DeadlineMs))
+	if m.Terms == "" {
+		out = codec.AppendUints(out, uint64(len(m.Legs)))
+	} else {
+		out = codec.AppendBytes(codec.AppendUints(out, withTerms+uint64(len(m.Legs))), m.Terms)
+	}
 	for _, leg := range m.Legs {
 		out = append(codec.AppendUints(append(appendAddress(out, leg.To), leg.Lane), leg.Index), leg.Digest[:]...)
 	}
@@ -52,8 +61,14 @@ func (m *Manifest) Append(out []byte) []byte {
 // ReadManifest fails unless there are two to eight legs, and no ledger is named twice.
 func ReadManifest(r *codec.Reader) Manifest {
 	m := Manifest{Source: readAddress(r), DeadlineMs: r.Int()}
-	count := r.UpTo(limit.DealLegs)
-	if m.Legs = make([]LegEntry, 0, count); count < limit.LeastDealLegs {
+	count := r.UpTo(withTerms + limit.DealLegs)
+	if count >= withTerms {
+		count -= withTerms
+		if m.Terms = string(r.Bytes()); m.Terms == "" || len(m.Terms) > limit.DealTermsBytes {
+			r.Fail()
+		}
+	}
+	if m.Legs = make([]LegEntry, 0, count); count < limit.LeastDealLegs || count > limit.DealLegs {
 		r.Fail()
 	}
 	for range count {
@@ -65,6 +80,26 @@ func ReadManifest(r *codec.Reader) Manifest {
 	}
 	return m
 }
+
+// readManifestAs reads a peer's manifest, for a ledger with these features.
+func readManifestAs(r *codec.Reader, reads Features) Manifest {
+	m := ReadManifest(r)
+	if m.Terms != "" && !reads.Has(ReadsDealTerms) {
+		r.Fail()
+	}
+	return m
+}
+
+// Needs is what a ledger must read to be sent the manifest.
+func (m *Manifest) Needs() Features {
+	if m.Terms != "" {
+		return ReadsDeals | ReadsDealTerms
+	}
+	return ReadsDeals
+}
+
+// CopyOfTerms is nil if the deal has none.
+func (m *Manifest) CopyOfTerms() []byte { return append([]byte(nil), m.Terms...) }
 
 func appendAddress(out []byte, a contract.Address) []byte {
 	return codec.AppendBytes(codec.AppendBytes(out, a.Ledger), a.Service)
@@ -98,6 +133,7 @@ func (m *Manifest) All() LegSet { return 1<<len(m.Legs) - 1 }
 func (m *Manifest) Deal() *contract.Deal {
 	id := m.ID()
 	deal := &contract.Deal{ID: hex.EncodeToString(id[:]), Legs: make([]contract.Leg, len(m.Legs))}
+	deal.Terms = m.CopyOfTerms()
 	for i, leg := range m.Legs {
 		deal.Legs[i] = contract.Leg{To: leg.To, Lane: leg.Lane}
 	}
@@ -127,10 +163,10 @@ func (l *LegBody) Encode() []byte {
 	return append(append(l.Manifest.Append(nil), l.Salt...), l.Payload...)
 }
 
-// DecodeLegBody does not check the payload against the manifest.
-func DecodeLegBody(body []byte) (LegBody, error) {
+// DecodeLegBody decodes as a ledger with these features does. It does not check the payload against the manifest.
+func DecodeLegBody(body []byte, reads Features) (LegBody, error) {
 	r := codec.NewReader(body)
-	l := LegBody{ReadManifest(&r), r.Take(SaltBytes), r.Rest()}
+	l := LegBody{readManifestAs(&r, reads), r.Take(SaltBytes), r.Rest()}
 	return l, r.Err()
 }
 
@@ -172,12 +208,12 @@ func (w *DealWord) Encode() []byte {
 	return append([]byte{byte(w.Stance)}, w.ID[:]...)
 }
 
-// DecodeDealWord decodes what Encode gave.
-func DecodeDealWord(body []byte) (DealWord, error) {
+// DecodeDealWord decodes what Encode gave, as a ledger with these features does.
+func DecodeDealWord(body []byte, reads Features) (DealWord, error) {
 	r := codec.NewReader(body)
 	w := DealWord{Stance: Stance(r.UpTo(allStances))}
 	if w.Stance&Asks != 0 {
-		w.Manifest = ReadManifest(&r)
+		w.Manifest = readManifestAs(&r, reads)
 		w.ID = w.Manifest.ID()
 	} else {
 		w.ID = r.Hash()

@@ -25,6 +25,8 @@ const (
 	ReadsDeals
 	// ReadsFullLegs is for a leg whose payload is within the terms, though its manifest takes it past them.
 	ReadsFullLegs
+	// ReadsDealTerms is for a manifest that has its deal's terms, in a leg or in a word.
+	ReadsDealTerms
 )
 
 // Has reports whether the set includes all of another.

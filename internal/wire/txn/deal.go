@@ -9,13 +9,21 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/route"
 )
 
 const (
 	// dealPrefix comes before a Send that has Deal set.
 	dealPrefix = 0x22
+	// termsPrefix takes its place if the deal has Terms, which come next.
+	termsPrefix = 0x23
 	// legsDomain starts the Body of a deal, so that its digest is that of no ordinary call.
 	legsDomain = "ferry/legs/v1"
+	// termsDomain starts the content of a deal that has Terms.
+	termsDomain = "ferry/deal-terms/v1"
+
+	// DealTermsRules is the first version of the rules in which a deal may have terms.
+	DealTermsRules = 7
 )
 
 // SetLegs makes a Send into a deal. Its Peer and Lane are the first leg's, and its Body has them all.
@@ -59,6 +67,26 @@ func (op *Op) PayloadBytes() (size int) {
 		size += len(leg.Payload)
 	}
 	return size
+}
+
+// ContentDigest is that of a Send, with a deal's terms.
+func (op *Op) ContentDigest() route.Hash {
+	content := op.Body
+	if len(op.Terms) > 0 {
+		content = append(codec.AppendBytes([]byte(termsDomain), op.Terms), content...)
+	}
+	return ContentDigest(op.Peer, op.Lane, content)
+}
+
+func (op *Op) checkTerms() error {
+	switch {
+	case len(op.Terms) > 0 && !op.Deal:
+		return errors.New("only a deal has terms")
+	case len(op.Terms) > limit.DealTermsBytes:
+		return fmt.Errorf("a deal's terms have %d bytes at most, and these have %d: put a long document's hash in them",
+			limit.DealTermsBytes, len(op.Terms))
+	}
+	return nil
 }
 
 func (op *Op) checkLegs() error {

@@ -25,7 +25,7 @@ type Kind uint8
 
 // The operations, with the fields that each uses.
 const (
-	// Send saves a call: Service, Key, After, Series, Peer, Lane, Timeout, Body.
+	// Send saves a call: Service, Key, After, Series, Peer, Lane, Timeout, Body, Terms.
 	Send Kind = iota + 1
 	// Withdraw returns the call saved under a key, or bars the key: Service, Key.
 	Withdraw
@@ -75,6 +75,8 @@ type Op struct {
 	Long bool
 	// Deal goes with Long. It marks a Send that SetLegs has made, and a Vote that prepares a leg.
 	Deal bool
+	// OnTerms marks a Vote that defers or prepares a leg, from a worker that reads its deal's terms.
+	OnTerms bool
 	// Service is the local service, without the ledger's name.
 	Service    string
 	Key, After string
@@ -86,7 +88,9 @@ type Op struct {
 	Timeout      time.Duration
 	Index, Round uint64
 	// Body is a payload, a vote's result or refusal text, or a change.
-	Body  []byte
+	Body []byte
+	// Terms are what every leg of a deal sees.
+	Terms []byte
 	Votes []Cast
 	// Digest is a Send's ContentDigest. Parse fills it in.
 	Digest route.Hash
@@ -103,6 +107,9 @@ func (op *Op) Validate() error {
 	case Send:
 		if op.Timeout < 0 || op.Timeout > limit.Timeout {
 			return errors.New("the timeout must be between 0 and 7 days")
+		}
+		if err := op.checkTerms(); err != nil {
+			return err
 		}
 		if op.Deal {
 			if err := op.checkLegs(); err != nil {
@@ -158,7 +165,7 @@ func checkKey(key string) error {
 // MaxSize bounds the operation's share of a batch's encoding.
 func (op *Op) MaxSize() int {
 	size := 32 + len(op.Series) + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
-		len(op.Peer.Service) + len(op.Body)
+		len(op.Peer.Service) + len(op.Body) + len(op.Terms)
 	for i := range op.Votes {
 		size += op.Votes[i].MaxSize()
 	}
@@ -166,7 +173,9 @@ func (op *Op) MaxSize() int {
 }
 
 func (op *Op) append(out []byte) []byte {
-	if op.Kind == Send && op.Deal {
+	if op.Kind == Send && len(op.Terms) > 0 {
+		out = codec.AppendBytes(append(out, termsPrefix), op.Terms)
+	} else if op.Kind == Send && op.Deal {
 		out = append(out, dealPrefix)
 	} else if op.Kind == Send && op.Long {
 		out = append(out, longPrefix)
@@ -202,8 +211,12 @@ func appendPeer(out []byte, peer contract.Address, lane uint8) []byte {
 }
 
 func (op *Op) read(r *codec.Reader) {
-	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix || op.Kind == dealPrefix {
-		op.Deal = op.Kind == dealPrefix
+	if op.Kind = Kind(r.Byte()); op.Kind == longPrefix || op.Kind == dealPrefix || op.Kind == termsPrefix {
+		if op.Deal = op.Kind != longPrefix; op.Kind == termsPrefix {
+			if op.Terms = r.Bytes(); len(op.Terms) == 0 || len(op.Terms) > limit.DealTermsBytes {
+				r.Fail()
+			}
+		}
 		if op.Long, op.Kind = true, Kind(r.Byte()); op.Kind != Send && op.Kind != sendInSeries {
 			r.Fail()
 		}
@@ -223,11 +236,10 @@ func (op *Op) read(r *codec.Reader) {
 		op.Service, op.Key = r.Text(), r.Text()
 	case Vote:
 		op.Service, op.Index, op.Round = r.Text(), r.Uint(), r.Uint()
-		answer := Answer(r.UpTo(uint64(Prepares)))
-		if op.Long, op.Deal = answer >= Defers, answer == Prepares; answer == Passes {
+		answer := ReadAnswer(r)
+		if op.SetAnswer(answer); answer == Passes {
 			r.Fail()
 		}
-		op.Accept, op.Oversized = answer != Refuses, answer == AcceptsOversized
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()

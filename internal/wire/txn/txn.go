@@ -159,7 +159,7 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 			return nil, fmt.Errorf("batch: operation %d: %w", i, err)
 		}
 		if op.Kind == Send {
-			op.Digest = ContentDigest(op.Peer, op.Lane, op.Body)
+			op.Digest = op.ContentDigest()
 		}
 	}
 	return &Tx{Raw: raw, Batch: &batch}, nil

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -27,6 +28,9 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
+	if len(op.Terms) > 0 || op.OnTerms || slices.ContainsFunc(op.Votes, func(c Cast) bool { return c.Answer.OnTerms() }) {
+		return DealTermsRules
+	}
 	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
 		return registry.MendedRules
 	}
@@ -57,7 +61,30 @@ const (
 	Defers
 	// Prepares is the only way to accept a deal's leg.
 	Prepares
+	// These two are from a worker that reads a deal's terms. The two before them fail a leg that has any (D7).
+	DefersOnTerms
+	PreparesOnTerms
 )
+
+// ReadAnswer fails for a number that is no answer.
+func ReadAnswer(r *codec.Reader) Answer { return Answer(r.UpTo(uint64(PreparesOnTerms))) }
+
+// OnTerms reports whether the worker has said that it reads a deal's terms.
+func (a Answer) OnTerms() bool { return a >= DefersOnTerms }
+
+// Plain is the answer without that.
+func (a Answer) Plain() Answer {
+	if a.OnTerms() {
+		return a - DefersOnTerms + Defers
+	}
+	return a
+}
+
+// SetAnswer gives a Vote any answer but Passes.
+func (op *Op) SetAnswer(a Answer) {
+	op.Accept, op.Oversized = a != Refuses, a == AcceptsOversized
+	op.Long, op.Deal, op.OnTerms = a >= Defers, a.Plain() == Prepares, a.OnTerms()
+}
 
 // Cast is one vote.
 type Cast struct {
@@ -73,6 +100,10 @@ func (c *Cast) MaxSize() int { return 16 + len(c.Result) }
 // Cast is the one vote of a Vote.
 func (op *Op) Cast() Cast {
 	switch {
+	case op.Deal && op.OnTerms:
+		return Cast{op.Index, PreparesOnTerms, nil}
+	case op.Long && op.OnTerms:
+		return Cast{op.Index, DefersOnTerms, nil}
 	case op.Deal:
 		return Cast{op.Index, Prepares, nil}
 	case op.Long:
@@ -160,6 +191,6 @@ func (op *Op) readWork(r *codec.Reader) {
 	}
 	op.Votes = make([]Cast, r.UpTo(BallotVotes))
 	for i := range op.Votes {
-		op.Votes[i] = Cast{r.Uint(), Answer(r.UpTo(uint64(Prepares))), r.Bytes()}
+		op.Votes[i] = Cast{r.Uint(), ReadAnswer(r), r.Bytes()}
 	}
 }

@@ -34,7 +34,7 @@ BEGIN
     PERFORM ferry.run_app(CASE WHEN c.index > 0 THEN 'saved' ELSE 'not saved' END, NULL, c);
     IF verdicts[i] <> '' THEN
       PERFORM ferry.enqueue(ARRAY[ROW(line, i, nullif(c.index, 0), c.key, verdicts[i], nullif(c.reason, ''),
-        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL, NULL)::ferry.inbox]);
+        nullif(details[i], ''), NULL, results[i], true, NULL, NULL, NULL, NULL, NULL, NULL, NULL)::ferry.inbox]);
     END IF;
     COMMIT;
   END LOOP;

@@ -39,3 +39,23 @@ var (
 	bankV1    = contract.Contract{Send: lockEscrow, Callback: payOut, Rollback: refund, Query: queryAccount}
 	carrierV1 = contract.Contract{Execute: handleCargo, Query: queryStatus}
 )
+
+// These take the bank's word that a sale's legs are of one shipment, and must not change either.
+var (
+	portV3 = contract.Contract{
+		Send: declareUnsold, Callback: cleared, Rollback: rolledBack,
+		Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &portV2,
+	}
+	customsV3 = contract.Contract{
+		Execute: unlessReserved(inspect), Invoke: rule,
+		Prepare: screen, Commit: permit, Abort: giveBack, Query: queryStatus, Version: 3, Previous: &customsV2,
+	}
+	bankV2 = contract.Contract{
+		Send: lockEscrow, Propose: proposeSale, Callback: payOut, Rollback: refund,
+		Query: queryAccount, Version: 2, Previous: &bankV1,
+	}
+	carrierV2 = contract.Contract{
+		Execute: unlessReserved(handleCargo),
+		Prepare: reserve, Commit: release, Abort: giveBack, Query: queryStatus, Version: 2, Previous: &carrierV1,
+	}
+)
