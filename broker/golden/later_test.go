@@ -14,6 +14,7 @@ var storiesSince = map[uint32]map[string]story{
 		"pace": {play: pace}, "long calls": {play: longCalls}, "deals": {play: deals},
 	},
 	6: {"renewals": {play: renewals}},
+	7: {"deals with terms": {play: dealsWithTerms}},
 }
 
 // Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.
