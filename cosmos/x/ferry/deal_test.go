@@ -23,7 +23,8 @@ func TestAModuleTakesPartInDeals(t *testing.T) {
 	var runs []string
 	noting := func(what string) func(sdk.Context, contract.Call) error {
 		return func(_ sdk.Context, call contract.Call) error {
-			runs = append(runs, fmt.Sprintf("%s %s%s %s", what, call.Payload, call.Deal.Legs[1].Payload, call.Deal.Terms))
+			runs = append(runs,
+				fmt.Sprintf("%s %s%s %s", what, call.Payload, call.Deal.Legs[1].Payload, call.Deal.Terms))
 			return nil
 		}
 	}

@@ -28,7 +28,7 @@ func (a *app) dealCommand() *cobra.Command {
 		Args: Arguments(1+2*limit.LeastDealLegs, 1+2*limit.DealLegs),
 	}
 	detach := addCallFlags(cmd, &call)
-	inFiles := cmd.Flags().Bool("payload-files", false, "take each PAYLOAD, and the terms, as the name of a file that has it")
+	inFiles := cmd.Flags().Bool("payload-files", false, "take each PAYLOAD, and the terms, as the name of a file")
 	terms := cmd.Flags().String("terms", "", "show this `text`, of up to 1 KiB, to every leg and in the deal's proof")
 	content := func(given string) ([]byte, error) {
 		if *inFiles {

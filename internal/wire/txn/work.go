@@ -28,7 +28,8 @@ const (
 
 // Rules is the first version of the rules that has the operation.
 func (op *Op) Rules() uint32 {
-	if len(op.Terms) > 0 || op.OnTerms || slices.ContainsFunc(op.Votes, func(c Cast) bool { return c.Answer.OnTerms() }) {
+	onTerms := op.OnTerms || slices.ContainsFunc(op.Votes, func(c Cast) bool { return c.Answer.OnTerms() })
+	if onTerms || len(op.Terms) > 0 {
 		return DealTermsRules
 	}
 	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
