@@ -6,10 +6,25 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
+// barredInvocationRules is the first version of the rules under which a withdrawal bars invocations too.
+const barredInvocationRules = 7
+
+// invocationsOf gives a name that no service has, so these keys are apart from those of calls.
+func invocationsOf(service string) string { return service + "/" }
+
+func (s *state) isWithdrawn(service, key string) bool {
+	return s.keyed(new(idOf(service, key)), service, key).barred
+}
+
+// invokedHeight is that of the block in which an invocation succeeded under the key, or zero.
+func (s *state) invokedHeight(service, key string) uint64 {
+	keySpace := invocationsOf(service)
+	return s.keyed(new(idOf(keySpace, key)), keySpace, key).savedHeight
+}
+
 // invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).
 func (b *Block) invoke(op *txn.Op) event.Result {
-	// No service has such a name, so these keys are apart from those of calls.
-	keySpace := op.Service + "/"
+	keySpace := invocationsOf(op.Service)
 	id, digest := idOf(keySpace, op.Key), txn.ContentDigest(contract.Address{}, 0, op.Body)
 	switch known := b.keyed(&id, keySpace, op.Key); {
 	case known.saved() && known.digest != shortDigest(digest[:]):
@@ -20,6 +35,8 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		return refuse(event.Forgotten, "unknown: the key is older than the ledger's key window, and may have been used")
 	case b.postdated(&id):
 		return event.Result{Code: event.Postdated}
+	case b.settings.versions.Rules >= barredInvocationRules && b.isWithdrawn(op.Service, op.Key):
+		return refuse(event.Barred, "the key was withdrawn")
 	}
 	service := b.service(op.Service)
 	switch {

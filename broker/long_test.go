@@ -220,6 +220,16 @@ func TestL5AKeyInvokesOnceUntilItIsForgotten(t *testing.T) {
 	f.runs(f.a, "early:false@1 pay1")
 }
 
+func TestL5AWithdrawalBarsAnInvocationOrReportsItsSuccess(t *testing.T) {
+	f := deferring(t, brokertest.Terms())
+	early, late := f.invocation("after 1"), f.invocation("after 2")
+	withdrawal := func(of txn.Op) txn.Op { return txn.Op{Kind: txn.Withdraw, Service: of.Service, Key: of.Key} }
+	f.codes(f.a.Do(early, withdrawal(early), withdrawal(late), early, late),
+		event.Done, event.Done, event.Done, event.Known, event.Barred)
+	f.equal(f.a.Lookup(early.Service, early.Key).InvokedHeight, f.a.Do(early)[0].SavedHeight)
+	f.equal(f.a.Lookup(late.Service, late.Key).InvokedHeight, uint64(0))
+}
+
 func TestL6TimersFireOnceAndInOrder(t *testing.T) {
 	f := deferring(t, brokertest.Terms())
 	var ops []txn.Op

@@ -26,7 +26,9 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 	return c.lookup(ctx, &ferryv1.LookupRequest{Pair: pair, Index: index})
 }
 
-// Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
+// Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which. Under
+// rules 7 a barred key runs no new invocation either, and InvokedHeight says whether one had succeeded.
+//
 // An error leaves that open. It matches ErrUnknown if asking again cannot help, though the key may have a call: the
 // ledger has forgotten the key, or has lost the block in which its call ended.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {

@@ -48,6 +48,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [unused-routes](unused-routes.md): why a rotation still goes to every peer.
 - [long-calls](long-calls.md): calls that are deferred and ended later, and the schedule behind timers.
 - [deals](deals.md): one call to several ledgers, why no attestation is forwarded, and what the extra round buys.
+- [withdrawn invocations](withdrawn-invocations.md): why one withdrawal bars a key to calls and invocations alike.
 - [deals' terms](deals-terms.md): how legs know that they agreed to the same thing, and why each service must say that it checks.
 - [deals' legs](deals-legs.md): order, listings and shares on the pairs of a deal's later legs.
 - [rations](rations.md): why a worker that is behind gets only a second's work at a time.

@@ -14,7 +14,7 @@ var storiesSince = map[uint32]map[string]story{
 		"pace": {play: pace}, "long calls": {play: longCalls}, "deals": {play: deals},
 	},
 	6: {"renewals": {play: renewals}},
-	7: {"deals with terms": {play: dealsWithTerms}},
+	7: {"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation}},
 }
 
 // Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.
@@ -32,6 +32,11 @@ func longCalls(w *world) {
 	w.carry(2)
 	w.pass(time.Hour)
 	w.carry(1)
+}
+
+func withdrawnInvocation(w *world) {
+	op := txn.Op{Kind: txn.Invoke, Service: "app", Key: "k", Body: []byte("done")}
+	w.do(w.b, about(txn.Withdraw, op), op)
 }
 
 func pace(w *world) {

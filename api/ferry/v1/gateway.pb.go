@@ -2772,7 +2772,8 @@ func (x *QueryResponse) GetJson() *structpb.Value {
 type InvokeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	// Required, and of the same forms as a call's. A call may have the same key. It cannot be withdrawn or looked up.
+	// Required, and of the same forms as a call's. A call may have the same key. Under rules 7, a key that Withdraw has
+	// barred runs no new invocation.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// The payload, in at most one of three forms.
 	Payload       []byte          `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`

@@ -418,6 +418,8 @@ type CallStatus struct {
 	Pending bool `protobuf:"varint,17,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Set for a deal. Any of its legs gives this same record, whose pair and index are the first leg's.
 	Deal *Deal `protobuf:"bytes,18,opt,name=deal,proto3" json:"deal,omitempty"`
+	// With the stage WITHDRAWN: an invocation had succeeded under the key, in this block. No withdrawal undoes that.
+	InvokedHeight uint64 `protobuf:"varint,19,opt,name=invoked_height,json=invokedHeight,proto3" json:"invoked_height,omitempty"`
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
 	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Outcome. It is set once a call has its verdict, or a deal has settled.
@@ -580,6 +582,13 @@ func (x *CallStatus) GetDeal() *Deal {
 		return x.Deal
 	}
 	return nil
+}
+
+func (x *CallStatus) GetInvokedHeight() uint64 {
+	if x != nil {
+		return x.InvokedHeight
+	}
+	return 0
 }
 
 func (x *CallStatus) GetToken() string {
@@ -1494,7 +1503,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xa4\x05\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xcb\x05\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1516,7 +1525,8 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x0econtent_digest\x18\x0f \x01(\fR\rcontentDigest\x12(\n" +
 	"\x06parent\x18\x10 \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\x18\n" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
-	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x14\n" +
+	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12%\n" +
+	"\x0einvoked_height\x18\x13 \x01(\x04R\rinvokedHeight\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
 	"\x06agreed\x18( \x01(\bR\x06agreed\"\x90\x01\n" +
 	"\x04Deal\x12\x0e\n" +

@@ -177,6 +177,9 @@ func writeCall(w io.Writer, call inspect.Call) {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
+	if call.InvokedHeight > 0 {
+		fmt.Fprintf(w, "invoked\tin block %d, which the withdrawal does not undo\n", call.InvokedHeight)
+	}
 	if call.Pending {
 		fmt.Fprintln(w, "verdict\tpending")
 	}

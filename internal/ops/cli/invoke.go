@@ -48,10 +48,14 @@ func (a *app) invokeCommand() *cobra.Command {
 	})
 }
 
-// adviseOnInvoke adds the next step to an invocation's error. A conflict is final, so a repeat cannot help.
+// adviseOnInvoke adds the next step to an invocation's error. A conflict or a withdrawal is final, so a repeat
+// cannot help.
 func adviseOnInvoke(err error, key string) error {
-	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Cause == ferryv1.Cause_CAUSE_CONFLICT {
+	switch refusal, ok := errors.AsType[*client.Refusal](err); {
+	case ok && refusal.Cause == ferryv1.Cause_CAUSE_CONFLICT:
 		return hint.Next(err, "another payload has succeeded under this key; to run this one too, give it a new key")
+	case ok && refusal.Cause == ferryv1.Cause_CAUSE_WITHDRAWN:
+		return hint.Next(err, "it has not run, and never will under this key; to run it, give it a new key")
 	}
 	return hint.Next(err, "it is safe to run this again with --key %s", hint.Quote(key))
 }

@@ -92,6 +92,8 @@ type Call struct {
 	Index uint64 `json:"index,omitempty"`
 	// Stage is "not found", "withdrawn", "forgotten", "saved", "decided" or "settled".
 	Stage string `json:"stage"`
+	// InvokedHeight is set if an invocation had succeeded under a key that is withdrawn.
+	InvokedHeight uint64 `json:"invoked_height,omitempty"`
 	// Verdict is "executed" or "rolled back", once it is known.
 	Verdict       string    `json:"verdict,omitempty"`
 	Reason        string    `json:"reason,omitempty"`
@@ -134,6 +136,7 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
 		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token, Agreed: s.Agreed,
+		InvokedHeight: s.InvokedHeight,
 	}
 }
 
