@@ -36,7 +36,8 @@ func (l *load) useBank(r release) (check func()) {
 	l.old.OK("connect", "postgres", "--install", "--database", server.Database())
 	example, err := os.ReadFile(filepath.Join(r.source, "examples", "postgres", "bank.sql"))
 	l.Must(err)
-	_, err = db.Exec(l.ctx, string(example)+"INSERT INTO bank.accounts VALUES ('ann', 1000000, 0)")
+	_, err = db.Exec(l.ctx, string(example)+`INSERT INTO bank.accounts VALUES ('ann', 1000000, 0);
+		INSERT INTO bank.peers VALUES ('south/echo'), ('east/echo')`)
 	l.Must(err)
 	l.launch(l.old, l.spec("bank", "connect", "postgres", "north/bank", "--database", server.Database(),
 		"--serve", "bank"))

@@ -10,18 +10,17 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/cosmos/x/ferry"
 	"tidewater.example/ferry/internal/testkit/ledgertest"
-	"tidewater.example/ferry/internal/wire/limit"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // R17: the gas that a transaction used is in the next header.
 func TestAFormOfLaterRulesCostsWhatAMalformedOneDoes(t *testing.T) {
 	world := ledgertest.NewWorld("peer")
-	world.Genesis.Versions.Rules = registry.MendedRules - 1
+	world.Genesis.Versions.Rules = txn.DealTermsRules - 1
 	f := fixtureOf(t, world)
-	deal, half := ledgertest.Send("peer", "echo", "a", nil), make([]byte, limit.PayloadBytes/2)
-	deal.SetLegs([]contract.Leg{{To: deal.Peer, Payload: half}, {To: txn.AddressOf("other/echo"), Payload: half}})
+	deal := ledgertest.Send("peer", "echo", "a", nil)
+	deal.SetLegs([]contract.Leg{{To: deal.Peer}, {To: txn.AddressOf("other/echo")}})
+	deal.Terms = []byte("price")
 	must(t, deal.Validate())
 	batch := txn.Batch{Session: ledgertest.NewSession(world.Gateway), Sequence: 1, Ops: []txn.Op{deal}}
 	later := batch.Sign(txn.Target{Network: world.Network, Ledger: world.Ledger}, world.Gateway)

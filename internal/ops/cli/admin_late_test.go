@@ -41,8 +41,9 @@ func TestG1AnApproverReadsARecordAndAReaderCannotSpreadIt(t *testing.T) {
 			t.Errorf("any peer would take the record that a reader sees in entry %s", number)
 		}
 	}
-	approver.Expect("admin approve port "+relay, 0, "made")
-	port.Must(loggedRecord(reader, relay).Verify())
+	approver.Expect("admin approve port "+relay, 0, "is approved")
+	port.Expect("admin relay add port.far --replace port.relay-0 --key "+key, 0)
+	port.Eventually("admin show port", key)
 }
 
 func TestG1AnApproverChecksTheNodesAgain(t *testing.T) {
