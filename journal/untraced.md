@@ -17,7 +17,5 @@ Each of these was seen by a model that tested the fixes since the fifth release,
 
 - The generation that comes with a shown order is not signed, so a faulty node might relabel an overruled order and halt the ledger again.
 - Four later dismissals from one node erase its first order.
-- An archive that ends exactly where an earlier generation accepted a loss is not checked against a later order.
-- An order that has reached only one node of a member can be crowded out by a lying sibling, once several disks have been replaced.
 - A hung `reserve` whose calls have short timeouts may escape the ration of connections.
 - A new archive that has no folder yet is not guarded against an unmount.

@@ -1,12 +1,16 @@
 package sites_test
 
 import (
+	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"tidewater.example/ferry/internal/host/sighting"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
 func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
@@ -103,6 +107,20 @@ func TestAnArchiveFromBeforeAnOrderTakesAcceptLoss(t *testing.T) {
 	e.goOnAlone()
 }
 
+func TestALossThatWasAcceptedExcusesNoLaterOrder(t *testing.T) {
+	e := newEstate(t)
+	e.loseSite()
+	var lossy struct{ Generation string }
+	e.Decode(e.machines[2].OK("restore", "port", "--accept-loss", "--json"), &lossy)
+	// That generation has a folder and no block, so the archive ends where it began.
+	folder := filepath.Join(e.archive, "port.recovery", "g"+lossy.Generation)
+	e.Must(errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "begun"), nil, 0o600)))
+	restore := "restore port archive@" + lossy.Generation
+	m := e.reseatUnarchived()
+	m.Expect(restore, 1, "from before a reseat", "--accept-loss")
+	m.Expect(restore+" --accept-loss", 0, "-lossy")
+}
+
 func TestASettlementRollsNothingBackOnAnArchiveFromBeforeAnOrder(t *testing.T) {
 	e := newEstate(t)
 	formerFile, err := os.ReadFile(e.Layout.File)
@@ -145,4 +163,33 @@ func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
 	m, kept := e.machines[0], filepath.Join(t.TempDir(), "kept")
 	e.Must(os.Rename(m.Layout.NodeData(m.node), kept))
 	m.Expect("restore port "+kept+" --without port.archive", 0, "Restored port")
+}
+
+func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
+	o := testnet.Running(t, "--engine", "comet", "--ledgers", "port,bank")
+	t.Cleanup(o.LogOnFailure)
+	o.Eventually("call port/echo bank/echo --key first --wait 5s", "executed")
+	copied, order := filepath.Join(t.TempDir(), "copy"), filepath.Join(t.TempDir(), "order.json")
+	o.Stop("bank.node3", "port.gateway0", "port.node0", "port.node1", "port.node2", "port.node3")
+	latest := slices.MaxFunc(o.Network().Ledger("port").Nodes, func(a, b netfile.Node) int {
+		return lastBlock(o, o.Layout.NodeData(a.Name)) - lastBlock(o, o.Layout.NodeData(b.Name))
+	})
+	o.Must(os.CopyFS(copied, os.DirFS(o.Layout.NodeData(latest.Name))))
+	var made struct{ Key string }
+	o.Decode(o.OK("member", "key", "port.node0", "--json"), &made)
+	o.OK("admin", "reseat", "port", order, "--validators", made.Key)
+	o.Expect("restore port "+copied+" --order "+order, 0, "Could not leave the order with bank.node3")
+
+	o.Start("port.node0", "bank.node3")
+	e := estate{Operator: o}
+	e.until("that node has the order itself", func() bool {
+		return slices.ContainsFunc(objects(o.Layout.NodeData("bank.node3"), "handovers/port/*.dismissal*"),
+			func(path string) bool {
+				list := sighting.ReadList(path).GetHandovers()
+				return len(list) > 0 && bytes.Contains(list[0].GetAttestation(), []byte(`"order"`))
+			})
+	})
+	e.until("the author has nobody left to tell", func() bool {
+		return len(objects(o.Layout.NodeState("port.node0"), "untold.json")) == 0
+	})
 }

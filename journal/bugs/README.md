@@ -8,6 +8,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [absent-spares-keep-ledger-halted](absent-spares-keep-ledger-halted.md): Three validators of four stayed halted for want of their spares.
 - [absent-validator-blocks-the-first-block](absent-validator-blocks-the-first-block.md): One absent validator kept a new ledger from its first block.
 - [absent-validator-costs-many-turns-on-slow-disks](absent-validator-costs-many-turns-on-slow-disks.md): On slow disks, one absent validator cost seven rounds.
+- [accepted-loss-excuses-a-later-order](accepted-loss-excuses-a-later-order.md): A loss that was accepted once excused a later order.
 - [accepted-loss-is-undone-by-the-gateway](accepted-loss-is-undone-by-the-gateway.md): A gateway stopped a ledger whose loss had been accepted.
 - [accepted-loss-leaves-the-ledger-mute](accepted-loss-leaves-the-ledger-mute.md): After `--accept-loss`, the ledger answered nobody.
 - [adapter-follows-a-rehearsal-with-real-keys](adapter-follows-a-rehearsal-with-real-keys.md): An adapter followed a rehearsal that had the real keys.
@@ -436,6 +437,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [operators-files-are-not-synced](operators-files-are-not-synced.md): A settlement, an order or a proof could be lost after its command had ended.
 - [order-of-settlements-decides-a-deal-under-rules-5](order-of-settlements-decides-a-deal-under-rules-5.md): Under rules 5, the order of settlements still decided a deal.
 - [order-of-settlements-decides-a-deal](order-of-settlements-decides-a-deal.md): The order of two settlements decided a deal.
+- [order-reaches-too-few-nodes](order-reaches-too-few-nodes.md): An order that reached one node could be crowded out.
 - [ordinary-certificate-for-the-gateways-own-name](ordinary-certificate-for-the-gateways-own-name.md): A certificate for the gateway's own name was silently withheld.
 - [outage-sheds-quiet-calls](outage-sheds-quiet-calls.md): A short outage had a quiet service refused as overload.
 - [outage-stalls-a-call-that-was-answered](outage-stalls-a-call-that-was-answered.md): A ledger's outage stalled the calls of a sound worker.

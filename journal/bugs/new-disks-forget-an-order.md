@@ -10,6 +10,6 @@ A tester, a model, paused three validators and reseated the ledger on the fourth
 - Each lender's bundles have files of their own, of at most 32 orders and 1 MiB, for at most 256 ledgers.
 - A bundle's name stands in place of a node's key. Release 3cac4e4d finds no such node, and passes over it.
 
-**Limits.** An order that few nodes ever had is shown, but a lying sibling can crowd it out after several more copies. A node copies once for each start, as it does lists.
+**Limits.** An order that few nodes ever had is shown, but a lying sibling can crowd it out after several more copies, so its author [tells each node](order-reaches-too-few-nodes.md). A node copies once for each start, as it does lists.
 
 **Tests.** `TestAnOrderOutlastsEveryDiskItsAuthorAndALiar`, `TestAnOrderThatOneNodeHadIsPassedOn` and `TestALenderLeavesOnlySoManyBundlesAndNoNote`.

@@ -36,14 +36,15 @@ type inquiry struct {
 	gone bool
 	// order, if set, is to be carried out on the data.
 	order *Reseating
-	// lossy is as in a Generation.
-	lossy bool
+	// lossy is as in a Generation. It is inherited if only an earlier restore's operator has said so.
+	lossy, inherited bool
 	// notes are the dismissalNotes that came with the data.
 	notes [][]byte
 }
 
-// acceptsLoss reports whether the operator has given up what the archive lacks.
-func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy }
+// acceptsLoss reports whether the operator has given up what the archive lacks. An earlier restore's word
+// does not cover the validators that an order has seated since.
+func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy && !q.inherited }
 
 // A finding is a search's, with the members that are toldOfAnotherOrder.
 type finding struct {

@@ -45,6 +45,7 @@ func runComet(ctx context.Context, p *process, past history.Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	telling.Go(func() { newDismisser([]*process{p}, nil, storedGeneration(p)).keepTelling(ctx) })
+	telling.Go(func() { p.tellUntold(ctx) })
 	return comet.Run(ctx, cfg)
 }
 

@@ -114,8 +114,8 @@ func Restore(
 	question := inquiry{asker: local[0], stopped: done.Here, data: end.End, named: named, archiveRead: end.archived}
 	copied := filepath.Join(reader.Layout.NodeData(reader.Name), incomingDir)
 	question.order, question.notes = source.Order, notesAt(reader, copied)
-	question.lossy = named.Lossy || end.archived && source.AcceptLoss ||
-		end.Generation.Lossy && end.IsBaseOf(end.Generation)
+	accepted := named.Lossy || end.archived && source.AcceptLoss
+	question.lossy, question.inherited = accepted || end.Generation.Lossy && end.IsBaseOf(end.Generation), !accepted
 	question.trustsArchive = end.archived && end.doubt == nil && !question.lossy
 	if err := cmp.Or(checkNoneSawPast(ctx, question, done), remembered); err != nil {
 		return nil, err
@@ -163,8 +163,12 @@ func Restore(
 	if err := enterAll(nodes, done.Generation); err != nil {
 		return nil, err
 	}
-	if untold := newDismisser(local, source.Order, done.Generation).tell(ctx); source.Order != nil {
+	dismisser := newDismisser(local, source.Order, done.Generation)
+	if untold := dismisser.tell(ctx); source.Order != nil {
 		done.Untold = untold
+	}
+	if err := dismisser.keepUntold(); err != nil {
+		return nil, fmt.Errorf("note the members that lack the order: %w", err)
 	}
 	return done, nil
 }

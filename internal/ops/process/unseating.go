@@ -29,6 +29,7 @@ const (
 	// dismissalsAtOnce bounds the handshakes of a restore in a large network.
 	dismissalsAtOnce = 32
 	dismissWithin    = 10 * time.Second
+	longestTellGap   = 10 * time.Minute
 	// mostSigners is the most that an order needs, since a member shows only so many dismissals in one answer.
 	mostSigners = 16
 
@@ -167,8 +168,14 @@ func (d *dismisser) tell(ctx context.Context) map[string]string {
 
 // keepTelling is for a running node, which may have taken its generation from a sibling or from a vouch.
 func (d *dismisser) keepTelling(ctx context.Context) {
-	for wait := time.Second; len(d.tell(ctx)) > 0 && wake.Sleep(ctx, wait); {
-		wait *= 2
+	for wait := time.Second; ; wait = min(2*wait, longestTellGap) {
+		failed := d.tell(ctx)
+		if err := d.keepUntold(); err != nil {
+			d.Logger.Warn("cannot note which members have the order", "error", err)
+		}
+		if len(failed) == 0 || !wake.Sleep(ctx, wait) {
+			return
+		}
 	}
 }
 
