@@ -1,11 +1,15 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tidewater.example/ferry/internal/engine/hindsight"
+	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -52,6 +56,24 @@ func (w witnesses) isListedFor(in Generation, untrusted [][]byte) bool {
 	return len(roots) > 1 && slices.ContainsFunc(unseatingsIn(untrusted), func(u unseating) bool {
 		return u.Generation == in && u.Order != nil && roots[len(roots)-1].Equal(seatedBy(w.process, u.Order))
 	})
+}
+
+// ownRecord is what a node shows to a member that may not list it. It is nil until its own member has signed one.
+func (p *process) ownRecord() []byte {
+	if record := p.Latest.after(context.Background(), nil).Record(p.Ledger.Name); record != nil && record.Number > 0 {
+		return record.Encode()
+	}
+	return nil
+}
+
+// isAdded judges what ownRecord gives on another member's node. An earlier record counts for nothing, or the key of a
+// node that has been removed could read a settlement.
+func (p *process) isAdded(peer string, key identity.PublicKey, untrusted []byte) bool {
+	var shown directory.Heard
+	network := p.Latest.withHeard()
+	shown.Take(network, [][]byte{untrusted})
+	l := shown.Over(network).Ledger(peer)
+	return l != nil && slices.ContainsFunc(l.Nodes, func(node netfile.Node) bool { return node.Key == key })
 }
 
 func dismissedSince(reason string) error {
