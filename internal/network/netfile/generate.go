@@ -18,6 +18,9 @@ import (
 // AppToken names the token that Generate makes for each ledger.
 const AppToken = "app"
 
+// NewBlockMS is the pace that a new ledger gets unless its member chooses another.
+const NewBlockMS = 500
+
 // Plan is what Generate makes a network from.
 type Plan struct {
 	Name string

@@ -46,7 +46,7 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 		"`setting=value` that tells an added engine how to reach its chain")
 	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
 	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
-	flags.IntVar(&f.ledger.BlockMS, "block-ms", 500, "the time between blocks")
+	flags.IntVar(&f.ledger.BlockMS, "block-ms", netfile.NewBlockMS, "the time between blocks")
 	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
 	flags.StringVar(&f.ledger.Archive, "archive", "",
 		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored")
