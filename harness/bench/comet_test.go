@@ -1,6 +1,10 @@
 package bench
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
 
 // Promises 1 to 3, R11 and R14 on CometBFT, with calls both ways between it and a simulated ledger.
 func TestReplicated(t *testing.T) {
@@ -27,5 +31,23 @@ func TestArchivedHistorySurvivesLostDisks(t *testing.T) {
 	r := newMachine(t).report("bench", shipped("archive-storm"))
 	if r.Disk.Archived < 1000 || r.RejoinS["wipe"] == 0 {
 		t.Errorf("the disk's figures are %+v, and the validators voted again after %v", r.Disk, r.RejoinS)
+	}
+}
+
+func TestOffSiteBlocksTakeTheirBucketsTimeAndAreCounted(t *testing.T) {
+	m := newMachine(t)
+	path := filepath.Join(t.TempDir(), "fenced.toml")
+	if err := os.WriteFile(path, []byte(`name = "fenced"
+load_s = 4
+drain_s = 60
+ledgers = [ { group = "port", count = 2, engine = "comet", validators = 1, archive_ms = [200, 220] } ]
+relays = { count = 1 }
+request_bytes = [ { share = 1, range = [5000, 5000] } ]
+hot = [ { name = "gate", from = "port/0", to = "port/1", rps_each = 20 } ]`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r := m.report("bench", path)
+	if r.LatencyMS.P50 < 3*200 || r.Disk.Uploaded < 5000 || r.Disk.Requests == 0 {
+		t.Errorf("calls took %+v ms, and the disk's figures are %+v", r.LatencyMS, r.Disk)
 	}
 }

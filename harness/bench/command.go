@@ -12,6 +12,7 @@ import (
 	"tidewater.example/ferry/harness/liar"
 	"tidewater.example/ferry/harness/report"
 	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/harness/testbed"
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/cli"
 )
@@ -41,7 +42,7 @@ func Command(engines ...chain.Engine) *cobra.Command {
 		}),
 	}
 	c.addFlags(command)
-	command.AddCommand(c.prepareCommand(), c.joinCommand(), workerCommand(), liar.Command())
+	command.AddCommand(c.prepareCommand(), c.joinCommand(), workerCommand(), testbed.BucketCommand(), liar.Command())
 	return command
 }
 

@@ -93,6 +93,9 @@ func Join(
 	if !up && len(s.Sites) > 0 {
 		return nil, errors.New("sites need processes that the harness started: stop `ferry up` and add --up")
 	}
+	if !up && slices.ContainsFunc(s.Groups, func(g scenario.Group) bool { return g.ArchiveMS != nil }) {
+		return nil, errors.New("archive_ms needs processes that the harness started: stop `ferry up` and add --up")
+	}
 	for _, f := range s.Faults {
 		if !up && fault.NeedsOwnership(f) {
 			return nil, fmt.Errorf("fault %s needs processes that the harness started: stop `ferry up` "+

@@ -183,6 +183,9 @@ func (p *part) drawLoad() error {
 func (p *part) startNetwork(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startPatience, fmt.Errorf("not within %v", startPatience))
 	defer cancel()
+	if err := p.bed.StartBuckets(ctx); err != nil {
+		return err
+	}
 	if p.starts {
 		p.logf("starting %d ledgers and %d relays", len(p.plan.Ledgers), p.plan.Relays.Count)
 		if err := p.bed.Up(ctx); err != nil {

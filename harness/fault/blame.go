@@ -45,6 +45,25 @@ func (in *Injector) blame(e *episode) (faulted []int, absent []string, touched [
 	return faulted, absent, touched
 }
 
+// unserved works out an event's Unserved. A scenario that stops every gateway, or a ledger's only one, means to.
+func (in *Injector) unserved(e *episode) (ledgers []int) {
+	drawn := e.a.draw != nil && e.a.target.Count > 0
+	if !drawn || e.Kind != scenario.Kill && e.Kind != scenario.Pause && e.Kind != scenario.Restart {
+		return nil
+	}
+	stopped := e.a.names()
+	for number, l := range in.bed.Network.Ledgers {
+		spared := slices.ContainsFunc(l.Gateways, func(g netfile.Gateway) bool { return !stopped[g.Name] })
+		if len(l.Gateways) > 1 && !spared {
+			ledgers = append(ledgers, number)
+		}
+	}
+	return ledgers
+}
+
+// Excuses reports whether the event leaves any call that no design could serve.
+func (e *Event) Excuses() bool { return len(e.Faulted)+len(e.Unserved) > 0 }
+
 func hasQuorum(l *netfile.Ledger, absent int) bool { return absent == 0 || 3*absent < len(l.Nodes) }
 
 func nodesIn(l *netfile.Ledger, names map[string]bool) (nodes []string) {

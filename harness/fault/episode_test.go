@@ -170,3 +170,20 @@ func TestLiveTargetsFollowTheCarriers(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADrawOfAllOfSeveralGatewaysLeavesALedgerUnserved(t *testing.T) {
+	// A kill of gateways gives each ledger two.
+	in := newInjector(t, `
+{ name = "every", kind = "pause", target = "gateways:all", at_s = 1, for_s = 1 },
+{ name = "one",   kind = "pause", target = "gateways:1", at_s = 3, for_s = 1 },
+{ name = "most",  kind = "kill",  target = "gateways:5", at_s = 5 }`)
+	for i, want := range []int{0, 0, 2} {
+		if got := in.unserved(in.episodes[i]); len(got) != want {
+			t.Errorf("%s leaves the ledgers %v unserved", in.episodes[i].Name, got)
+		}
+	}
+	in = newInjector(t, `{ name = "only", kind = "pause", target = "gateways:2", at_s = 1, for_s = 1 }`)
+	if got := in.unserved(in.episodes[0]); got != nil {
+		t.Errorf("the only gateways of the ledgers %v are excused", got)
+	}
+}

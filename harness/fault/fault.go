@@ -37,6 +37,8 @@ type Event struct {
 	Targets        []string
 	// Faulted are the numbers of the ledgers that it alone left without a quorum, or cut off from all relays.
 	Faulted []int
+	// Unserved are the numbers of the ledgers with several gateways, all of which it happened to draw and stop.
+	Unserved []int
 	// Absent are the nodes of other ledgers that it kept from taking part. See Outages.
 	Absent []string
 	// Touched are the ledgers whose calls it could hold, or nil for all.
@@ -244,6 +246,7 @@ func (in *Injector) begin(e *episode) {
 	}
 	slices.Sort(event.Targets) // Hosts may find the same carriers in another order.
 	event.Faulted, event.Absent, event.Touched = in.blame(e)
+	event.Unserved = in.unserved(e)
 	in.logf("fault %s: %s on %s", e.Name, e.Kind, Some(event.Targets))
 }
 
@@ -252,8 +255,8 @@ func (in *Injector) end(e *episode) {
 	defer in.mu.Unlock()
 	event, now := &in.events[e.number], time.Now()
 	switch {
-	case e.Kind == scenario.Kill && len(event.Faulted) > 0:
-		// A ledger that has lost its quorum for good stays faulted.
+	case e.Kind == scenario.Kill && event.Excuses():
+		// A ledger that has lost its quorum or its gateways for good stays faulted.
 	case e.Kind == scenario.ClockSkew:
 		// Block time never runs backwards, so a clock that was ahead is wrong until real time reaches it.
 		event.EndUs = now.Add(scenario.Seconds(max(e.OffsetS, 0))).UnixMicro()

@@ -55,7 +55,7 @@ func (s *source) analyse(spans []span) {
 	// Faults of ledgers go first, so that the calls they held are not put down to a relay's too.
 	for _, ofLedgers := range []bool{true, false} {
 		for _, event := range slices.Concat(s.Events, s.outages) {
-			if event.StartUs != 0 && (len(event.Faulted) > 0) == ofLedgers {
+			if event.StartUs != 0 && event.Excuses() == ofLedgers {
 				s.excuseFault(event)
 			}
 		}
@@ -171,7 +171,7 @@ func (s *source) excuseFault(event fault.Event) {
 		if call.ScheduledUs > event.EndUs {
 			break
 		}
-		heldByAnother := s.stalled[number] || s.faulted[number] && len(event.Faulted) == 0
+		heldByAnother := s.stalled[number] || s.faulted[number] && !event.Excuses()
 		if s.floors[number].made || heldByAnother || event.Touched != nil && !touched[to] ||
 			!s.during(number, stretch) {
 			continue
@@ -188,7 +188,11 @@ func (s *source) excuseFault(event fault.Event) {
 		if call.ScheduledUs > lastUs {
 			break
 		}
-		if to := s.destination(call); faulted[to] && s.during(id.Number(), span{event.StartUs, drainedUs[to]}) {
+		// A contract needs no gateway to be called.
+		to := s.destination(call)
+		unserved := slices.Contains(event.Unserved, s.number) ||
+			slices.Contains(event.Unserved, to) && s.decider(call).votes
+		if (faulted[to] || unserved) && s.during(id.Number(), span{event.StartUs, drainedUs[to]}) {
 			s.faulted[id.Number()] = true
 		}
 	}

@@ -20,8 +20,10 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 		total.Duplicates += s.Duplicates
 		total.Kept += s.Kept
 		total.Archived += s.Archived
+		total.Uploads = total.Plus(s.Uploads)
 		for sum, usage := range map[*testbed.Usage]testbed.Usage{
 			&total.Ledger: s.Ledger, &total.Gateway: s.Gateway, &total.Relay: s.Relay, &total.Load: s.Load,
+			&total.Archive: s.Archive,
 		} {
 			*sum = testbed.Usage{
 				CPU: sum.CPU + usage.CPU, Written: sum.Written + usage.Written,
@@ -33,9 +35,10 @@ func (run *Run) sampleAt(at time.Duration) (total testbed.Sample) {
 	return total
 }
 
-// others is the CPU time between two samples that went to neither the network nor the load.
+// others is the CPU time between two samples that went to no process of the trial.
 func others(before, after testbed.Sample) float64 {
-	return max(0, after.MachineCPU-after.CPU()-after.Load.CPU-(before.MachineCPU-before.CPU()-before.Load.CPU))
+	rest := func(s testbed.Sample) float64 { return s.MachineCPU - s.CPU() - s.Load.CPU - s.Archive.CPU }
+	return max(0, rest(after)-rest(before))
 }
 
 func (run *Run) sinceStart(stretch span) (from, to time.Duration) {
@@ -94,9 +97,12 @@ func (run *Run) addCosts(section *Section, stretch span, calls float64) {
 		Total: cpu(first.CPU(), last.CPU()), Ledger: cpu(first.Ledger.CPU, last.Ledger.CPU),
 		Relay:   cpu(first.Relay.CPU, last.Relay.CPU),
 		Gateway: cpu(first.Gateway.CPU, last.Gateway.CPU), Load: cpu(first.Load.CPU, last.Load.CPU),
+		Archive: cpu(first.Archive.CPU, last.Archive.CPU),
 	}
 	section.Disk.Written = perCall(known(float64(last.Ledger.Written - first.Ledger.Written)))
 	section.Disk.Kept, section.Disk.Archived = run.growth(stretch, calls)
+	section.Disk.Uploaded = perCall(float64(last.UploadedBytes - first.UploadedBytes))
+	section.Disk.Requests = perCall(float64(last.Requests - first.Requests))
 	raise := func(peak *Number, bytes int64) { *peak = max(*peak, Number(known(float64(bytes))/mib)) }
 	for at := from; at < last.At+time.Second; at += time.Second {
 		s := run.sampleAt(min(at, to))

@@ -43,12 +43,31 @@ func newClocks(run *Run) []clock {
 		} else if l.Traits().Attached {
 			// Such a chain plans no slots, so any phase is as good. Its next block attests this one.
 			c.finalityUs = c.intervalUs
-		} else {
+		} else if l.PhaseMS != nil {
 			c.phaseUs = int64(*l.PhaseMS) * 1000
+		} else {
+			c.phaseUs = usualPhase(c.blocks, c.intervalUs)
 		}
 		clocks = append(clocks, c)
 	}
 	return clocks
+}
+
+// usualPhase finds the phase of a ledger that chose its own: the start of the twentieth of an interval in which it cut
+// the most blocks.
+func usualPhase(blocks []record.Block, intervalUs int64) (phaseUs int64) {
+	var cuts []int64
+	for _, block := range blocks {
+		cuts = append(cuts, block.CutUs%intervalUs, block.CutUs%intervalUs+intervalUs)
+	}
+	slices.Sort(cuts)
+	most := 0
+	for first, us := range cuts[:len(blocks)] {
+		if end, _ := slices.BinarySearch(cuts, us+intervalUs/20); end-first > most {
+			most, phaseUs = end-first, us
+		}
+	}
+	return phaseUs
 }
 
 // next is the first planned cut after a time.

@@ -154,6 +154,7 @@ type CPU struct {
 	Relay   Number `json:"relay"`
 	Gateway Number `json:"gateway"`
 	Load    Number `json:"load"`
+	Archive Number `json:"archive"`
 }
 
 // Disk is in bytes for each call.
@@ -163,6 +164,9 @@ type Disk struct {
 	Kept    Number `json:"kept_bytes_per_call"`
 	// Archived is the growth of the archives.
 	Archived Number `json:"archived_bytes_per_call"`
+	// Uploaded and Requests, which is a count, are what the buckets were sent.
+	Uploaded Number `json:"uploaded_bytes_per_call"`
+	Requests Number `json:"archive_requests_per_call"`
 }
 
 // RSS is peaks in MiB.
@@ -184,6 +188,8 @@ type Fault struct {
 	Targets []string            `json:"targets"`
 	Lies    map[liar.Way]uint64 `json:"lies,omitempty"`
 	Notes   []string            `json:"notes,omitempty"`
+	// Unserved names the ledgers all of whose gateways it drew.
+	Unserved []string `json:"unserved,omitempty"`
 }
 
 // Load is how the generator itself did.
@@ -278,9 +284,13 @@ func (run *Run) faults() []Fault {
 	faults := []Fault{}
 	for _, e := range run.Events {
 		if e.StartUs != 0 {
+			var unserved []string
+			for _, number := range e.Unserved {
+				unserved = append(unserved, run.Network.Ledgers[number].Name)
+			}
 			faults = append(faults, Fault{
 				e.Name, e.Kind, Number(run.seconds(e.StartUs)), Number(run.seconds(e.EndUs)), e.Targets, e.Lies,
-				e.Notes,
+				e.Notes, unserved,
 			})
 		}
 	}

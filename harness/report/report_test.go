@@ -323,3 +323,26 @@ func TestAMissAfterAFaultIsNotItsBacklog(t *testing.T) {
 		t.Errorf("clear are %s, want %s", got, want)
 	}
 }
+
+func TestALedgerWithNoGatewayIsExcusedOnlyForTheCallsThatNeedOne(t *testing.T) {
+	for unserved, want := range []string{"ccc......ccccccc", "cccccccccccccccc"} {
+		h := newHistory(t)
+		h.Events = []fault.Event{{Name: "both", StartUs: h.at(6.2), EndUs: h.at(9.2), Unserved: []int{unserved}}}
+		for block := uint32(1); block <= 16; block++ {
+			h.add(onTime(gate, block))
+		}
+		if got := h.clearSeconds(gate); got != want || len(h.report().Faults[0].Unserved) != 1 {
+			t.Errorf("with ledger %d unserved, clear are %s, want %s", unserved, got, want)
+		}
+	}
+}
+
+func TestAPhaseThatFerryChoseIsFoundFromTheBlocks(t *testing.T) {
+	var blocks []record.Block
+	for _, us := range []int64{100, 1995, 2300, 3001, 3996, 4400, 5010} {
+		blocks = append(blocks, record.Block{CutUs: us})
+	}
+	if got := usualPhase(blocks, 1000); got != 995 {
+		t.Errorf("got %d", got)
+	}
+}

@@ -84,9 +84,12 @@ var rows = []struct {
 	{"  relays", func(s *Section) any { return s.CPU.Relay.ratio(1) }},
 	{"  gateways", func(s *Section) any { return s.CPU.Gateway.ratio(1) }},
 	{"  load, not included", func(s *Section) any { return s.CPU.Load.ratio(1) }},
+	{"  buckets, not included", func(s *Section) any { return s.CPU.Archive.ratio(1) }},
 	{"disk written a call, bytes", func(s *Section) any { return s.Disk.Written.ratio(0) }},
 	{"disk kept a call, bytes", func(s *Section) any { return s.Disk.Kept.ratio(0) }},
 	{"archived a call, bytes", func(s *Section) any { return s.Disk.Archived.ratio(0) }},
+	{"uploaded a call, bytes", func(s *Section) any { return s.Disk.Uploaded.ratio(0) }},
+	{"archive requests a call", func(s *Section) any { return s.Disk.Requests.ratio(3) }},
 	{"cores busy", func(s *Section) any { return s.Cores.ratio(2) }},
 	{"  by other programs", func(s *Section) any { return s.OtherCores.ratio(2) }},
 	{"peak memory, MiB", func(s *Section) any { return s.RSS.Total.text(0) }},
@@ -164,6 +167,12 @@ func (r *Report) writeNotes(out io.Writer) {
 			fmt.Fprintf(out, "%q: had not voted again when the run ended\n", name)
 		} else {
 			fmt.Fprintf(out, "%q: voted again %s s after its start\n", name, took.text(1))
+		}
+	}
+	for _, f := range r.Faults {
+		if f.Unserved != nil {
+			fmt.Fprintf(out, "%q: took the last gateway of %s at %s s\n", f.Name, strings.Join(f.Unserved, ", "),
+				f.StartS.text(1))
 		}
 	}
 	r.writeLies(out)

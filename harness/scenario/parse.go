@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 
+	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/network/tomlfile"
 	"tidewater.example/ferry/internal/wire/limit"
 )
@@ -151,13 +152,16 @@ func (c *checker) network() {
 	names, ledgers := map[string]bool{}, 0
 	for i := range c.Groups {
 		group, path := &c.Groups[i], fmt.Sprintf("ledgers[%d].", i)
-		c.require(path, "count", "block_ms")
+		c.require(path, "count")
 		if c.unique(path+"group", group.Name, names); group.Name != "" &&
 			(!groupName.MatchString(group.Name) || group.Name == "all") {
 			c.fail(path+"group", "%q must be 1 to 40 of a-z, 0-9, '.', '_' and '-', and not \"all\"", group.Name)
 		}
 		within(c, path+"count", group.Count, 1, mostLedgers)
 		within(c, path+"block_ms", group.BlockMS, 10, 600_000)
+		if group.OwnPace = !c.file.Has(path + "block_ms"); group.OwnPace {
+			group.BlockMS = netfile.NewBlockMS
+		}
 		within(c, path+"jitter_ms", group.JitterMS, 0, group.BlockMS)
 		within(c, path+"finality_ms", group.FinalityMS, 0, 3_600_000)
 		within(c, path+"validators", group.Validators, 1, mostValidators)
@@ -175,11 +179,25 @@ func (c *checker) network() {
 		if group.Engine != EngineSim && group.Assist != nil {
 			c.fail(path+"assist", "is only for simulated ledgers")
 		}
+		c.archive(path, group)
 		ledgers += group.Count
 	}
 	if c.errors == nil && (ledgers < 2 || ledgers > mostLedgers) {
 		c.fail("ledgers", "there are %d, and a network has 2 to %d", ledgers, mostLedgers)
 	}
+}
+
+func (c *checker) archive(path string, group *Group) {
+	if !c.file.Has(path + "archive_ms") {
+		return
+	}
+	c.span(path+"archive_ms", group.ArchiveMS, mostWaitMS)
+	if group.Engine != EngineComet {
+		c.fail(path+"archive_ms", "needs engine = %q, since only such a ledger has off-site blocks", EngineComet)
+	} else if c.file.Has(path+"archive") && !group.Archive {
+		c.fail(path+"archive_ms", "does not go with archive = false")
+	}
+	group.Archive = true
 }
 
 // defaultGateways is one for each ledger, and a spare if gateways will be killed for good.
@@ -217,6 +235,9 @@ func (c *checker) flows() {
 			c.fail(path+"routes", "there are only %d from %s to %s", most, class.From, class.To)
 		}
 		c.traffic(path, class.Traffic)
+		if c.file.Has(path + "document_bytes") {
+			c.fail(path+"document_bytes", "this release cannot attach a document to a call")
+		}
 		c.services(path, &class.Services)
 		shares, pairs = append(shares, &class.Share), pairs+class.Pairs
 	}
@@ -302,6 +323,9 @@ func (c *checker) traffic(path string, t Traffic) {
 		return
 	}
 	path += "app."
+	if t.App.Wasm {
+		c.fail(path+"wasm", "this release cannot run a contract as a WebAssembly module")
+	}
 	within(c, path+"refuse", t.App.Refuse, 0, 1)
 	within(c, path+"follow_on", t.App.FollowOn, 0, 1)
 	within(c, path+"callback_fails", t.App.CallbackFails, 0, 1)

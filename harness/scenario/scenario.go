@@ -61,6 +61,11 @@ type Group struct {
 	Gateways    int    `toml:"gateways"`
 	KeyWindowS  int    `toml:"key_window_s"`
 	Archive     bool   `toml:"archive"`
+	// ArchiveMS, if set, makes each ledger write off-site blocks to a bucket whose requests take so much longer.
+	ArchiveMS Range `toml:"archive_ms"`
+	OneSite   bool  `toml:"one_site"`
+	// OwnPace is set if the file gives no block_ms. Ferry then chooses when blocks fall.
+	OwnPace bool `toml:"-"`
 }
 
 // Relays is the roster at the start.
@@ -94,6 +99,8 @@ type Class struct {
 	Pairs    int     `toml:"pairs"`
 	Share    float64 `toml:"share"`
 	Services int     `toml:"services"`
+	// DocumentBytes is read only to be refused, since a call cannot carry a document yet.
+	DocumentBytes []Size `toml:"document_bytes"`
 	Traffic
 }
 
@@ -158,6 +165,8 @@ type App struct {
 	WaitMS Range `toml:"wait_ms"`
 	// Copies is how many processes serve each of a worker's services. It is 1 if unset.
 	Copies int `toml:"copies"`
+	// Wasm is read only to be refused, since a contract cannot be a WebAssembly module yet.
+	Wasm bool `toml:"wasm"`
 }
 
 // Stall is a share of all calls, and how long each holds its pair.

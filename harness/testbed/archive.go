@@ -1,48 +1,132 @@
 package testbed
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"syscall"
 
 	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/network/netfile"
+	"tidewater.example/ferry/internal/ops/launch"
 )
 
-// archiveDir, beside the network file, is the archive of every ledger that has one.
-const archiveDir = "archive"
+const (
+	// archiveDir, beside the network file, is the archive of every ledger that has one and no bucket.
+	archiveDir = "archive"
+	// roomForBuckets is the free memory from which off-site blocks are kept there, and not on the nodes' disk.
+	roomForBuckets = 8 << 30
+)
 
 func archivePath(layout netfile.Layout) string {
 	return filepath.Join(filepath.Dir(layout.File), archiveDir)
 }
 
-// needsBucket reports whether the testbed serves that directory as a bucket with versions, so that replicated ledgers
-// let go of blocks. Several hosts do not share it, so their nodes keep every block.
-func needsBucket(plan *scenario.Plan, hosts Hosts) bool {
-	sharesArchive := func(l scenario.Ledger) bool { return l.Archive && l.Engine == netfile.Comet }
-	return len(hosts.Names) == 0 && slices.ContainsFunc(plan.Ledgers, sharesArchive)
+// hasBucket reports whether the testbed serves a ledger's archive as a bucket with versions, so that it lets go of
+// blocks.
+func hasBucket(l scenario.Ledger, hosts Hosts) bool {
+	return l.ArchiveMS != nil || l.Archive && l.Engine == netfile.Comet && len(hosts.Names) == 0
 }
 
-// placeBucket gives the bucket the address of the first ledger's last gateway, which was planned only for that.
-func placeBucket(network *netfile.Network) {
-	gateways := network.Ledgers[0].Gateways
-	last := len(gateways) - 1
-	for i, l := range network.Ledgers {
-		if l.Archive != "" && l.Engine == netfile.Comet {
-			network.Ledgers[i].Archive = buckettest.URLAt(gateways[last].Address)
-			network.Ledgers[i].ArchiveVersioned = true
+// planBuckets keeps a port free on each host, and returns what gives the ledgers their buckets. A ledger's is on the
+// host of its first node, and so at its site.
+func planBuckets(plan *scenario.Plan, hosts Hosts, wanted *netfile.Plan) (place func(*netfile.Network)) {
+	if !slices.ContainsFunc(plan.Ledgers, func(l scenario.Ledger) bool { return hasBucket(l, hosts) }) {
+		return func(*netfile.Network) {}
+	}
+	port := strconv.Itoa(hosts.BasePort)
+	if hosts.BasePort != 0 {
+		wanted.BasePort++
+	} else {
+		wanted.Ledgers[0].GatewayCount++ // It is planned only for its port.
+	}
+	return func(network *netfile.Network) {
+		if gateways := &network.Ledgers[0].Gateways; hosts.BasePort == 0 {
+			_, port, _ = net.SplitHostPort((*gateways)[len(*gateways)-1].Address)
+			*gateways = (*gateways)[:len(*gateways)-1]
+		}
+		for number, planned := range plan.Ledgers {
+			if l := &network.Ledgers[number]; hasBucket(planned, hosts) {
+				host, _, _ := net.SplitHostPort(l.Nodes[0].Address)
+				l.Archive, l.ArchiveVersioned = buckettest.URLAt(net.JoinHostPort(host, port)), true
+				if l.OffSite = planned.ArchiveMS != nil; l.OffSite {
+					l.Archive += "/" + planned.Group.Name
+				}
+			}
 		}
 	}
-	network.Ledgers[0].Gateways = gateways[:last]
 }
 
-func (t *Testbed) serveBucket() (err error) {
-	for _, l := range t.Network.Ledgers {
-		if bucket, _ := l.ArchiveURL(); bucket != nil && l.Archive == buckettest.URLAt(bucket.Host) {
-			buckettest.UseCredentials()
-			t.bucket, err = buckettest.Start(archivePath(t.Layout), bucket.Host)
+// bucket is the server of some ledgers' archives. It stands for a provider, so no fault takes it.
+type bucket struct {
+	member
+	address string
+	// folders have those ledgers' histories.
+	folders []string
+	// counted is its last answer, and is guarded by the member's lock.
+	counted Uploads
+}
+
+func (t *Testbed) addBuckets(host string) {
+	t.bucketDir = archivePath(t.Layout)
+	for number, l := range t.Network.Ledgers {
+		url, _ := l.ArchiveURL()
+		if url == nil {
+			continue
+		}
+		if buckettest.UseCredentials(); host != "" && url.Hostname() != host {
+			continue
+		}
+		i := slices.IndexFunc(t.buckets, func(b *bucket) bool { return b.address == url.Host })
+		if i < 0 {
+			i, t.buckets = len(t.buckets), append(t.buckets, &bucket{address: url.Host})
+		}
+		prefix := ""
+		if l.OffSite {
+			prefix = t.Plan.Ledgers[number].Group.Name
+		}
+		t.buckets[i].folders = append(t.buckets[i].folders, path.Join(prefix, l.Name))
+	}
+}
+
+// StartBuckets starts the servers of this machine's buckets. It comes after UseMemory and before Up.
+func (t *Testbed) StartBuckets(ctx context.Context) error {
+	var delays []string
+	for _, g := range t.Plan.Groups {
+		if g.ArchiveMS != nil {
+			delays = append(delays, fmt.Sprintf("--delay=%s=%g:%g", g.Name, g.ArchiveMS[0], g.ArchiveMS[1]))
+		}
+	}
+	if delays != nil && freeBytes(t.memory) >= roomForBuckets {
+		t.bucketDir = filepath.Join(t.memory, archiveDir)
+	}
+	for i, b := range t.buckets {
+		if err := os.MkdirAll(t.bucketDir, 0o700); err != nil {
+			return err
+		}
+		name := fmt.Sprint("bucket-", i)
+		if err := t.storing.StartAll(ctx, []launch.Spec{{
+			Name: name, Log: t.Layout.Log(name),
+			Args: append([]string{"bench", "bucket", t.bucketDir, b.address}, delays...),
+		}}); err != nil {
+			return err
+		}
+		if err := b.attach(t.storing.Process(name).Pid()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// freeBytes is 0 for a directory that cannot be examined.
+func freeBytes(dir string) uint64 {
+	var stat syscall.Statfs_t
+	_ = syscall.Statfs(dir, &stat)
+	return stat.Bavail * uint64(stat.Bsize)
 }

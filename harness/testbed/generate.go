@@ -49,10 +49,14 @@ func Generate(
 		RouteCalls: uint64(plan.Terms.RouteCalls), RouteBytes: uint64(plan.Terms.RouteMiB) << 20,
 		IntakeMessages: uint64(plan.Terms.IntakePerS),
 	}
-	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: hosts.Names, BasePort: hosts.BasePort}
+	turns, err := hosts.deal(plan)
+	if err != nil {
+		return nil, err
+	}
+	wanted := netfile.Plan{Name: "bench", Relays: plan.MostRelays(), Hosts: turns, BasePort: hosts.BasePort}
 	for number, l := range plan.Ledgers {
 		var phase *int
-		if l.Engine == netfile.Comet {
+		if l.Engine == netfile.Comet && !l.OwnPace {
 			phase = new(plan.Random("phase", number).IntN(l.BlockMS))
 		}
 		archive := ""
@@ -73,9 +77,7 @@ func Generate(
 			},
 		})
 	}
-	if needsBucket(plan, hosts) {
-		wanted.Ledgers[0].GatewayCount = max(wanted.Ledgers[0].GatewayCount, 1) + 1
-	}
+	placeBuckets := planBuckets(plan, hosts, &wanted)
 	adapter.Plan(&wanted, engines)
 	for _, l := range wanted.Ledgers {
 		if l.Traits().Attached && l.Attach == nil {
@@ -87,9 +89,7 @@ func Generate(
 	if err != nil {
 		return nil, err
 	}
-	if needsBucket(plan, hosts) {
-		placeBucket(network)
-	}
+	placeBuckets(network)
 	nameSites(plan.Scenario, network, hosts)
 	for i := plan.Relays.Count; i < len(network.Relays); i++ {
 		network.Relays[i].Joined = 1

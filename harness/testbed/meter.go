@@ -37,6 +37,8 @@ type Sample struct {
 	// At counts from the start of the load.
 	At                           time.Duration
 	Ledger, Gateway, Relay, Load Usage
+	// Archive is the buckets' servers, which stand for a provider's.
+	Archive Usage
 	// MachineCPU is the seconds that the whole machine has been busy, or kept from running by its host.
 	MachineCPU float64
 	// MachineCores counts all its cores, also those that this process may not use.
@@ -139,6 +141,12 @@ func (t *Testbed) Sample(at time.Duration, thorough bool) Sample {
 		s.Deliveries += m.past.deliveries + m.present.deliveries
 		s.Duplicates += m.past.duplicates + m.present.duplicates
 		m.mu.Unlock()
+	}
+	for _, b := range t.buckets {
+		b.mu.Lock()
+		b.measure(thorough)
+		s.Archive.add(&b.account, thorough)
+		b.mu.Unlock()
 	}
 	var own account
 	own.read(os.Getpid(), thorough)

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater.example/ferry/harness/audit/buckettest"
 	"tidewater.example/ferry/harness/scenario"
 	"tidewater.example/ferry/internal/network/identity"
 	"tidewater.example/ferry/internal/network/netfile"
@@ -41,8 +40,11 @@ type Testbed struct {
 	group launch.Group
 	// memory is what UseMemory gave.
 	memory string
-	// bucket is nil unless a ledger archives to it.
-	bucket *buckettest.Bucket
+	// buckets outlive the group, whose nodes may upload until they stop.
+	buckets []*bucket
+	storing launch.Group
+	// bucketDir has the objects of this machine's buckets.
+	bucketDir string
 	// members holds this machine's processes by name. The map never changes.
 	members map[string]*member
 	// nodes reach every machine's nodes by name, and adminKeys are by ledger. Neither map changes.
@@ -85,7 +87,7 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 		Plan: plan, Layout: layout, Network: network, Crashed: make(chan error, 1), members: map[string]*member{},
 		nodes: map[string]*rpc.Client{}, adminKeys: map[string]ed25519.PrivateKey{},
 	}
-	t.group.Exited = t.exited
+	t.group.Exited, t.storing.Exited = t.exited, func(p *launch.Process) { t.Spoil(p.Failure()) }
 	keys := t.adminKeys
 	for number, l := range network.Ledgers {
 		if keys[l.Name], err = identity.LoadKeyFor(layout.AdminKey(l.Name), l.Admin); err != nil {
@@ -114,7 +116,8 @@ func Open(plan *scenario.Plan, layout netfile.Layout, host string) (*Testbed, er
 		t.members[spec.Name] = m
 	}
 	t.addWorkers(host)
-	return t, t.serveBucket()
+	t.addBuckets(host)
+	return t, nil
 }
 
 // Dial returns a client of a ledger that holds the given key.
@@ -300,10 +303,7 @@ func (t *Testbed) Close() error {
 	for _, link := range t.nodes {
 		link.Close()
 	}
-	err := t.group.Stop()
-	if t.bucket != nil {
-		t.bucket.Close()
-	}
+	err := errors.Join(t.group.Stop(), t.storing.Stop())
 	select {
 	case crash := <-t.Crashed:
 		return errors.Join(crash, err)

@@ -29,6 +29,9 @@ func (t *Testbed) addWorkers(host string) {
 	for _, planned := range t.Plan.Workers() {
 		l, service := &t.Network.Ledgers[planned.Ledger], t.Plan.Services[planned.Service]
 		name, near := l.Name+"."+service.Name, hosts[l.Name]
+		if t.Plan.Ledgers[planned.Ledger].OneSite {
+			near = near[:min(len(near), len(l.Nodes))]
+		}
 		if service.Copies > 1 {
 			name += fmt.Sprint(".", planned.Copy)
 		}

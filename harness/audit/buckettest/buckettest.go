@@ -10,6 +10,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"net"
@@ -44,17 +45,30 @@ type Bucket struct {
 	Down atomic.Bool
 	// MayPrune lets objects under LEDGER.recovery/ be deleted, as the manual's policy does.
 	MayPrune atomic.Bool
-	root     *os.Root
-	server   *httptest.Server
-	// changing makes one step of a condition and its write.
-	changing sync.Mutex
+	// Expires drops the versions of an object that is pruned, as a lifecycle rule would in time.
+	Expires atomic.Bool
+	root    *os.Root
+	server  *httptest.Server
+	// changing makes one step of a condition and its write. An object's name picks the lock.
+	changing [256]sync.Mutex
+}
+
+func (b *Bucket) lock(name string) (unlock func()) {
+	mu := &b.changing[byte(crc32.ChecksumIEEE([]byte(name)))]
+	mu.Lock()
+	return mu.Unlock
 }
 
 // URLAt returns that of a Bucket at an address.
 func URLAt(address string) string { return "http://" + address + "/bucket" }
 
 // Start serves a directory at an address, until Close.
-func Start(dir, address string) (_ *Bucket, err error) {
+func Start(dir, address string) (*Bucket, error) {
+	return StartBehind(dir, address, func(bucket http.Handler) http.Handler { return bucket })
+}
+
+// StartBehind is like Start, but requests go to the handler that front returns.
+func StartBehind(dir, address string, front func(bucket http.Handler) http.Handler) (_ *Bucket, err error) {
 	b := new(Bucket)
 	if b.root, err = os.OpenRoot(dir); err != nil {
 		return nil, err
@@ -64,7 +78,7 @@ func Start(dir, address string) (_ *Bucket, err error) {
 		return nil, errors.Join(err, b.root.Close())
 	}
 	b.URL = URLAt(listener.Addr().String())
-	b.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(b.serve)}}
+	b.server = &httptest.Server{Listener: listener, Config: &http.Server{Handler: front(http.HandlerFunc(b.serve))}}
 	b.server.Start()
 	return b, nil
 }
@@ -102,8 +116,7 @@ func (b *Bucket) put(w http.ResponseWriter, r *http.Request, name string) {
 	kept := path.Join(versionsDir, name, version)
 	content, err := bodyOf(r)
 	if err == nil {
-		b.changing.Lock()
-		defer b.changing.Unlock()
+		defer b.lock(name)()
 		if !b.meetsConditions(w, r, name) {
 			return
 		}
@@ -138,11 +151,13 @@ func (b *Bucket) meetsConditions(w http.ResponseWriter, r *http.Request, name st
 	return false
 }
 
-// remove keeps the object's versions.
 func (b *Bucket) remove(w http.ResponseWriter, name string) {
-	b.changing.Lock()
-	defer b.changing.Unlock()
-	if err := b.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	defer b.lock(name)()
+	err := b.root.Remove(name)
+	if err == nil && b.Expires.Load() {
+		err = b.root.RemoveAll(path.Join(versionsDir, name))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		refuse(w, http.StatusInternalServerError, "InternalError")
 		return
 	}

@@ -1,0 +1,107 @@
+package testbed
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater.example/ferry/harness/audit/buckettest"
+	"tidewater.example/ferry/harness/scenario"
+	"tidewater.example/ferry/internal/ops/launch"
+)
+
+// uploadsPath is where a bucket's server tells its Uploads.
+const uploadsPath = "/uploads"
+
+// Uploads is what buckets have been asked since they started.
+type Uploads struct {
+	// Requests counts those of every kind, and UploadedBytes the content of those that put an object.
+	Requests, UploadedBytes int64
+}
+
+// Plus adds two counts.
+func (u Uploads) Plus(v Uploads) Uploads {
+	return Uploads{u.Requests + v.Requests, u.UploadedBytes + v.UploadedBytes}
+}
+
+// uploads repeats the server's last answer if it gives none.
+func (b *bucket) uploads() Uploads {
+	client := http.Client{Timeout: samplePatience}
+	response, err := client.Get("http://" + b.address + uploadsPath) //nolint:noctx // The client has a timeout.
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil {
+		defer response.Body.Close()
+		_ = json.NewDecoder(response.Body).Decode(&b.counted)
+	}
+	return b.counted
+}
+
+// BucketCommand is what the testbed runs for each bucket.
+func BucketCommand() *cobra.Command {
+	var delays map[string]string
+	command := &cobra.Command{
+		Use:    "bucket DIR ADDRESS",
+		Short:  "Serve a scenario's archives",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			front := &provider{delaysMS: map[string][2]float64{}}
+			for prefix, text := range delays {
+				var ms [2]float64
+				if _, err := fmt.Sscanf(text, "%g:%g", &ms[0], &ms[1]); err != nil {
+					return fmt.Errorf("--delay of %s: %w", prefix, err)
+				}
+				front.delaysMS[prefix] = ms
+			}
+			served, err := buckettest.StartBehind(args[0], args[1], front.before)
+			if err != nil {
+				return err
+			}
+			defer served.Close()
+			served.MayPrune.Store(true)
+			served.Expires.Store(true)
+			launch.ReportReady("")
+			<-command.Context().Done()
+			return nil
+		},
+	}
+	command.Flags().StringToStringVar(&delays, "delay", nil,
+		"`PREFIX=LEAST:MOST` milliseconds by which each request under that prefix takes longer")
+	return command
+}
+
+// provider counts a bucket's requests, and has them take time.
+type provider struct {
+	delaysMS        map[string][2]float64
+	requests, bytes atomic.Int64
+}
+
+func (p *provider) before(bucket http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == uploadsPath {
+			_ = json.NewEncoder(w).Encode(Uploads{p.requests.Load(), p.bytes.Load()}) // The asker may have gone.
+			return
+		}
+		p.requests.Add(1)
+		// An upload without TLS comes in signed chunks, which are longer than its content.
+		size, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64)
+		if err != nil {
+			size = max(r.ContentLength, 0)
+		}
+		p.bytes.Add(size)
+		name := cmp.Or(strings.TrimPrefix(r.URL.Path, "/bucket/"), r.URL.Query().Get("prefix"))
+		prefix, _, _ := strings.Cut(name, "/")
+		ms := p.delaysMS[prefix]
+		time.Sleep(scenario.Seconds((ms[0] + (ms[1]-ms[0])*rand.Float64()) / 1000))
+		bucket.ServeHTTP(w, r)
+	})
+}
