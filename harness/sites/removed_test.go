@@ -35,6 +35,7 @@ func TestAMemberTellsUnseatedValidatorsThatItsRecordNoLongerLists(t *testing.T) 
 	for _, folder := range objects(e.archive, reseatedFolders) {
 		e.Must(os.RemoveAll(folder))
 	}
+	e.takeBackStops()
 	for _, m := range dark {
 		m.Start()
 	}

@@ -179,7 +179,8 @@ func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
 	var made struct{ Key string }
 	o.Decode(o.OK("member", "key", "port.node0", "--json"), &made)
 	o.OK("admin", "reseat", "port", order, "--validators", made.Key)
-	o.Expect("restore port "+copied+" --order "+order, 0, "Could not leave the order with bank.node3")
+	o.Expect("restore port --old-validators-gone "+copied+" --order "+order, 0,
+		"Could not leave the order with bank.node3")
 
 	o.Start("port.node0", "bank.node3")
 	e := estate{Operator: o}
