@@ -32,6 +32,8 @@ A fenced ledger's archive has every attested block, so its word replaces the mem
 what was signed elsewhere. Members get 3 s between them and are asked until they answer, because the bucket may have gone back with the disks.
 
 A directory is likely to be on the same storage as the disks, so it spares no wait. A running node asks for dismissals in the background, and waits for that only after its process has stood still.
+At first it asked only when work came. Validators that had been reseated from a replica of their bucket then confirmed a call before the answer, so it now also asks every 5 s while idle.
+A call that comes sooner after they reach a member can still be lost, which is why such a recovery needs the operator's word.
 
 ## Moves
 

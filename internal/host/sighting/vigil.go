@@ -14,12 +14,14 @@ const (
 	fresh = 3 * time.Second
 	// renewAfter leaves a node that is kept busy time to ask again, so that no transaction waits.
 	renewAfter = 2 * time.Second
+	// listenEvery is how often a fenced node asks while it is idle.
+	listenEvery = 5 * time.Second
 	// VigilPatience covers a handshake with a distant node. No event marks a silence.
 	VigilPatience = time.Second
 )
 
 // A vigil has a running node ask for dismissals before it takes on work, since validators that were only paused or cut
-// off make no start. It asks nothing while there is no work.
+// off make no start. Unless the ledger is fenced, it asks nothing while there is no work.
 // See journal/dismissals.md.
 type vigil struct {
 	ctx       context.Context
@@ -46,7 +48,7 @@ func (b *Book) KeepVigil(ctx context.Context) {
 	v := &b.vigil
 	for b.config.AskForDismissal != nil && wake.Sleep(ctx, wake.NextBeat()) {
 		if b.standsAlone() {
-			b.MayBeDismissed() // The question after a pause is then over before there is work.
+			b.listen()
 		}
 		v.lock()
 		v.mu.Unlock()
@@ -64,6 +66,17 @@ func (v *vigil) lock() {
 		v.woke, v.stoodStill = time.Now(), true
 	}
 	v.ran = time.Now()
+}
+
+// listen has a fenced node ask while there is no work, since work will not wait for the answer. A recovery from a replica
+// of the archive has stopped nobody, and only a member can tell of it.
+func (b *Book) listen() {
+	v := &b.vigil
+	v.lock()
+	defer v.mu.Unlock()
+	if v.began.Before(v.woke) || isOlder(v.began, listenEvery) {
+		b.awaited()
+	}
 }
 
 func (b *Book) standsAlone() bool { return b.config.StandsAlone != nil && b.config.StandsAlone() }

@@ -73,9 +73,8 @@ func TestAFencedNodeTakesWorkWhileAMemberIsSilentAndStillHeedsOne(t *testing.T) 
 		}
 		time.Sleep(time.Minute)
 		shows.Store(true)
-		b.IsDismissed()
-		if synctest.Wait(); !b.IsDismissed() {
-			t.Error("it does not heed the dismissal")
+		if time.Sleep(listenEvery + wake.Beat); !b.MayBeDismissed() {
+			t.Error("it has not heard of the dismissal while it was idle")
 		}
 	})
 }
