@@ -13,7 +13,8 @@ func TestAQuietBlockMovesNoRoute(t *testing.T) {
 	for _, l := range brokertest.New(t, brokertest.Terms(), brokertest.Spec{Name: "new"},
 		brokertest.Spec{Name: "upgraded", Rules: 4}) {
 		if l.Name == "upgraded" {
-			l.Admin(registry.Change{Upgrade: &registry.Upgrade{Versions: registry.Versions{Rules: registry.OldestRules}}})
+			oldest := registry.Versions{Rules: registry.OldestRules}
+			l.Admin(registry.Change{Upgrade: &registry.Upgrade{Versions: oldest}})
 			l.Step()
 		}
 		_, _, mark := l.View().Moved(route.Hash{})
