@@ -243,14 +243,35 @@ func TestValidatorsThatASettlementHasStoppedConfirmNothing(t *testing.T) {
 	e.expectStopped(e.machines)
 }
 
+// Promise 1. The steps are those of docs/generations.md.
+func TestALedgerThatAMistakenVouchHasStoppedComesBackWhole(t *testing.T) {
+	e := newEstate(t)
+	mistaken := e.machines[3]
+	mistaken.Stop(mistaken.node)
+	e.call()
+	mistaken.OK("vouch", "port", "--old-validators-gone")
+	mistaken.Start()
+	e.expectStopped(e.machines[:3])
+
+	for _, m := range e.machines {
+		m.Stop(m.node)
+	}
+	e.Must(errors.Join(os.RemoveAll(mistaken.Layout.NodeData(mistaken.node)),
+		os.Remove(filepath.Join(mistaken.Layout.NodeState(mistaken.node), "generation"))))
+	e.restore()
+	e.check()
+}
+
 // expectStopped wants no call confirmed, before some validators have found their stop or afterwards.
 func (e *estate) expectStopped(machines []*machine) {
 	e.Helper()
+	// Such a call may be saved once the ledger is restored, so it has a lane of its own.
+	const probe = "call port/echo bank/echo --lane 7 --detach --wait 2s"
 	e.until("every validator has found its stop", func() bool {
 		told := !slices.ContainsFunc(machines, func(m *machine) bool {
 			return !m.hasLogged(offsite.ErrStopped.Error())
 		})
-		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
+		if said, _, code := e.Try(strings.Fields(probe)...); code == 0 {
 			e.Fatalf("they have confirmed a call: %s", said)
 		}
 		return told
