@@ -62,6 +62,7 @@ stopped three stores and read another three could miss a block. The operator lea
 
 - A validator that goes on without a bucket that it cannot reach cannot tell an outage from its own replacement, and cannot close its gate.
 - If the bucket goes back with the disks, only a member that has seen later blocks can tell.
-- Without an archive, a machine that is put back with its memory looks exactly like one whose process has crashed. A wait for every member would halt each such restart while any is down. Even that would miss a
+- Without an archive, a machine that is put back with its memory looks exactly like one whose process has crashed. That start waited for any one member, which may never have seen a block, and now waits for one of its two keepers.
+  A keeper may have been away, but a wait for every member would halt each such restart while any is down. Even that would miss a
   snapshot of running processes, which make no start.
 - Whoever can write to a store can halt its validators, by deleting gates or by taking their names. That is why any key may sign a stop.

@@ -38,6 +38,8 @@ type Witness struct {
 	Quorum int
 	// Needed says that no other member answers for this one at a remembered start, since that memory is not recent.
 	Needed bool
+	// Keeper says that the ledger leaves its attestations with this member. Another may never have seen a block.
+	Keeper bool
 }
 
 // Unheard is a witness that has not denied a later block.
@@ -71,6 +73,8 @@ type hearing struct {
 	unheard []Unheard
 	// denials counts the others.
 	denials map[Role]int
+	// kept says that one of those is a keeper.
+	kept bool
 	// dismissal has a Why if a source has shown one. That is a proof, so no quorum outweighs it.
 	dismissal Unheard
 }
@@ -96,6 +100,7 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 	for witness, count := range answers {
 		if count >= witness.Quorum {
 			h.denials[witness.Role]++
+			h.kept = h.kept || witness.Keeper
 			delete(failed, witness)
 		}
 	}
@@ -138,6 +143,7 @@ func (t Tip) awaited(h hearing) string {
 		return u.Objects() && (u.Role == Archive || cold || t.isNew())
 	})
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
+	keepers := Only(members, func(u Unheard) bool { return u.Keeper })
 	switch {
 	case h.dismissal.Why != nil:
 		return fmt.Sprintf("%s: %v; %s", h.dismissal.Source, h.dismissal.Why, OverruleWith)
@@ -157,6 +163,9 @@ func (t Tip) awaited(h hearing) string {
 	case t.isRemembered() && len(members) > 0 && h.denials[Member] == 0:
 		return fmt.Sprintf("its machine remembers its last block, so it waits for one member to say that it has seen "+
 			"no later block, and has no such answer from %s; %s", Describe(members), orName)
+	case t.isRemembered() && len(keepers) > 0 && !h.kept:
+		return fmt.Sprintf("its machine remembers its last block, so it waits for one of its keepers to say that it "+
+			"has seen no later block, and has no such answer from %s; %s", Describe(keepers), orName)
 	}
 	return ""
 }

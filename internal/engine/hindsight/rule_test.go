@@ -21,6 +21,7 @@ func cast(witnesses string) (sources []Source) {
 		name := strings.TrimRight(word, "+-!")
 		of := Witness{Role: Member, Name: name, Quorum: (len(word)-len(name))*2/3 + 1}
 		of.Role = cmp.Or(map[string]Role{"archive": Archive, "operator": Operator, "gate": Fence}[name], Member)
+		of.Keeper = strings.HasPrefix(name, "keeper")
 		for i, sign := range word[len(name):] {
 			source := showing(fmt.Sprint(name, i), map[rune]time.Duration{'-': never}[sign])
 			if source.Of = of; sign == '!' {
@@ -79,6 +80,9 @@ func TestWhomALedgerWaitsFor(t *testing.T) {
 		{"remembered", "customs!", "from customs ("},
 		{"remembered", "customs- mint! bank+ archive-", ""},
 		{"remembered", "bank+ archive!", "denied by archive ("},
+		{"remembered", "keeperA- keeperB- bank+", "one of its keepers"},
+		{"remembered", "keeperA- keeperB+ bank-", ""},
+		{"remembered", "keeperA- keeperB- gate+ archive+", ""},
 		{"old watermark", "customs- bank+", ""},
 		{"old data", "customs- bank+", "from customs ("},
 		{"vouched", "customs- bank! archive-", ""},

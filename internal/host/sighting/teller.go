@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// copies is how many peers keep a node's list. One would do, since a cold start asks them all.
-	copies = 2
+	// Keepers is how many peers keep a node's list. One would do, since a cold start asks them all.
+	Keepers = 2
 	// tellGap follows each telling. Any block after a backup proves it old, so this hides only a younger backup's loss.
 	tellGap    = 2 * time.Second
 	tellWithin = 10 * time.Second
@@ -128,7 +128,7 @@ func (t *teller) place(ctx context.Context) (placed, sent bool) {
 	lacking := slices.DeleteFunc(slices.Clone(t.keepers), func(nodes []ledger.Node) bool {
 		return !slices.ContainsFunc(nodes, lacks)
 	})
-	needed := min(copies, len(t.keepers)) - (len(t.keepers) - len(lacking))
+	needed := min(Keepers, len(t.keepers)) - (len(t.keepers) - len(lacking))
 	placed = needed <= 0 && len(t.keepers) > 0
 	for i := 0; i < len(lacking) && needed > 0; i++ {
 		likely := true

@@ -34,6 +34,8 @@ type witnesses struct {
 	gone bool
 	// lapsed says that the asker is a node which has not run on this machine just now.
 	lapsed bool
+	// keepers are the members with which the ledger leaves its attestations while they answer.
+	keepers []*netfile.Ledger
 }
 
 // sourcesOf lists the witnesses for a node that starts.
@@ -67,6 +69,8 @@ func (w witnesses) list() (sources []hindsight.Source) {
 	}
 	network := w.Latest.withHeard()
 	held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
+	w.keepers = w.keepersOf(network)
+	w.keepers = w.keepers[:min(len(w.keepers), sighting.Keepers)]
 	// Each ledger begins with the next member, or all that start together would queue at the same one.
 	own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == w.Ledger.Name })
 	for i := range network.Ledgers {
@@ -101,6 +105,7 @@ func (w witnesses) nodesOf(
 	var of hindsight.Witness
 	if !other.Retired {
 		of = w.unlessAbsent(hindsight.Member, other.Name, quorumOf(other))
+		of.Keeper = of.Name != "" && slices.Contains(w.keepers, other)
 	}
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {

@@ -94,13 +94,19 @@ func ledgersByNodeKey(network *netfile.Network) map[identity.PublicKey][]string 
 	return names
 }
 
-// keepersIn goes round the members by name, from the one after this node's own, so that each keeps for as few.
-func (p *process) keepersIn(network *netfile.Network) (keepers [][]ledger.Node) {
-	own, peers := cmp.Or(network.Ledger(p.Ledger.Name), p.Ledger), peersOf(network, p.Ledger)
+// keepersOf goes round the members by name, from the one after this node's own, so that each keeps for as few.
+func (p *process) keepersOf(network *netfile.Network) []*netfile.Ledger {
+	peers := peersOf(network, p.Ledger)
 	byName := func(a, b *netfile.Ledger) int { return cmp.Compare(a.Name, b.Name) }
 	slices.SortFunc(peers, byName)
 	next, _ := slices.BinarySearchFunc(peers, p.Ledger, byName)
-	for _, peer := range slices.Concat(peers[next:], peers[:next]) {
+	return slices.Concat(peers[next:], peers[:next])
+}
+
+// keepersIn has this node's share of each one's nodes.
+func (p *process) keepersIn(network *netfile.Network) (keepers [][]ledger.Node) {
+	own := cmp.Or(network.Ledger(p.Ledger.Name), p.Ledger)
+	for _, peer := range p.keepersOf(network) {
 		var share []ledger.Node
 		for at, node := range ledger.NodesOf(peer) {
 			if p.shares(own, peer, at) {
