@@ -167,6 +167,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [simulation](simulation.md): what the simulation found.
 - [engine-simulation](engine-simulation.md): running the real engine under a seed.
 - [admitted-bugs](admitted-bugs.md): what became of each fault that the fifth release admitted.
+- [traced-leads](traced-leads.md): six leads that might have been losses, of which two were.
 - [untraced](untraced.md): failures and leads that nobody has traced.
 - [audit](audit.md): the audit, and each of its runs.
 - [liars](liars.md): a validator that lies, and a checker that doubts a stall.

@@ -1,15 +1,12 @@
 # Failures and leads that nobody has traced
 
-Each of these was seen by a model that tested the fixes since the fifth release, or was read in the code. None has a test, since none could be made to repeat or was tried.
+Each of these was seen by a model that tested the fixes since the fifth release, or was read in the code. None has a test, since none could be made to repeat or was tried. [Others have been traced](traced-leads.md).
 
 ## Seen
 
 | What | How often |
 |---|---|
-| Three of four validators lost their disks, and the ledger was restored. After 45 s it listed 631 outcomes, and its peer 641 verdicts. Every confirmed call had its outcome, and `doctor` found nothing. | Once in 21 runs |
 | After a PostgreSQL restore, a replay stood still and incoming calls were rolled back. [One cause](bugs/row-behind-a-doubt-never-gets-its-outcome.md) is fixed, but may not be this one. | Twice in about 56 runs before that fix, and in none of seven since |
-| While a PostgreSQL connector was upgraded under load, two `reserve`s ran out of their pair's order. Both were released. Either release's copies may have done it. | Once in at least four runs |
-| While a webhook connector was upgraded under load, offer 112 came after 116. It resembles a known issue. | Once in at least two runs |
 | A timer fired a block later than a checker expected, though once and never early. A block's limits may explain it. | In four of nine storms |
 | One call did not settle in two minutes after a node was removed. | Once in 1,100 runs |
 

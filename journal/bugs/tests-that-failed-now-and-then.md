@@ -15,7 +15,7 @@ A model ran every package again and again, at loads of 100 to 400 on 32 cores. U
 | `TestAGatewayThatWakesTrustsNeitherItsTokensNorItsClockUntilItHasCaughtUp` | The gateway answered `Info` once. Either its node had yet to stop after the signal, or the pause was short, since a ledger's lagging clock timed it. Which was not found out. | `Pause` waits until a process has stopped, here and in other tests. The machine's clock times the same 4 s. Side by side on two crowded cores, 3 runs of 40 failed before, and none of 36 after. |
 | `TestReplacingMachinesThroughFaults` | A node lost its records, and the only running node that its file listed was ended 1.5 s later, before it had asked that one. [It then needs `member fetch`](../../docs/membership.md), which the test does not run. | The node loses its records and data just before that replacement, and must find the new nodes unaided. During it, it loses its data again. My first change only put off the kill; a reader saw that a removed node stops listening by itself. That covered less, and [the test has since been restored](../audit.md#a-node-that-loses-its-records). |
 | `TestARestoredLedgerStartsCold` | The gateway that it left running showed the later block before `doctor` had seen the wait for the peer. | The gateway loses its file too, so the peer is the only witness. |
-| `TestPowerCutAtEachStepOfABlock` | Probably the late draft of the last saved call was taken for the new call's. The failure was seen once, and this cause was not confirmed. | Only a draft after the last saved call counts. |
+| `TestPowerCutAtEachStepOfABlock` | The late draft of the last saved call was taken for the new call's. The failure was seen once, and [a draft that is held back repeats it](../traced-leads.md#the-power-cut-that-failed-once). | Only a draft after the last saved call counts. |
 | The CometBFT engine's `TestConformance` | Its checks waited for a turn among the package's parallel tests, and the nodes stopped with the cluster's three minutes. | It runs before the others. |
 
 A first guess for the first was a node that starts late. At genesis the others wait for it, so it has to be slow after it has reported.
