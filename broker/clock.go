@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"math"
 	"time"
 
 	"tidewater.example/ferry/internal/wire/codec"
@@ -41,8 +42,14 @@ func (s *state) lastClockMs() (clockMs int64, ahead bool) {
 
 // BlockTime is the Env.Time of the next block, given its Clock and Interval and the least time that it may have.
 func (v *View) BlockTime(leastMs int64, clock time.Time, interval time.Duration) time.Time {
+	return v.BlockTimeWithin(leastMs, clock, interval, math.MaxInt64)
+}
+
+// BlockTimeWithin is BlockTime for an engine that knows the most time that has passed since the last block. A clock
+// that is put right in small steps then adds nothing to the time of a ledger that is ahead of it.
+func (v *View) BlockTimeWithin(leastMs int64, clock time.Time, interval, passed time.Duration) time.Time {
 	if lastMs, ahead := v.lastClockMs(); ahead {
-		elapsedMs := countedMs(max(0, clock.UnixMilli()-lastMs), interval)
+		elapsedMs := min(countedMs(max(0, clock.UnixMilli()-lastMs), interval), passed.Milliseconds())
 		leastMs += elapsedMs - elapsedMs/slowingParts
 	}
 	return time.UnixMilli(max(leastMs, clock.UnixMilli()))

@@ -4,7 +4,7 @@ An independent tester, a model, set a node's clock back a minute, and then corre
 
 Block time ignores a rise of the clock only if that is over 5 s beyond the interval. A smaller one looks just like a late block, and a block has no third time to tell them apart.
 
-**Still open.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
+**Fixed on the simulated ledger, and open on CometBFT.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
 under one interval only brings the next block sooner, with the very stamp that a sound clock would have given it. No rule on stamps can tell those two apart. In the broker's fixture, with blocks of 1 s paced by the clock:
 
 | | Today | One interval at most |
@@ -14,11 +14,11 @@ under one interval only brings the next block sooner, with the very stamp that a
 | Slewed by a twelfth | 14 s | 14 s |
 | What 40 s count as on a ledger that is ahead, with blocks 4 s apart | 37.5 s | 9.4 s |
 
-So it would leave the bug, and make stall limits four times as long on such a ledger. A monotonic time in each block would show steps, but needs a new field on which validators agree, and a slew moves that clock too. That was not built.
+So it would leave the bug, and make stall limits four times as long on such a ledger.
 
-## Why no rule can date both histories
+## Why no rule on stamps can date both histories
 
-A block's time must follow from what its validators agreed on, which is the stamps. Take two ledgers whose stamps fall by a minute, and then rise by one interval in each block.
+Take two ledgers whose stamps fall by a minute, and then rise by one interval in each block.
 
 | | The fall was | The clock then | The true time between two blocks |
 |---|---|---|---|
@@ -34,8 +34,19 @@ So only r = 0 never leaves a lead. But then A's block time stands still for as l
 | r = 12/13 | It covers a slew of a twelfth and no steps, and makes spans a twelfth longer on every ledger that is ahead. |
 | Peers' times | A ledger may have no peer, or only a wrong one. |
 
-So this is a limit. It moves no verdict, since deadlines go by the clock. The lead is less than the clock's error, and is gone after 16 times that error. These three ways were reasoned about, and not built.
+These three ways were reasoned about, and not built. The bug moves no verdict, since deadlines go by the clock. The lead is less than the clock's error, and is gone after 16 times that error.
 
-**Cost:** nothing, since nothing has changed.
+## A second measure
 
-`TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows it, as an expected failure.
+That argument was once taken to show that no fix exists. It assumes that a block holds nothing but its stamp. The machine does know A from B, since no step moves its monotonic clock.
+
+So an engine may now tell `BlockTimeWithin` the most time that has passed since the last block. It counts only while the ledger is ahead, and only if it is less than the stamps say. The simulated ledger does so, and shows no lead with steps of 0.5 s or of 4 s.
+
+| What is left | What it takes |
+|---|---|
+| CometBFT | A rider with the proposer's figure, under new rules. Validators need not agree with it, since a false one can only keep block time still for that proposer's block. |
+| A slew of over a fifteenth, as chrony's fastest is | Linux's `CLOCK_MONOTONIC_RAW`, since a slew also moves the clock that Go reads. Tests that run in virtual time would need their own. |
+
+**Cost:** one subtraction for each block.
+
+`TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead` tests the fix. `TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows what stamps alone give, as an expected failure.

@@ -66,14 +66,15 @@ func (c *chain) workAhead(planned time.Time) (worked bool) {
 // blockFor returns the slot's open block.
 func (c *chain) blockFor(planned time.Time) *opened {
 	clock := c.steady.At(planned).Add(c.skew)
-	planned = planned.Round(0) // otherwise Equal compares monotonic readings, which differ for one slot
-	if c.next != nil && c.next.planned.Equal(planned) {
+	slot := planned.Round(0) // otherwise Equal compares monotonic readings, which differ for one slot
+	if c.next != nil && c.next.planned.Equal(slot) {
 		return c.next
 	}
 	c.abandonNext()
 	// Set first, so that the draft is abandoned even if the state cannot be read.
-	c.next = &opened{planned: planned, draft: c.store.Begin(), has: map[*txn.Tx]bool{}}
-	c.next.time = c.broker.View(c.next.draft).BlockTime(c.timeMs, clock, c.Schedule.Interval)
+	c.next = &opened{planned: slot, draft: c.store.Begin(), has: map[*txn.Tx]bool{}}
+	passed := c.stopwatch.Lap(c.next.draft.Height(), planned)
+	c.next.time = c.broker.View(c.next.draft).BlockTimeWithin(c.timeMs, clock, c.Schedule.Interval, passed)
 	env := c.env(c.next.draft.Height(), c.next.time)
 	env.Clock = clock
 	c.next.execution = c.broker.Begin(c.next.draft, env)

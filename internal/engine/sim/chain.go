@@ -47,6 +47,7 @@ type chain struct {
 	halted, dropping bool
 	skew             time.Duration
 	steady           steady.Clock
+	stopwatch        steady.Stopwatch
 
 	waiting *queue
 	// writing is held to write the oldest block ahead, and to discard blocks.
