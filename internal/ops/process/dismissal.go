@@ -42,6 +42,22 @@ func (w witnesses) heed(tip hindsight.Tip, member string, untrusted [][]byte) er
 	return nil
 }
 
+// A relistedError dismisses a node that its operator means to run with the new validators. It must sign nothing more in
+// its generation, but may follow them into theirs.
+type relistedError struct{ error }
+
+func (e relistedError) Unwrap() error { return e.error }
+
+func isRelisted(dismissal error) bool { return errors.As(dismissal, new(relistedError)) }
+
+// isListedFor reports whether the latest validators in the node's network file are those of a generation's order.
+func (w witnesses) isListedFor(in Generation, untrusted [][]byte) bool {
+	roots := w.Ledger.Roots()
+	return len(roots) > 1 && slices.ContainsFunc(unseatingsIn(untrusted), func(u unseating) bool {
+		return u.Generation == in && u.Order != nil && roots[len(roots)-1].Equal(seatedBy(w.process, u.Order))
+	})
+}
+
 // ownRecord is what a node shows to a member that may not list it. It is nil until its own member has signed one.
 func (p *process) ownRecord() []byte {
 	if record := p.Latest.after(context.Background(), nil).Record(p.Ledger.Name); record != nil && record.Number > 0 {
@@ -58,22 +74,6 @@ func (p *process) isAdded(peer string, key identity.PublicKey, untrusted []byte)
 	shown.Take(network, [][]byte{untrusted})
 	l := shown.Over(network).Ledger(peer)
 	return l != nil && slices.ContainsFunc(l.Nodes, func(node netfile.Node) bool { return node.Key == key })
-}
-
-// A relistedError dismisses a node that its operator means to run with the new validators. It must sign nothing more in
-// its generation, but may follow them into theirs.
-type relistedError struct{ error }
-
-func (e relistedError) Unwrap() error { return e.error }
-
-func isRelisted(dismissal error) bool { return errors.As(dismissal, new(relistedError)) }
-
-// isListedFor reports whether the latest validators in the node's network file are those of a generation's order.
-func (w witnesses) isListedFor(in Generation, untrusted [][]byte) bool {
-	roots := w.Ledger.Roots()
-	return len(roots) > 1 && slices.ContainsFunc(unseatingsIn(untrusted), func(u unseating) bool {
-		return u.Generation == in && u.Order != nil && roots[len(roots)-1].Equal(seatedBy(w.process, u.Order))
-	})
 }
 
 func dismissedSince(reason string) error {
