@@ -216,7 +216,7 @@ func TestWithoutOffSiteBlocksARestoreNeedsTheOperatorsWord(t *testing.T) {
 	w.Expect("calls port/echo --from archive", 0, "last", "later ones may be missing")
 	w.Expect("proof port/echo unknown --from archive", 1, "no call is saved", "later ones may be missing")
 	w.refuses("later ones may be missing", "--accept-loss")
-	w.Expect("restore port --accept-loss", 0, "Restored port", "You have accepted")
+	w.Expect("restore port --old-validators-gone --accept-loss", 0, "Restored port", "You have accepted")
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key restored", "executed", "index 2")
 	w.Eventually("doctor", "Found 0 problems")
@@ -305,7 +305,7 @@ func TestARestoreReadsWhatWasDeleted(t *testing.T) {
 	if deleted == 0 {
 		t.Fatal("the folder was empty")
 	}
-	w.Expect("restore port", 0, "Restored port")
+	w.Expect("restore port --old-validators-gone", 0, "Restored port")
 	w.Start()
 	f.moves(1)
 	f.check()

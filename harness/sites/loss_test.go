@@ -37,7 +37,7 @@ func (w *world) bringBack(seen []byte) {
 }
 
 func (w *world) acceptLoss() {
-	w.Expect("restore port --accept-loss", 0, "-lossy")
+	w.Expect("restore port --old-validators-gone --accept-loss", 0, "-lossy")
 	w.Start()
 	w.Eventually("call port/echo bank/echo --key lost-too --wait 5s", "executed", "index 2")
 }
@@ -54,7 +54,7 @@ func TestALossStaysAcceptedAfterAnotherRestore(t *testing.T) {
 	w.Stop(portNodes...)
 	// A node that has stopped a block short is refused.
 	if !slices.ContainsFunc(portNodes, func(node string) bool {
-		_, _, code := w.Try("restore", "port", w.Layout.NodeData(node))
+		_, _, code := w.Try("restore", "port", "--old-validators-gone", w.Layout.NodeData(node))
 		return code == 0
 	}) {
 		t.Fatal("no node's data restores")
@@ -64,11 +64,12 @@ func TestALossStaysAcceptedAfterAnotherRestore(t *testing.T) {
 
 func TestALossStaysAcceptedThroughAReseat(t *testing.T) {
 	w, seen := loseCalls(t)
-	w.Expect("restore port --accept-loss", 0, "-lossy")
+	w.Expect("restore port --old-validators-gone --accept-loss", 0, "-lossy")
 	w.Must(os.Remove(w.Layout.SeenFile("port.gateway0")))
 	order, keys := filepath.Join(t.TempDir(), "order.json"), w.validatorKey(0)+","+w.validatorKey(1)
 	w.OK("admin", "reseat", "port", order, "--validators", keys)
-	w.OK("restore", "port", w.Layout.NodeData("port.node0"), "--order", order, "--without", "bank")
+	w.OK("restore", "port", "--old-validators-gone", w.Layout.NodeData("port.node0"), "--order", order,
+		"--without", "bank")
 	w.Start()
 	w.Succeeds("admin peer trust bank port --validators " + keys)
 	w.Succeeds("admin peer reseal port bank")

@@ -55,7 +55,7 @@ func TestNoRestoreGoesBackBeforeAReseatUntilAVouch(t *testing.T) {
 	restore := "restore port " + m.Layout.NodeData(m.node) + " --order " + e.order()
 	m.Expect(restore, 1, refusal)
 	m.Expect(restore+" --without bank", 1, refusal)
-	m.OK("vouch", "port")
+	m.OK("vouch", "port", "--old-validators-gone")
 	m.Expect(restore, 0)
 	e.goOnAlone()
 }
@@ -82,7 +82,7 @@ func TestASecondOrderHeedsAFirstThatHasShownNoBlock(t *testing.T) {
 	e.machines = []*machine{m}
 	order = e.order()
 	m.Expect(restore(m)+order, 1, "from before a reseat", "bank")
-	m.OK("vouch", "port")
+	m.OK("vouch", "port", "--old-validators-gone")
 	m.Expect(restore(m)+order, 0)
 	e.goOnAlone()
 }
@@ -145,6 +145,7 @@ func (e *estate) overruleAnOrder() {
 	e.machines = all[:1]
 	e.carryOut(e.order())
 	e.Must(os.WriteFile(e.Layout.File, formerFile, 0o600))
+	e.takeBackStops()
 	e.machines = all[1:]
 	e.startAll()
 	e.expectDismissal()
@@ -162,7 +163,7 @@ func TestAnOverruledOrderHoldsUpNoRestore(t *testing.T) {
 	}
 	m, kept := e.machines[0], filepath.Join(t.TempDir(), "kept")
 	e.Must(os.Rename(m.Layout.NodeData(m.node), kept))
-	m.Expect("restore port "+kept+" --without port.archive", 0, "Restored port")
+	m.Expect("restore port --old-validators-gone "+kept+" --without port.archive", 0, "Restored port")
 }
 
 func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
@@ -178,7 +179,8 @@ func TestANodeThatMissedAnOrderGetsItFromItsAuthor(t *testing.T) {
 	var made struct{ Key string }
 	o.Decode(o.OK("member", "key", "port.node0", "--json"), &made)
 	o.OK("admin", "reseat", "port", order, "--validators", made.Key)
-	o.Expect("restore port "+copied+" --order "+order, 0, "Could not leave the order with bank.node3")
+	o.Expect("restore port --old-validators-gone "+copied+" --order "+order, 0,
+		"Could not leave the order with bank.node3")
 
 	o.Start("port.node0", "bank.node3")
 	e := estate{Operator: o}

@@ -25,6 +25,8 @@ const (
 	Sibling
 	// Operator is listed once it has told the node to proceed.
 	Operator
+	// Fence is never waited for. Its answer makes the archive's enough.
+	Fence
 )
 
 // Witness is whoever may alone hold a later block. It has denied that once a Quorum of its sources have.
@@ -86,6 +88,7 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 		case source.Of == Witness{} || source.Of.Role == Member && t.Heads[source.Of.Name] == goneHead:
 		case next.Why == nil || source.Of.Role == Operator:
 			answers[source.Of]++
+		case source.Of.Role == Fence:
 		case !has || next.Objects() && !first.Objects():
 			failed[source.Of] = next
 		}
@@ -100,6 +103,8 @@ func (t Tip) hear(sources []Source, failures map[string]error) hearing {
 	return h
 }
 
+func (h hearing) isFenced() bool { return h.denials[Fence] > 0 && h.denials[Archive] > 0 }
+
 // IsCold reports whether nothing vouches for the data.
 func (t Tip) IsCold() bool {
 	return !t.isRemembered() && !t.isNew() && t.Continuity != watermark.Vouched
@@ -111,6 +116,9 @@ func (t Tip) isRemembered() bool {
 }
 
 func (t Tip) isNew() bool { return t.Continuity == watermark.Founded && t.Height == 0 }
+
+// OverruleWith follows a dismissal that holds up a start.
+const OverruleWith = "only to run them all the same, name that node's member with `ferry proceed LEDGER --without NAME`"
 
 const (
 	waitsForAll = "its start is cold, so it waits for every member to say that it has seen no later block"
@@ -132,11 +140,12 @@ func (t Tip) awaited(h hearing) string {
 	members := Only(h.unheard, func(u Unheard) bool { return u.Role == Member })
 	switch {
 	case h.dismissal.Why != nil:
-		return fmt.Sprintf("%s: %v; only to run them all the same, name that node's member with "+
-			"`ferry proceed LEDGER --without NAME`", h.dismissal.Source, h.dismissal.Why)
+		return fmt.Sprintf("%s: %v; %s", h.dismissal.Source, h.dismissal.Why, OverruleWith)
 	case len(objecting) > 0:
 		return fmt.Sprintf("%s, which is denied by %s; find the later data, since calls are lost without it, or if "+
 			"that is a lie, name the liar with `ferry proceed LEDGER --without NAME`", waitsForAll, Describe(objecting))
+	case h.isFenced():
+		return ""
 	case cold && len(h.unheard) > 0:
 		return fmt.Sprintf("%s, and has no answer from %s; %s", waitsForAll, Describe(h.unheard), orName)
 	case cold && t.Height > 0 && h.denials[Member]+h.denials[Operator] == 0:

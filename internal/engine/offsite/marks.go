@@ -36,8 +36,11 @@ type mark struct {
 }
 
 // marksPrefix starts the names of this ledger's marks, in every generation.
-func (s *Site) marksPrefix() string {
-	return fmt.Sprintf("%s%.8x.", markPrefix, sha256.Sum256(folder{Site: s}.signedBytes(ownerDomain, route.Hash{})))
+func (s *Site) marksPrefix() string { return markPrefix + s.owner() + "." }
+
+// owner tells this ledger from any other of its name.
+func (s *Site) owner() string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(folder{Site: s}.signedBytes(ownerDomain, route.Hash{})))
 }
 
 // putMark writes a voucher, the time and the next Location.
@@ -127,7 +130,7 @@ func (r *Reader) moved(root route.TrustRoot) (doubt, failure error) {
 	var left []identity.PublicKey
 	for signer, m := range last {
 		// The operator may have copied the former place to this one, marks and all.
-		if m.movedTo == "" || m.movedTo == r.site.Archive().Location {
+		if m.movedTo == "" || r.site.Archive().Includes(m.movedTo) {
 			continue
 		}
 		if left = append(left, signer); vouched(root, left) {

@@ -14,12 +14,14 @@ const (
 	fresh = 3 * time.Second
 	// renewAfter leaves a node that is kept busy time to ask again, so that no transaction waits.
 	renewAfter = 2 * time.Second
+	// listenEvery is how often a fenced node asks while it is idle.
+	listenEvery = 5 * time.Second
 	// VigilPatience covers a handshake with a distant node. No event marks a silence.
 	VigilPatience = time.Second
 )
 
 // A vigil has a running node ask for dismissals before it takes on work, since validators that were only paused or cut
-// off make no start. It asks nothing while there is no work.
+// off make no start. Unless the ledger is fenced, it asks nothing while there is no work.
 // See journal/dismissals.md.
 type vigil struct {
 	ctx       context.Context
@@ -45,6 +47,9 @@ type vigil struct {
 func (b *Book) KeepVigil(ctx context.Context) {
 	v := &b.vigil
 	for b.config.AskForDismissal != nil && wake.Sleep(ctx, wake.NextBeat()) {
+		if b.standsAlone() {
+			b.listen()
+		}
 		v.lock()
 		v.mu.Unlock()
 	}
@@ -63,7 +68,21 @@ func (v *vigil) lock() {
 	v.ran = time.Now()
 }
 
-// IsDismissed returns once some members have had a fresh chance to show a dismissal. It reports whether any has.
+// listen has a fenced node ask while there is no work, since work will not wait for the answer. A recovery from a replica
+// of the archive has stopped nobody, and only a member can tell of it.
+func (b *Book) listen() {
+	v := &b.vigil
+	v.lock()
+	defer v.mu.Unlock()
+	if v.began.Before(v.woke) || isOlder(v.began, listenEvery) {
+		b.awaited()
+	}
+}
+
+func (b *Book) standsAlone() bool { return b.config.StandsAlone != nil && b.config.StandsAlone() }
+
+// IsDismissed returns once some members have had a fresh chance to show a dismissal. It reports whether any has. A
+// fenced ledger asks in the background, and waits only for the first question since the node stood still.
 func (b *Book) IsDismissed() bool {
 	if b.config.AskForDismissal == nil {
 		return false
@@ -71,6 +90,9 @@ func (b *Book) IsDismissed() bool {
 	for {
 		b.vigil.lock()
 		over := b.awaited()
+		if v := &b.vigil; b.standsAlone() && (!v.stoodStill || !v.asOf.Before(v.woke)) {
+			over = nil
+		}
 		b.vigil.mu.Unlock()
 		if over == nil {
 			return b.vigil.dismissed.Load()
@@ -79,8 +101,8 @@ func (b *Book) IsDismissed() bool {
 	}
 }
 
-// MayBeDismissed is IsDismissed for work that the node already has. It asks only if the node has stood still, and does
-// not wait.
+// MayBeDismissed is IsDismissed for work that the node already has. It asks only if the node has stood still, or has
+// a dismissal that may have been overruled. It does not wait.
 func (b *Book) MayBeDismissed() bool {
 	if b.config.AskForDismissal == nil {
 		return false
@@ -88,6 +110,9 @@ func (b *Book) MayBeDismissed() bool {
 	v := &b.vigil
 	v.lock()
 	defer v.mu.Unlock()
+	if v.dismissed.Load() {
+		b.awaited()
+	}
 	v.stoodStill = v.stoodStill && v.asOf.Before(v.woke) && b.awaited() != nil
 	return v.stoodStill || v.dismissed.Load()
 }

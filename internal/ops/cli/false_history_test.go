@@ -68,7 +68,7 @@ func TestEmptyNodesFollowTheTrueHistoryBesideAFalseNode(t *testing.T) {
 				keepOnlyKeys(o, node)
 			}
 			reboot(o, "port")
-			onMachineOf(o, port[1:], "vouch", "port")
+			onMachineOf(o, port[1:], "vouch", "port", "--old-validators-gone")
 			o.Start(append([]string{misled}, sound...)...)
 			o.Start(own...)
 			o.Succeeds("call port/echo customs/echo --detach --key afterwards", "saved")

@@ -45,7 +45,7 @@ func TestAProofOfAHistoryThatTheLedgerHasLeftIsRefused(t *testing.T) {
 			putBack()
 			for _, ledger := range []string{"port", "customs"} {
 				reboot(o, ledger)
-				o.OK("vouch", ledger)
+				o.OK("vouch", ledger, "--old-validators-gone")
 			}
 			o.Start()
 			o.Eventually("call port/echo customs/echo salt --key early", "executed")

@@ -1,0 +1,233 @@
+package offsite
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/event"
+)
+
+const (
+	// FenceRules are the first under which a ledger with off-site blocks is fenced.
+	FenceRules = 7
+	// probeAgainAfter spaces the probes of a store that has shown itself unfit.
+	probeAgainAfter = time.Minute
+)
+
+var (
+	errNoGate = errors.New("the archive has lost this validator's gate: mount it again, or put back what was deleted " +
+		"there; if that is lost for good, move the archive to a new place")
+	errMoved     = errors.New("this validator has left the archive")
+	errOvertaken = errors.New("the archive shows that the ledger has gone on without this node")
+)
+
+// fence is what a Keeper knows of its gates.
+type fence struct {
+	// seat is nil until the ledger is fenced, and has no key on a spare.
+	seat    atomic.Pointer[Seat]
+	changed wake.Signal
+	// begun is the last block that this process has begun to copy.
+	begun atomic.Uint64
+	// stop is nil until the node has seen one, wherever that was.
+	stop atomic.Pointer[Stop]
+	// probed is nil until the store has answered a probe.
+	probed atomic.Pointer[verdict]
+	// departing is raised if the node signs while a gate that it has left is still open.
+	departing wake.Signal
+	departed  atomic.Bool
+	// entering guards entered, which has the tags of the validators whose gates every later stop will reach.
+	entering *semaphore.Weighted
+	entered  []string
+}
+
+type verdict struct {
+	unfit error
+	at    time.Time
+}
+
+// Fence says that the ledger is fenced, and in which seat the node is now. A spare's has no key.
+func (k *Keeper) Fence(seat Seat) {
+	if before := k.fence.seat.Swap(&seat); before == nil || !before.Key.Equal(seat.Key) {
+		wake.Raise(k.fence.changed)
+	}
+}
+
+// Prepare says that an upgrade would fence the ledger, and has the store probed in the background.
+func (k *Keeper) Prepare() {
+	if k.fence.probed.Load() == nil {
+		wake.Raise(k.fence.changed)
+	}
+}
+
+// Obstacle says why the node could not sign if the ledger were fenced now, or is "". It names no address.
+func (k *Keeper) Obstacle() string {
+	switch probed := k.fence.probed.Load(); {
+	case k.IsFenced():
+		return ""
+	case probed == nil:
+		return "its archive has yet to answer a probe"
+	case probed.unfit != nil:
+		return archive.ErrUnfit.Error() + ", and the node's log says why"
+	}
+	return ""
+}
+
+func (k *Keeper) probe(ctx context.Context) error {
+	if last := k.fence.probed.Load(); last != nil && (last.unfit == nil || time.Since(last.at) < probeAgainAfter) {
+		return last.unfit
+	}
+	err := k.Archive().Fences(ctx)
+	if err == nil || errors.Is(err, archive.ErrUnfit) {
+		k.fence.probed.Store(&verdict{err, time.Now()})
+	}
+	if err != nil && ctx.Err() == nil {
+		k.warn("the archive has not passed its probe", err)
+	}
+	return err
+}
+
+// putFenced returns nil if the validator may sign the block. The gate is read only once the copy has landed, so a stop
+// that it lacks was written after that copy, and whoever wrote it will read the block.
+func (k *Keeper) putFenced(ctx context.Context, key ed25519.PrivateKey, b Block) error {
+	height := b.Record.GetHeight()
+	for last := k.fence.begun.Load(); last < height; last = k.fence.begun.Load() {
+		k.fence.begun.CompareAndSwap(last, height)
+	}
+	if err := k.enter(ctx, key); err != nil {
+		return err
+	}
+	unwritten := k.createBlock(ctx, key, b)
+	if unwritten != nil && !errors.Is(unwritten, archive.ErrTaken) {
+		return unwritten
+	}
+	if err := errors.Join(unwritten, k.checkGate(ctx, key, func() uint64 { return height })); err != nil {
+		return err
+	}
+	return k.depart(ctx)
+}
+
+// depart waits for the first signature. A rehearsal's nodes may have the real ones' notes, but they sign nothing in the
+// real ones' generation.
+func (k *Keeper) depart(ctx context.Context) error {
+	if k.fence.departed.Load() {
+		return nil
+	}
+	// The block may be attested by others meanwhile, which ends its context.
+	finished, err := k.config.Departure.Begin(context.WithoutCancel(ctx))
+	if k.fence.departed.Store(err == nil); err == nil && !finished {
+		wake.Raise(k.fence.departing)
+	}
+	return err
+}
+
+func (k *Keeper) finishDeparture(ctx context.Context) {
+	select {
+	case <-k.fence.departing:
+		if err := k.config.Departure.Finish(ctx); err != nil {
+			k.heedStop(err)
+			k.fence.departed.Store(false)
+		}
+	case <-ctx.Done():
+	}
+}
+
+// createBlock writes over nothing but a copy of the same block, whose note may lack the attestation of the one before.
+func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
+	name, content, err := f.encodeBlock(key, b)
+	if err != nil {
+		return err
+	}
+	taken := f.Create(ctx, name, content)
+	if !errors.Is(taken, archive.ErrTaken) {
+		return taken
+	}
+	there, err := f.getBlock(ctx, archive.Object{Name: name}, b.Record.GetHeight())
+	if isSilence(err) {
+		return err
+	} else if err != nil || there.commitment != event.CommitmentOf(b.Record) {
+		return taken
+	}
+	return f.Put(ctx, name, content)
+}
+
+// checkGate asks for the height once it has the gate, since the node may have gone on meanwhile.
+func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height func() uint64) error {
+	g, _, err := k.getGate(ctx, k.gatesPrefix()+tagOf(key))
+	switch {
+	case archive.IsLoss(err):
+		return fmt.Errorf("%w (%w)", errNoGate, err)
+	case g.Stop != nil:
+		return g.Stop
+	case g.isLeft(k.location()):
+		return g.left()
+	case g.Floor > height():
+		return errOvertaken
+	}
+	return err
+}
+
+// enter opens a validator's gate if the node has never done so in this archive and generation. It then looks for a stop
+// of the whole generation, which may have been written before there was that gate.
+func (k *Keeper) enter(ctx context.Context, key ed25519.PrivateKey) error {
+	if stop := k.fence.stop.Load(); stop != nil {
+		return stop
+	}
+	if err := k.fence.entering.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer k.fence.entering.Release(1)
+	tag := tagOf(key)
+	if slices.Contains(k.fence.entered, tag) {
+		return nil
+	}
+	own := opening{Location: k.location(), Name: k.gatesPrefix() + tag}
+	if err := k.config.Departure.openings.once(own, func(hasLeft bool) error {
+		return k.open(ctx, own, hasLeft)
+	}); err != nil {
+		return err
+	}
+	if err := k.checkUnstopped(ctx); err != nil {
+		return err
+	}
+	k.fence.entered = append(k.fence.entered, tag)
+	return nil
+}
+
+// open keeps any floor and stop. Only a node that has itself left an archive may open a gate that was closed.
+func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
+	if err := k.probe(ctx); err != nil {
+		return err
+	}
+	return k.changeGate(ctx, own.Name, func(g *gate, lost error) error {
+		if errors.Is(lost, archive.ErrDamaged) {
+			return fmt.Errorf("%w (%w)", errNoGate, lost)
+		} else if g.isLeft(own.Location) && !hasLeft {
+			return g.left()
+		}
+		g.Location, g.MovedTo = own.Location, ""
+		return nil
+	})
+}
+
+func (k *Keeper) checkUnstopped(ctx context.Context) error {
+	stop, err := k.StopOf(ctx, k.generation)
+	if stop != nil {
+		return stop
+	}
+	return err
+}
+
+func (k *Keeper) heedStop(err error) {
+	if stop, is := errors.AsType[*Stop](err); is && k.fence.stop.CompareAndSwap(nil, stop) {
+		k.config.Stopped(stop)
+	}
+}
