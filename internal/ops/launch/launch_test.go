@@ -30,6 +30,8 @@ func TestMain(m *testing.M) {
 	case "fail":
 		fmt.Fprintln(os.Stderr, "the disk is empty")
 		os.Exit(3)
+	case "afresh":
+		signal.Reset(syscall.SIGTERM)
 	case "mute":
 		<-ctx.Done()
 	case "parent":
@@ -58,6 +60,12 @@ func started(t *testing.T, spec launch.Spec) (*launch.Group, *launch.Process) {
 		t.Fatal(err)
 	}
 	return group, group.Process(spec.Name)
+}
+
+func TestAProcessThatIsStartingAfreshStopsCleanly(t *testing.T) {
+	if group, _ := started(t, spec(t, "afresh")); group.Stop() != nil {
+		t.Error("its end is taken for a failure")
+	}
 }
 
 func TestRestartAndStopWhilePaused(t *testing.T) {

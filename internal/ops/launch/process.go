@@ -148,8 +148,9 @@ func (p *Process) Stop() error {
 		p.Kill()
 		return fmt.Errorf("%s did not stop within %v and was killed, see %s", p.Name, stopGrace, p.Log)
 	}
-	// One that is stopped as it starts has no handler for the signal yet.
-	if !p.State().Success() && p.Telemetry() != "" {
+	// One that is stopped as it starts, or as it starts afresh, has no handler for the signal yet.
+	unhandled := p.State().Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM
+	if !p.State().Success() && !unhandled && p.Telemetry() != "" {
 		return p.Failure()
 	}
 	return nil
