@@ -68,7 +68,8 @@ func (v *vigil) lock() {
 	v.ran = time.Now()
 }
 
-// listen has a fenced node ask while there is no work, since work will not wait for the answer. A recovery from a replica
+// listen has a fenced node ask while there is no work, since work will not wait for the answer.
+// A recovery from a replica
 // of the archive has stopped nobody, and only a member can tell of it.
 func (b *Book) listen() {
 	v := &b.vigil
