@@ -28,7 +28,7 @@ func TestAColdStartHeedsTheArchive(t *testing.T) {
 
 	w.Must(os.Rename(archive, archive+".away"))
 	w.Expect("restore port "+backup, 1, "no such word from port.archive")
-	w.Expect("restore port "+backup+" --without port.archive", 0)
+	w.Expect("restore port --old-validators-gone "+backup+" --without port.archive", 0)
 	w.destroy(false)
 	for _, node := range w.Network.Ledger("port").Nodes {
 		w.copy(backup, w.Layout.NodeData(node.Name))
@@ -48,7 +48,7 @@ func TestTheArchiveHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	w.Until("the archive has a list", func() bool { return len(objects(archive, "port.recovery/w*[0-9a-f]")) > 0 })
 	w.Stop("bank.node0")
 	w.destroy(false)
-	w.OK("restore", "port", "--without", "bank")
+	w.OK("restore", "port", "--old-validators-gone", "--without", "bank")
 	lists, _ := filepath.Glob(filepath.Join(w.Layout.NodeData("port.node2"), "handovers", "bank", "*"))
 	if len(lists) == 0 || sighting.ReadList(lists[0]) == nil {
 		t.Error("the restored node has nothing of bank")
@@ -68,7 +68,7 @@ func TestABackupHasWhatTheNodesKeepForOtherMembers(t *testing.T) {
 	w.Stop("bank.node0", "relay-0", "relay-1")
 	w.OK("backup", "port", backup)
 	w.destroy(false)
-	if w.OK("restore", "port", backup); !keeps() {
+	if w.OK("restore", "port", "--old-validators-gone", backup); !keeps() {
 		t.Error("the restored node has nothing of bank")
 	}
 }
@@ -84,7 +84,7 @@ func TestAReseatHeedsTheGateway(t *testing.T) {
 	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
 	w.destroy(false)
 	w.OK("admin", "reseat", "port", order, "--validators", w.validatorKey(0)+","+w.validatorKey(1))
-	restore := "restore port " + backup + " --without bank --order " + order
+	restore := "restore port --old-validators-gone " + backup + " --without bank --order " + order
 	w.Expect(restore, 1, "the gateway's file", "holds an attestation")
 
 	// The gateway is on another machine, and comes back after the nodes.
@@ -149,7 +149,7 @@ func TestARestoreFromABackupHeedsALoneCopyOfTheNextBlock(t *testing.T) {
 		}
 	}
 	w.Expect("restore port "+backup, 1, "port.archive", "may have been attested")
-	w.Expect("restore port --without bank", 0, fmt.Sprint("to block ", height+1))
+	w.Expect("restore port --old-validators-gone --without bank", 0, fmt.Sprint("to block ", height+1))
 }
 
 // Promise 1: the operator has named the archive to the command, and not to the nodes.
@@ -162,7 +162,7 @@ func TestARestoredLedgerHeedsTheArchiveOfTheGenerationBefore(t *testing.T) {
 	w.OK("backup", "port", backup)
 	w.OK("call", "port/echo", "bank/echo", "--detach", "--key", "later")
 	w.destroy(false)
-	w.OK("restore", "port", backup, "--without", "port.archive")
+	w.OK("restore", "port", "--old-validators-gone", backup, "--without", "port.archive")
 	w.Expect("restore port "+backup, 1, "port.archive", "it has a copy of block")
 	w.Must(os.Rename(archive, archive+".away"))
 	w.Start(append([]string{"bank.node0"}, portNodes...)...)
@@ -217,7 +217,7 @@ func goOnWithoutTheArchive(t *testing.T, whileAway func(*world)) {
 		return w.hasLogged("the archive has copies of another block", nodes...)
 	})
 	w.destroy(false)
-	w.OK("restore", "port", "--without", "bank")
+	w.OK("restore", "port", "--old-validators-gone", "--without", "bank")
 	w.Start()
 	w.Eventually("trace later --from port", "executed")
 }

@@ -208,7 +208,7 @@ func TestG1AReseatNeedsEnoughAdminsAndNoLaterRotation(t *testing.T) {
 		port.Expect("admin reseat port "+file, 0, "signatures: 1")
 		return file
 	}
-	restore := "restore port " + port.Layout.NodeData("port.node0") + " --order "
+	restore := "restore port --old-validators-gone " + port.Layout.NodeData("port.node0") + " --order "
 	file := readFile(port, port.Layout.File)
 	stale := order("stale")
 	port.Must(os.WriteFile(port.Layout.File, []byte(file), 0o600))

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,8 +19,17 @@ func drafted(t *testing.T) (port, bank *testnet.Operator, file string) {
 	port.Expect("call port/echo bank/echo --detach --key payment", 0, "saved")
 	file = filepath.Join(t.TempDir(), "settlement.json")
 	port.OK("admin", "peer", "suspend", "port", "bank")
-	port.OK("admin", "settlement", "draft", "port", "bank", file)
+	draftUndated(port, "port", "bank", file)
 	return port, bank, file
+}
+
+// draftUndated writes a draft as release 56d5d291 does, so that its signer need not wait for the calls' deadlines.
+func draftUndated(o *testnet.Operator, survivor, gone, file string) {
+	o.Helper()
+	o.OK("admin", "settlement", "draft", survivor, gone, file)
+	content, err := os.ReadFile(file)
+	o.Must(err)
+	o.Must(os.WriteFile(file, regexp.MustCompile(`,\s*"deadline": "[^"]*"`).ReplaceAll(content, nil), 0o600))
 }
 
 func signingOf(file string) string {

@@ -32,7 +32,7 @@ func TestASettlementThatTheGoneMemberNeverSignedDoesNotVerify(t *testing.T) {
 
 	file, proof := filepath.Join(t.TempDir(), "settlement.json"), filepath.Join(t.TempDir(), "proof")
 	port.OK("admin", "peer", "suspend", "port", "bank")
-	port.OK("admin", "settlement", "draft", "port", "bank", file)
+	draftUndated(port, "port", "bank", file)
 	second.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest", "--without", "port")
 	port.OK("admin", "settlement", "apply", "port", file)
 	port.Succeeds("proof port/echo payment --out " + proof)
@@ -86,7 +86,7 @@ func TestTraceDoesNotSayThatAGoneLedgerDecidedACall(t *testing.T) {
 	port.Expect("call port/echo bank/echo --detach --key late", 0, "saved")
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	port.OK("admin", "peer", "suspend", "port", "bank")
-	port.OK("admin", "settlement", "draft", "port", "bank", file)
+	draftUndated(port, "port", "bank", file)
 	bank.OK("admin", "settlement", "sign", "bank", file, "--no-archive", "--roll-back-rest")
 	port.OK("admin", "settlement", "apply", "port", file)
 	port.Eventually("trace late", "by agreement")

@@ -14,6 +14,7 @@ import (
 
 func (a *app) vouchCommand() *cobra.Command {
 	var named process.Generation
+	var old process.OldValidators
 	cmd := &cobra.Command{
 		Use:   "vouch LEDGER",
 		Short: "Declare that a stopped ledger's data is its latest",
@@ -30,7 +31,7 @@ the --generation that it prints.`,
 			if err != nil {
 				return err
 			}
-			done, err := process.Vouch(a.recoveryConfig(), network, ledger, named)
+			done, err := process.Vouch(cmd.Context(), a.recoveryConfig(), network, ledger, named, old)
 			if err != nil {
 				return err
 			}
@@ -40,6 +41,7 @@ the --generation that it prints.`,
 					fmt.Fprintf(w, "The ledger goes on from block %d, in generation %s.\n", done.Generation.Height,
 						done.Generation)
 				}
+				printUnstopped(w, done)
 				if len(done.Elsewhere) > 0 && named.IsZero() {
 					fmt.Fprintf(w, "On the machines of %s, run:\n  ferry vouch %s --generation %s\n",
 						strings.Join(done.Elsewhere, ", "), ledger.Name, done.Generation)
@@ -49,6 +51,7 @@ the --generation that it prints.`,
 		}),
 	}
 	generationFlag(cmd, &named)
+	oldValidatorsFlags(cmd, &old)
 	return cmd
 }
 
@@ -60,6 +63,20 @@ func generationFlag(cmd *cobra.Command, named *process.Generation) {
 			}
 			return err
 		})
+}
+
+func oldValidatorsFlags(cmd *cobra.Command, old *process.OldValidators) {
+	cmd.Flags().BoolVar(&old.Gone, "old-validators-gone", false,
+		"give your word that the validators which this replaces can never run again")
+	cmd.Flags().BoolVar(&old.Rehearsal, "rehearsal", false, "leave the ledger's real validators running")
+	cmd.MarkFlagsMutuallyExclusive("old-validators-gone", "rehearsal")
+}
+
+func printUnstopped(w io.Writer, done *process.Recovered) {
+	if done.Unstopped != "" {
+		fmt.Fprintf(w, "The old validators may not be stopped, since %s; %s.\n", done.Unstopped,
+			process.UnstoppedRisk)
+	}
 }
 
 // recoveryConfig has the contracts, since a node may have stopped before it ran its last block.
