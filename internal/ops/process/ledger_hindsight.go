@@ -34,6 +34,8 @@ type witnesses struct {
 	gone bool
 	// lapsed says that the asker is a node which has not run on this machine just now.
 	lapsed bool
+	// keepers are the members with which the ledger leaves its attestations while they answer.
+	keepers []*netfile.Ledger
 }
 
 // sourcesOf lists the witnesses for a node that starts.
@@ -67,6 +69,8 @@ func (w witnesses) list() (sources []hindsight.Source) {
 	}
 	network := w.Latest.withHeard()
 	held := sync.OnceValue(func() []uint64 { return directory.Held(network) })
+	w.keepers = w.keepersOf(network)
+	w.keepers = w.keepers[:min(len(w.keepers), sighting.Keepers)]
 	// Each ledger begins with the next member, or all that start together would queue at the same one.
 	own := slices.IndexFunc(network.Ledgers, func(l netfile.Ledger) bool { return l.Name == w.Ledger.Name })
 	for i := range network.Ledgers {
@@ -101,6 +105,7 @@ func (w witnesses) nodesOf(
 	var of hindsight.Witness
 	if !other.Retired {
 		of = w.unlessAbsent(hindsight.Member, other.Name, quorumOf(other))
+		of.Keeper = of.Name != "" && slices.Contains(w.keepers, other)
 	}
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
@@ -113,7 +118,12 @@ func (w witnesses) nodesOf(
 				}
 			}
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
-			return untrusted, cmp.Or(w.heed(tip, other.Name, untrusted), err)
+			dismissal := w.heed(tip, other.Name, untrusted)
+			if dismissal != nil && !w.forCommand() {
+				// This may end the node before its vigil has asked, and the member may be away at its next start.
+				dismissal = errors.Join(dismissal, w.leave(ctx, w.noteOf(tip, other.Name, untrusted)))
+			}
+			return untrusted, cmp.Or(dismissal, err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)
