@@ -71,7 +71,7 @@ func TestPromises(t *testing.T) {
 		m.signal(syscall.SIGSTOP, "relay-0", "relay-1", "relay-2")
 		resumed := watch.Relayless()
 		for _, ledger := range []string{"sim-0", "comet-0"} {
-			if err := m.network.Ferry(t.Context(), "admin", "rotate", ledger); err != nil {
+			if err := watch.Rotate(t.Context(), ledger); err != nil {
 				t.Error(err)
 			}
 		}

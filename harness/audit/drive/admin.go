@@ -33,8 +33,12 @@ func (l *ledger) rotate(ctx, starting context.Context) error {
 	}
 	for n := 0; n < len(sets) && pause(starting, l.RotateEvery/2+rand.N(l.RotateEvery)); n++ {
 		caller := fmt.Sprintf("%s/guest-%d", l.peers()[0].Name, n)
+		l.rotating.Lock()
+		err := l.administer(ctx, "rotate", l.Name, "--validators", sets[n])
+		if l.rotating.Unlock(); err != nil {
+			return err
+		}
 		for _, command := range [][]string{
-			{"rotate", l.Name, "--validators", sets[n]},
 			{"caller", "add", l.service(history.Till), caller},
 			{"reencrypt", l.Name},
 			{"rekey", l.Name},

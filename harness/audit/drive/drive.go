@@ -72,6 +72,8 @@ type ledger struct {
 	sent atomic.Pointer[wire.Delivery]
 	// What the live readers have heard so far.
 	height, outcomes atomic.Uint64
+	// rotating is held until a rotation is known to be made. Another would retire its keys, and so refuse its repeat.
+	rotating sync.Mutex
 }
 
 // Run audits the network. It starts the load, calls during, and when that returns waits for every
@@ -264,6 +266,14 @@ type Watch struct{ driver *driver }
 // Blocks waits until a ledger is heard to finalize count more blocks.
 func (w *Watch) Blocks(ctx context.Context, name string, count uint64) error {
 	return w.ledger(name).blocks(ctx, count)
+}
+
+// Rotate hands a ledger to new validators, between the load's own rotations.
+func (w *Watch) Rotate(ctx context.Context, name string) error {
+	l := w.ledger(name)
+	l.rotating.Lock()
+	defer l.rotating.Unlock()
+	return l.network.Ferry(ctx, "admin", "rotate", name)
 }
 
 // Relayless notes that no relay runs, until over is called.

@@ -69,8 +69,7 @@ func (v *vigil) lock() {
 }
 
 // listen has a fenced node ask while there is no work, since work will not wait for the answer.
-// A recovery from a replica
-// of the archive has stopped nobody, and only a member can tell of it.
+// A recovery from a replica of the archive has stopped nobody, and only a member can tell of it.
 func (b *Book) listen() {
 	v := &b.vigil
 	v.lock()
