@@ -17,8 +17,11 @@ The price is a second reading of the archive, which about doubles a restore's ti
 
 A stop ends a generation and not a list of seats. A list would miss a validator that a rotation seats while the recovery reads, so the command would have to repeat until no new seat shows.
 
+Stopping the generations that have gates was not enough. A tester, a model, restored a ledger after its settlement, and it executed a refunded call in a new generation. A restore that had not yet started had no gates to stop either.
+So a recovery announces its generation and then looks for a settlement's mark, and a settlement writes that mark and then lists the generations. One of the two always sees the other.
+
 `spec/gate.pml` has both sides, with a faulty seat, a twin of each sound one, gates that open late, and pruning. It has no error in 6.4 million states, and each of its nine weakened rules fails.
-It has two heights and one store. It leaves out moves of the archive, a store that is out of reach, and liveness.
+It has two heights and one store. It leaves out a second recovery, moves of the archive, a store that is out of reach, and liveness.
 
 Two tests put a proxy before MinIO, which lands the ledger's last blocks just before the first stop. They fail if the command does not read again.
 

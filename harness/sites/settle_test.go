@@ -129,7 +129,7 @@ func TestAMemberThatIsGoneIsSettledWith(t *testing.T) {
 	w.Expect("proceed bank", 0)
 	w.Eventually("call bank/echo port/echo", "port is gone for good")
 	w.Expect("restore port", 1, "must not run again")
-	w.Expect("restore port --without bank --old-validators-gone", 0)
+	w.Expect("restore port --without bank --old-validators-gone --despite-settlement", 0)
 	w.Start()
 	w.Until("port hears of the settlement", func() bool {
 		log, _ := os.ReadFile(w.Layout.Log("port.node0"))

@@ -37,6 +37,10 @@ func lostWithGates(t *testing.T) (*world, string) {
 func (w *world) wantStops(archive string, generations int) {
 	w.Helper()
 	stops, err := filepath.Glob(filepath.Join(archive, "port.recovery", "f*", "stop*"))
+	stops = slices.DeleteFunc(stops, func(path string) bool {
+		content, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(content, []byte(`"stop"`)) // It only announces the generation.
+	})
 	if w.Must(err); len(stops) != generations {
 		w.Fatalf("%d generations should be stopped, and the stops are %q", generations, stops)
 	}
@@ -92,6 +96,31 @@ func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
 	w.wantStops(archive, 0)
 	w.OK("admin", "settlement", "sign", "port", file)
 	w.wantStops(archive, 1)
+
+	// No survivor has applied it, so none can show it.
+	w.Expect("restore port --old-validators-gone", 1, "signed a settlement", "--despite-settlement")
+	w.OK("restore", "port", "--despite-settlement")
+	w.OK("restore", "port")
+	w.Start()
+	w.Succeeds("admin service add port/after echo")
+}
+
+// Promise 3: the restored validators have opened no gate when the settlement is signed.
+func TestASettlementStopsARestoredLedgerThatHasYetToStart(t *testing.T) {
+	t.Parallel()
+	w, _ := lostWithGates(t)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("restore", "port")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.OK("admin", "settlement", "sign", "port", file)
+	w.Start()
+	w.Until("the validators find their stop", func() bool {
+		if said, _, code := w.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
+			t.Fatalf("they have confirmed a call: %s", said)
+		}
+		return w.hasLogged(offsite.ErrStopped.Error(), portNodes...)
+	})
 }
 
 func TestALedgerWithNoFenceIsRestoredElsewhereOnlyOnTheOperatorsWord(t *testing.T) {

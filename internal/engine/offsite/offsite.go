@@ -7,7 +7,8 @@
 //	gGENERATION/sHEIGHT/pINDEX.ID          a chunk of the checkpoint, which all its manifests share
 //	gGENERATION/bFOLDER/hHEIGHT.VALIDATOR  one validator's copy of a block, with .attested if it is the record alone
 //	fOWNER.GENERATION/vVALIDATOR           one validator's gate, which has its floor, and any stop or move
-//	fOWNER.GENERATION/stop                 a recovery's stop of the whole generation
+//	fOWNER.GENERATION/stop                 a recovery's announcement of the generation, or its stop of all of it
+//	fOWNER.end                             a settlement's word that no generation is to follow
 //	oOWNER.VALIDATOR                       one validator's mark, which says whose it is and whether it has moved
 //	wNODE                                  what a node keeps for other ledgers, which package sighting writes
 //

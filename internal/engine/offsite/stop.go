@@ -13,7 +13,6 @@ import (
 
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/network/identity"
-	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
@@ -99,12 +98,17 @@ func (s Site) Stop(
 	return s.Gates(ctx, g)
 }
 
-func (f folder) stop(ctx context.Context, key ed25519.PrivateKey, reason string) error {
+func (f folder) newStop(key ed25519.PrivateKey, reason string) *Stop {
 	stop := &Stop{
 		Reason: strings.ToValidUTF8(reason, "?"), TimeMs: time.Now().UnixMilli(), By: identity.Public(key),
 		Location: f.location(),
 	}
 	stop.Signature = ed25519.Sign(key, f.signedBytes(stopDomain, stop.digest()))
+	return stop
+}
+
+func (f folder) stop(ctx context.Context, key ed25519.PrivateKey, reason string) error {
+	stop := f.newStop(key, reason)
 	shut := func(g *gate, _ error) error {
 		g.Location, g.Stop = cmp.Or(g.Location, stop.Location), cmp.Or(g.Stop, stop)
 		return nil
@@ -133,16 +137,11 @@ func (s Site) Gates(ctx context.Context, g generation.Generation) (found Stopped
 
 // StopOf returns nil unless a generation has been stopped, in any store that the site reads.
 func (s Site) StopOf(ctx context.Context, g generation.Generation) (*Stop, error) {
-	for _, store := range (folder{&s, g}).stores() {
-		found, _, err := store.getGate(ctx, store.stopName())
-		if found.Stop != nil || err != nil && !errors.Is(err, archive.ErrMissing) {
-			return found.Stop, err
-		}
-	}
-	return nil, nil
+	f := folder{&s, g}
+	return f.findStop(ctx, f.stopName())
 }
 
-// Gated lists the generations that have a gate or a stop, oldest first.
+// Gated lists the generations that have a gate, a stop or an announcement, oldest first.
 func (s Site) Gated(ctx context.Context) (gated []generation.Generation, _ error) {
 	listed, err := s.List(ctx, s.fencesPrefix(), false)
 	for _, o := range listed {

@@ -69,6 +69,8 @@ func oldValidatorsFlags(cmd *cobra.Command, old *process.OldValidators) {
 	cmd.Flags().BoolVar(&old.Gone, "old-validators-gone", false,
 		"give your word that the validators which this replaces can never run again")
 	cmd.Flags().BoolVar(&old.Rehearsal, "rehearsal", false, "leave the ledger's real validators running")
+	cmd.Flags().BoolVar(&old.DespiteSettlement, "despite-settlement", false,
+		"give your word that the settlement which this member has signed will never be applied")
 	cmd.MarkFlagsMutuallyExclusive("old-validators-gone", "rehearsal")
 }
 

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater.example/ferry/internal/engine/comet"
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/ops/hint"
 )
+
+const allowWrites = "let this machine write to the archive, and run this again"
 
 var errNoFence = errors.New("the ledger has no fence, which takes off-site blocks and rules 7")
 
@@ -74,6 +77,8 @@ func (s *Stopper) survey(ctx context.Context, site offsite.Site, data comet.End,
 	}
 }
 
+func (s *Stopper) reason() string { return fmt.Sprintf("ferry %s, as %s", s.command, s.node.Name) }
+
 // Doubt is nil if the stops reach the ledger's validators.
 func (s *Stopper) Doubt() error { return s.doubt }
 
@@ -85,8 +90,13 @@ func (s *Stopper) Misplaced() error {
 	return fmt.Errorf("its validators cannot be stopped, since %w", s.doubt)
 }
 
-// StopAll ends every generation for good. again says that the archive must be read once more.
+// StopAll ends every generation for good, and bars any other. again says that the archive must be read once more.
 func (s *Stopper) StopAll(ctx context.Context) (again bool, _ error) {
+	if s.site != nil {
+		if err := s.site.End(ctx, s.node.PrivateKey, s.reason()); err != nil {
+			return false, hint.Next(err, allowWrites)
+		}
+	}
 	return s.stop(ctx, func(Generation) bool { return false })
 }
 
@@ -103,7 +113,7 @@ func (s *Stopper) toEnter(ctx context.Context, next, named Generation) (Generati
 	return next, nil
 }
 
-// running lists the generations that have gates, and no stop.
+// running lists the generations that have begun, and have no stop.
 func (s *Stopper) running(ctx context.Context) ([]Generation, error) {
 	if s.site == nil {
 		return nil, nil
@@ -114,6 +124,35 @@ func (s *Stopper) running(ctx context.Context) ([]Generation, error) {
 		err = errors.Join(err, unread)
 		return stop != nil
 	}), err
+}
+
+// checkUnsettled refuses a ledger whose member has signed a settlement, unless the operator takes that back.
+func (s *Stopper) checkUnsettled(ctx context.Context, despite bool) error {
+	if s.site == nil || despite {
+		return nil
+	}
+	end, err := s.site.EndOf(ctx)
+	if end == nil {
+		return err
+	}
+	return hint.Next(fmt.Errorf("the ledger's member signed a settlement at %s, and the ledger could now execute "+
+		"calls which that has rolled back", time.UnixMilli(end.TimeMs).UTC().Format(time.RFC3339)),
+		"leave it stopped; only if no survivor has applied a settlement, or ever will, add --despite-settlement")
+}
+
+// announce lets every later recovery stop a generation, and then looks for a settlement that has not.
+func (s *Stopper) announce(ctx context.Context, g Generation, despite bool) error {
+	if s.site == nil {
+		return nil
+	}
+	err := s.site.Announce(ctx, g)
+	if err == nil && despite {
+		err = s.site.Revive(ctx)
+	}
+	if err != nil {
+		return hint.Next(err, allowWrites)
+	}
+	return s.checkUnsettled(ctx, false)
 }
 
 // stopFor stops the generations that another takes the place of. A machine that joins one stops no later one, and
@@ -141,13 +180,13 @@ func (s *Stopper) stop(ctx context.Context, isSpared func(Generation) bool) (boo
 	gated, err := s.site.Gated(ctx)
 	for _, g := range append(gated, s.left) {
 		if err == nil && !isSpared(g) && !slices.Contains(s.done, g) {
-			_, err = s.site.Stop(ctx, g, s.node.PrivateKey, fmt.Sprintf("ferry %s, as %s", s.command, s.node.Name))
+			_, err = s.site.Stop(ctx, g, s.node.PrivateKey, s.reason())
 			s.done = append(s.done, g)
 		}
 	}
 	if err != nil {
 		return false, hint.Next(fmt.Errorf("stop the old validators, some of whom may now be stopped: %w", err),
-			"let this machine write to the archive, and run this again")
+			allowWrites)
 	}
 	return len(s.done) > before, nil
 }

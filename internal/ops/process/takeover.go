@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,8 @@ type OldValidators struct {
 	Gone bool
 	// Rehearsal says that they are to run on. No stop is written.
 	Rehearsal bool
+	// DespiteSettlement says that a settlement which has stopped them will never be applied.
+	DespiteSettlement bool
 }
 
 // UnstoppedRisk says what a recovery may cost that has not stopped the old validators.
@@ -76,9 +79,12 @@ func (s *Stopper) takeOver(
 		t.ended = slices.DeleteFunc(running, func(g Generation) bool { return g == done.Generation })
 		t.ranHere = !slices.ContainsFunc(local, func(p *process) bool { return !ranHere(p) })
 		t.own, _ = generation.Read(vfs.Default, s.node.Layout.NodeState(s.node.Name)) // A new machine has none.
-		if err := t.check(); err != nil {
+		if err := cmp.Or(s.checkUnsettled(ctx, t.word.DespiteSettlement), t.check()); err != nil {
 			return false, err
 		}
+	}
+	if err := s.announce(ctx, done.Generation, t.word.DespiteSettlement); err != nil {
+		return false, err
 	}
 	return s.stopFor(ctx, done.Generation, joins)
 }

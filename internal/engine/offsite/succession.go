@@ -1,0 +1,63 @@
+package offsite
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+
+	"tidewater.example/ferry/internal/engine/generation"
+	"tidewater.example/ferry/internal/storage/archive"
+)
+
+// A stop reaches only the generations that Gated lists. So a recovery announces the one that it begins, and then looks
+// for an end. A settlement writes the end, and then lists. Whichever comes second sees what the other has written.
+
+func (s *Site) endName() string { return s.fencesPrefix() + "end" }
+
+// changeEverywhere is changeGate in each store, for an object that may be missing.
+func (f folder) changeEverywhere(ctx context.Context, name string, change func(store folder, g *gate)) error {
+	for _, store := range f.stores() {
+		if err := store.changeGate(ctx, name, func(g *gate, _ error) error {
+			g.Location = cmp.Or(g.Location, store.location())
+			change(store, g)
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Announce has Gated list a generation whose validators have yet to open their gates.
+func (s Site) Announce(ctx context.Context, g generation.Generation) error {
+	f := folder{&s, g}
+	return f.changeEverywhere(ctx, f.stopName(), func(folder, *gate) {})
+}
+
+// End leaves word that no generation is to follow the present ones. It stops none of those.
+func (s Site) End(ctx context.Context, key ed25519.PrivateKey, reason string) error {
+	return folder{Site: &s}.changeEverywhere(ctx, s.endName(), func(store folder, g *gate) {
+		g.Stop = cmp.Or(g.Stop, store.newStop(key, reason))
+	})
+}
+
+// Revive takes End back.
+func (s Site) Revive(ctx context.Context) error {
+	return folder{Site: &s}.changeEverywhere(ctx, s.endName(), func(_ folder, g *gate) { g.Stop = nil })
+}
+
+// EndOf returns what End has left in any store, or nil.
+func (s Site) EndOf(ctx context.Context) (*Stop, error) {
+	return folder{Site: &s}.findStop(ctx, s.endName())
+}
+
+func (f folder) findStop(ctx context.Context, name string) (*Stop, error) {
+	for _, store := range f.stores() {
+		found, _, err := store.getGate(ctx, name)
+		if found.Stop != nil || err != nil && !errors.Is(err, archive.ErrMissing) {
+			return found.Stop, err
+		}
+	}
+	return nil, nil
+}
