@@ -33,6 +33,7 @@ func TestEveryUnaryReadOfTheLedgerIsRechecked(t *testing.T) {
 	t.Parallel()
 	others := []string{
 		"Call", "CallBatch", "Withdraw", "Cancel", "Invoke", "Vote", "Complete", "Applied", "Report", "Info",
+		"Disband",
 	}
 	service := ferryv1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService")
 	for i := range service.Methods().Len() {

@@ -28,6 +28,11 @@ func (g *gateway) Applied(ctx context.Context, req *ferryv1.AppliedRequest) (*fe
 	return g.offers.Applied(ctx, req)
 }
 
+// Disband implements the API.
+func (g *gateway) Disband(ctx context.Context, req *ferryv1.DisbandRequest) (*ferryv1.DisbandResponse, error) {
+	return g.offers.Disband(ctx, req)
+}
+
 // forWorkers implements offer.Gateway.
 type forWorkers struct{ *gateway }
 

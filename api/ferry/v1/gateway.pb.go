@@ -4281,6 +4281,95 @@ func (*AppliedResponse) Descriptor() ([]byte, []int) {
 	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
+type DisbandRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisbandRequest) Reset() {
+	*x = DisbandRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisbandRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisbandRequest) ProtoMessage() {}
+
+func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisbandRequest.ProtoReflect.Descriptor instead.
+func (*DisbandRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *DisbandRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+type DisbandResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No vote on a shared run that was offered before the request decides a call after this block.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisbandResponse) Reset() {
+	*x = DisbandResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisbandResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisbandResponse) ProtoMessage() {}
+
+func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisbandResponse.ProtoReflect.Descriptor instead.
+func (*DisbandResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *DisbandResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
 type ReportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -4292,7 +4381,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4393,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4406,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4342,7 +4431,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4443,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4367,7 +4456,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 type VerdictsRequest struct {
@@ -4382,7 +4471,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4394,7 +4483,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4407,7 +4496,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4444,7 +4533,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4545,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4558,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4531,7 +4620,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4632,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4645,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4964,7 +5053,11 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12(\n" +
 	"\x06cursor\x18\x02 \x01(\v2\x10.ferry.v1.CursorR\x06cursor\x12\x12\n" +
 	"\x04stop\x18\x03 \x01(\bR\x04stop\"\x11\n" +
-	"\x0fAppliedResponse\"E\n" +
+	"\x0fAppliedResponse\"*\n" +
+	"\x0eDisbandRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\")\n" +
+	"\x0fDisbandResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"E\n" +
 	"\rReportRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\btroubles\x18\x02 \x01(\tR\btroubles\"\x10\n" +
@@ -5034,7 +5127,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\x96\v\n" +
+	"\fFATE_UNKNOWN\x10\x032\xd6\v\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -5057,7 +5150,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x04Vote\x12\x15.ferry.v1.VoteRequest\x1a\x16.ferry.v1.VoteResponse\x12A\n" +
 	"\bComplete\x12\x19.ferry.v1.CompleteRequest\x1a\x1a.ferry.v1.CompleteResponse\x12C\n" +
 	"\bVerdicts\x12\x19.ferry.v1.VerdictsRequest\x1a\x1a.ferry.v1.VerdictsResponse0\x01\x12>\n" +
-	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponse\x12;\n" +
+	"\aApplied\x12\x18.ferry.v1.AppliedRequest\x1a\x19.ferry.v1.AppliedResponse\x12>\n" +
+	"\aDisband\x12\x18.ferry.v1.DisbandRequest\x1a\x19.ferry.v1.DisbandResponse\x12;\n" +
 	"\x06Report\x12\x17.ferry.v1.ReportRequest\x1a\x18.ferry.v1.ReportResponseB.Z,tidewater.example/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
@@ -5073,7 +5167,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: ferry.v1.Encoding
 	(Cause)(0),                    // 1: ferry.v1.Cause
@@ -5135,37 +5229,39 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*CompleteResponse)(nil),      // 57: ferry.v1.CompleteResponse
 	(*AppliedRequest)(nil),        // 58: ferry.v1.AppliedRequest
 	(*AppliedResponse)(nil),       // 59: ferry.v1.AppliedResponse
-	(*ReportRequest)(nil),         // 60: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),        // 61: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),       // 62: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 63: ferry.v1.VerdictsResponse
-	(*Decision)(nil),              // 64: ferry.v1.Decision
-	(*structpb.Value)(nil),        // 65: google.protobuf.Value
-	(*Pair)(nil),                  // 66: ferry.v1.Pair
-	(Verdict)(0),                  // 67: ferry.v1.Verdict
-	(Reason)(0),                   // 68: ferry.v1.Reason
-	(*Parent)(nil),                // 69: ferry.v1.Parent
-	(*Deal)(nil),                  // 70: ferry.v1.Deal
-	(*CallStatus)(nil),            // 71: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 72: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 73: ferry.v1.PendingCall
+	(*DisbandRequest)(nil),        // 60: ferry.v1.DisbandRequest
+	(*DisbandResponse)(nil),       // 61: ferry.v1.DisbandResponse
+	(*ReportRequest)(nil),         // 62: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),        // 63: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),       // 64: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 65: ferry.v1.VerdictsResponse
+	(*Decision)(nil),              // 66: ferry.v1.Decision
+	(*structpb.Value)(nil),        // 67: google.protobuf.Value
+	(*Pair)(nil),                  // 68: ferry.v1.Pair
+	(Verdict)(0),                  // 69: ferry.v1.Verdict
+	(Reason)(0),                   // 70: ferry.v1.Reason
+	(*Parent)(nil),                // 71: ferry.v1.Parent
+	(*Deal)(nil),                  // 72: ferry.v1.Deal
+	(*CallStatus)(nil),            // 73: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 74: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 75: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	65,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	67,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	65,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	67,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
 	1,   // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,   // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,   // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,   // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	66,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	67,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	68,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	65,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	69,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	70,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	68,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	69,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	70,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	67,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	71,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	72,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
 	4,   // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	66,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	68,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
 	8,   // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
 	4,   // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
 	7,   // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
@@ -5174,64 +5270,64 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	7,   // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
 	13,  // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
 	17,  // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	71,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	66,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	73,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	68,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
 	0,   // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	71,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	65,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	71,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	71,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	73,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	67,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	73,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	73,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
 	24,  // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
 	8,   // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
 	24,  // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	67,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	69,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
 	24,  // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
 	29,  // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
 	24,  // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	66,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	67,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	68,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	69,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	70,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	72,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	73,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	66,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	65,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	65,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	65,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	68,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	69,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	70,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	71,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	72,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	74,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	75,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	68,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	67,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	67,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	67,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
 	24,  // 49: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 50: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
 	42,  // 51: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
 	24,  // 52: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	65,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	66,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	72,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	67,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	68,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	74,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,   // 56: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
 	48,  // 57: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
-	66,  // 58: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	68,  // 58: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
 	50,  // 59: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
 	53,  // 60: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	66,  // 61: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	68,  // 61: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
 	51,  // 62: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	65,  // 63: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	70,  // 64: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	65,  // 65: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	66,  // 66: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	67,  // 63: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	72,  // 64: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	67,  // 65: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	68,  // 66: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
 	52,  // 67: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
 	53,  // 68: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	66,  // 69: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	65,  // 70: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	68,  // 69: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	67,  // 70: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
 	24,  // 71: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
 	24,  // 72: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
 	0,   // 73: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	64,  // 74: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	66,  // 74: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
 	24,  // 75: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	66,  // 76: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	67,  // 77: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	68,  // 78: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	65,  // 79: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	65,  // 80: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	68,  // 76: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	69,  // 77: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	70,  // 78: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	67,  // 79: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	67,  // 80: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
 	9,   // 81: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
 	11,  // 82: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
 	15,  // 83: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
@@ -5251,33 +5347,35 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	47,  // 97: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
 	54,  // 98: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
 	56,  // 99: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	62,  // 100: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	64,  // 100: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
 	58,  // 101: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	60,  // 102: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10,  // 103: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12,  // 104: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16,  // 105: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19,  // 106: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21,  // 107: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23,  // 108: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26,  // 109: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28,  // 110: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	33,  // 111: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	31,  // 112: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	35,  // 113: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	37,  // 114: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	39,  // 115: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	41,  // 116: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	44,  // 117: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	46,  // 118: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	49,  // 119: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	55,  // 120: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	57,  // 121: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	63,  // 122: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	59,  // 123: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	61,  // 124: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	103, // [103:125] is the sub-list for method output_type
-	81,  // [81:103] is the sub-list for method input_type
+	60,  // 102: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	62,  // 103: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	10,  // 104: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	12,  // 105: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	16,  // 106: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	19,  // 107: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	21,  // 108: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	23,  // 109: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	26,  // 110: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	28,  // 111: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	33,  // 112: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	31,  // 113: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	35,  // 114: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	37,  // 115: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	39,  // 116: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	41,  // 117: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	44,  // 118: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	46,  // 119: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	49,  // 120: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	55,  // 121: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	57,  // 122: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	65,  // 123: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	59,  // 124: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	61,  // 125: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	63,  // 126: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	104, // [104:127] is the sub-list for method output_type
+	81,  // [81:104] is the sub-list for method input_type
 	81,  // [81:81] is the sub-list for extension type_name
 	81,  // [81:81] is the sub-list for extension extendee
 	0,   // [0:81] is the sub-list for field type_name
@@ -5289,14 +5387,14 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
-	file_ferry_v1_gateway_proto_msgTypes[60].OneofWrappers = []any{}
+	file_ferry_v1_gateway_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,5 +13,5 @@ var InstallSteps = install
 func PickFence(ctx context.Context, c *client.Client, service string, closed uint64) (string, error) {
 	t := &term{Config: &Config{Config: connect.Config{Service: service}}, client: c}
 	t.fence.Store(closed)
-	return t.pickFence(ctx)
+	return t.pickFence(ctx, closed)
 }

@@ -9,17 +9,26 @@ import (
 	"tidewater.example/ferry/client"
 )
 
-// A service's fences are numbered keys on its ledger, which are withdrawn in order. A call with a drawn key names one,
-// and is saved only while that is open. A line picks the fence before the flush which shows that its database still has
-// the row. So a lost row's call names no later fence than was open when the row was lost, and closing that one bars the
-// call wherever it is held up. See journal/connector-fence.md.
+// A service's fences are numbered keys on its ledger, which are withdrawn in order. Each call names one, and is saved
+// only while that is open. A line picks the fence before the flush which shows that its database still has the row. So
+// a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
+// wherever it is held up. See journal/connector-fence.md.
+
+// fenceRules is the first version of the rules under which a call can name a fence.
+const fenceRules = 6
 
 func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
 
-// closeFence returns once each call with a drawn key that was sent before shows in the client's reads, or never will.
+// closeFence returns once each call that was sent before shows in the client's reads, or never will.
 func (t *term) closeFence(ctx context.Context) error {
-	err := t.findFenceNow(ctx)
-	if err == nil {
+	info, err := t.client.Info(ctx)
+	if err != nil {
+		return err
+	} else if info.Rules < fenceRules {
+		return fmt.Errorf("its ledger or gateway is not under rules %d: upgrade them, and run `ferry admin upgrade`",
+			fenceRules)
+	}
+	if err = t.findFenceNow(ctx); err == nil {
 		_, err = t.client.Withdraw(ctx, t.Service, fenceKey(t.fence.Load()))
 	}
 	if err == nil {
@@ -53,19 +62,18 @@ func (t *term) findFence(ctx context.Context) error {
 	return nil
 }
 
-// pickFence returns the key that drawn keys' calls are to name.
-func (t *term) pickFence(ctx context.Context) (string, error) {
-	first := t.fence.Load()
-	if first == 0 {
-		return fenceKey(first), nil
+// pickFence returns the key that calls are to name, which is of no later fence than the given one.
+func (t *term) pickFence(ctx context.Context, latest uint64) (string, error) {
+	if latest == 0 {
+		return fenceKey(latest), nil
 	}
 	// A ledger that was restored may have lost its last withdrawals.
-	before, err := t.client.Lookup(ctx, t.Service, fenceKey(first-1))
+	before, err := t.client.Lookup(ctx, t.Service, fenceKey(latest-1))
 	if before.GetStage() == ferryv1.Stage_STAGE_NOT_FOUND {
 		t.fence.Store(0)
 		err = t.findFence(ctx)
 	}
-	return fenceKey(t.fence.Load()), err
+	return fenceKey(min(latest, t.fence.Load())), err
 }
 
 // passFence takes the failure of a chain that began at some fence. It is none if another copy has closed that since.

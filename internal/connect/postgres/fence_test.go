@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	connectrpc "connectrpc.com/connect/v2"
 
@@ -39,9 +40,9 @@ func (h *hoard) CallStream(_ context.Context, stream ferryv1connect.GatewayServi
 	return err
 }
 
-// holdUp runs a copy of the connector through any given steps, and until it has sent a hoard a trigger's call to
-// north/bank, which nothing serves. release gives that call to the ledger.
-func (b *bank) holdUp(steps ...func()) (release func() ferryv1.Fate) {
+// holdUp runs a copy of the connector until it has sent a hoard the call that a statement makes. release gives that
+// call to the ledger.
+func (b *bank) holdUp(statement string) (release func() ferryv1.Fate) {
 	var running sync.WaitGroup
 	ctx, stop := context.WithCancel(b.Ctx)
 	defer func() { stop(); running.Wait() }()
@@ -68,10 +69,7 @@ func (b *bank) holdUp(steps ...func()) (release func() ferryv1.Fate) {
 		}
 	})
 	b.becomes(surveyed, "true")
-	for _, step := range steps {
-		step()
-	}
-	b.exec(draw("north/bank"))
+	b.exec(statement)
 	b.Until("the call has left", func() bool { return h.first.Load() != nil })
 	return func() ferryv1.Fate {
 		batch := &ferryv1.CallBatchRequest{Calls: []*ferryv1.Call{h.first.Load()}}
@@ -91,19 +89,19 @@ func (b *bank) closeFences(count int) {
 }
 
 // loseAHeldCall is holdUp, and then loses the call's row.
-func (b *bank) loseAHeldCall(steps ...func()) (release func() ferryv1.Fate) {
+func (b *bank) loseAHeldCall(statement string) (release func() ferryv1.Fate) {
 	b.connect().Kill()
 	b.exec("DELETE FROM ferry.copies")
 	backup := b.server.Backup()
 	b.closeFences(6)
-	release = b.holdUp(steps...)
+	release = b.holdUp(statement)
 	b.fallBack(backup)
 	return release
 }
 
 func TestACallThatIsHeldUpThroughAFailoverIsNeverSaved(t *testing.T) {
 	b := south(t)
-	release := b.loseAHeldCall()
+	release := b.loseAHeldCall(draw("north/bank"))
 	b.connect()
 	b.exec(draw("north/echo"))
 	b.becomes("SELECT outcome"+drawn, "executed")
@@ -112,9 +110,75 @@ func TestACallThatIsHeldUpThroughAFailoverIsNeverSaved(t *testing.T) {
 	}
 }
 
+func TestALostPaymentThatIsHeldUpCannotFollowACallThatTookItsMoney(t *testing.T) {
+	b := south(t)
+	release := b.loseAHeldCall("SELECT bank.pay('ann', 'north/echo', '', 1000)")
+	b.connect()
+	b.send(payment(0, "ann", -1000))("executed")
+	if fate := release(); fate != ferryv1.Fate_FATE_REFUSED {
+		t.Fatalf("the lost payment is %v after its money was spent", fate)
+	}
+}
+
+// The copy of a database that is lost has accepted a call on each of two lanes, and a newcomer gets only one of them.
+func TestNoVoteOfALostDatabaseCountsAfterTheCheck(t *testing.T) {
+	b := south(t)
+	runs := make(chan *ferryv1.Run, 2)
+	var working sync.WaitGroup
+	ctx, stop := context.WithCancel(b.Ctx)
+	defer func() { stop(); working.Wait() }()
+	worker := client.Worker{
+		Service: "bank", Shared: true, Concurrency: 8,
+		Commit: func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil },
+		Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
+			if run.Pair.Lane == 2 {
+				connect.Sleep(ctx, 3*time.Second) // Its gateway then gives it thrice as long, before it takes its pairs.
+				return []client.Vote{{Refuse: true}}, nil
+			}
+			select {
+			case runs <- run:
+			default:
+			}
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	}
+	c := b.Client("south")
+	working.Go(func() { _ = c.Work(ctx, worker) })
+	b.send(payment(2, "ann", 0))("rolled_back refused")
+	ends := []func(string){b.send(payment(0, "ann", -2000)), b.send(payment(1, "ann", -2000))}
+	held := new(ferryv1.VoteRequest)
+	for range ends {
+		run := <-runs
+		ballot := &ferryv1.Ballot{Pair: run.Pair, Round: run.Round, Votes: []*ferryv1.Vote{{Index: 1}}}
+		held.Ballots = append(held.Ballots, ballot)
+	}
+	b.connect()
+	b.becomes("SELECT checked FROM ferry.copies", "true")
+	_, err := b.Link("south", b.Token("south")).Vote(b.Ctx, held)
+	b.Must(err)
+	b.closeFences(1) // It reaches the ledger behind the votes.
+	stop()
+	for _, end := range ends {
+		end(uncovered)
+	}
+}
+
+func TestACopyUnderRules5SaysWhatItNeedsAndGoesOnOnceItHasThat(t *testing.T) {
+	t.Parallel()
+	plan := ledger("south")
+	plan.Rules = 5
+	b := open(testnet.Start(t, ledger("north"), plan), "south")
+	p := b.connect()
+	b.exec(insert("a"))
+	b.Until("it names the remedy", func() bool { return strings.Contains(readFile(t, p.Log), "ferry admin upgrade") })
+	b.OK("admin", "upgrade", "south")
+	b.becomes(order, "a")
+}
+
 func TestAHeldCallThatComesBeforeItsFenceIsClosedRaisesADoubt(t *testing.T) {
 	b := south(t)
-	if fate := b.loseAHeldCall()(); fate != ferryv1.Fate_FATE_SAVED {
+	if fate := b.loseAHeldCall(draw("north/bank"))(); fate != ferryv1.Fate_FATE_SAVED {
 		t.Fatalf("the lost call is %v", fate)
 	}
 	b.connect()
@@ -124,7 +188,7 @@ func TestAHeldCallThatComesBeforeItsFenceIsClosedRaisesADoubt(t *testing.T) {
 
 func TestARowWhoseCallIsSavedAsACopyConnectsGetsItsIndex(t *testing.T) {
 	b := south(t)
-	release := b.holdUp()
+	release := b.holdUp(draw("north/bank"))
 	b.exec("DELETE FROM ferry.copies; DELETE FROM ferry.cleared") // As after a crash of the server.
 	b.halt("south", true)
 	var releasing sync.WaitGroup

@@ -82,23 +82,23 @@ type row struct {
 	LegDestinations []string
 	LegLanes        []int
 	LegBodies       [][]byte
-	Drawn           bool
 	// InDoubt says that it may make no new call, and ByHand that its key looks drawn though no code drew it.
 	InDoubt, ByHand bool
 	// found is set if a look-up has shown the row's call, which then need not be sent.
 	found *client.Saved
 }
 
+// mayCall reports whether the row may be sent as a call. One that is cancelled is, if its key has been used.
+func (r *row) mayCall() bool { return r.Verb == "withdraw" || r.Verb == "call" && r.found == nil }
+
 func (r *row) call(pair *ferryv1.Pair, fence string) client.Call {
-	call := client.Call{From: pair.From, Key: r.Key, Timeout: time.Duration(r.TimeoutMS) * time.Millisecond}
+	timeout := time.Duration(r.TimeoutMS) * time.Millisecond
+	call := client.Call{From: pair.From, Key: r.Key, Timeout: timeout, Unless: fence}
 	for i, to := range r.LegDestinations {
 		call.Legs = append(call.Legs, client.Leg{To: to, Lane: uint8(r.LegLanes[i]), Payload: r.LegBodies[i]})
 	}
 	if call.Legs == nil {
 		call.To, call.Lane, call.Payload, call.Long = pair.To, uint8(pair.Lane), r.Body, r.Long
-	}
-	if r.Drawn {
-		call.Unless = fence
 	}
 	return call
 }
@@ -281,13 +281,15 @@ func (l *line) clear(ctx context.Context, rows []row) error {
 			return fmt.Errorf("call %s is in ferry.outbox, but the connector sees no such row in ferry.calls", r.Key)
 		}
 	}
-	if slices.ContainsFunc(rows, func(r row) bool { return r.Drawn }) {
-		var err error
-		if l.unless, err = l.pickFence(ctx); err != nil {
+	readying, ready := errgroup.WithContext(ctx)
+	if latest := l.fence.Load(); slices.ContainsFunc(rows, func(r row) bool { return r.mayCall() }) {
+		readying.Go(func() (err error) {
+			l.unless, err = l.pickFence(ready, latest)
 			return err
-		}
+		})
 	}
-	if err := l.flush(ctx); err != nil {
+	readying.Go(func() error { return l.flush(ready) })
+	if err := readying.Wait(); err != nil {
 		return err
 	}
 	var asking errgroup.Group

@@ -91,7 +91,7 @@ func TestARowThatNoCodeMakesAgainHoldsUpNoCall(t *testing.T) {
 	ends := b.loseAllOfAnns("outcome", "DEFAULT", "north/bank", "RETURN NULL")
 	b.connect()
 	ends("executed")
-	b.becomes("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
+	b.is("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
 }
 
 func TestAPlainRestartTakesCallsBeforeItsBacklogIsApplied(t *testing.T) {
@@ -133,6 +133,12 @@ func TestAStrayFromBeforeAPlainRestartIsNoLostRow(t *testing.T) {
 	b.Must(err)
 	b.becomes("SELECT key FROM ferry.strays", "foreign")
 	b.becomes("SELECT proof FROM ferry.restores UNION ALL SELECT key FROM ferry.open_calls", "")
+	// No further replay could now end.
+	b.exec(`CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER keep BEFORE DELETE ON ferry.restores FOR EACH ROW EXECUTE FUNCTION keep()`)
+	b.reconnect()
+	b.send(payment(0, "bob", 1))("executed")
+	b.is("TABLE ferry.restores", "")
 }
 
 // The survey sees the call open, and looks for its row only once that has ended and been deleted.

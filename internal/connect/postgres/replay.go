@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	connectrpc "connectrpc.com/connect/v2"
+
 	"tidewater.example/ferry/internal/connect"
 )
 
@@ -16,10 +18,10 @@ import (
 const renewEvery = 50 * time.Millisecond
 
 // check tells the database once it has had all that could prove a restore: the survey's open calls, and the events up
-// to a later block. It then attends to every replay, until the term ends.
+// to a block after which no lost call or vote can count. It then attends to every replay, until the term ends.
 func (t *term) check(ctx context.Context) {
 	s := t.setback(t.Service, "checking for a restore")
-	for t.looks.Load() == 0 && connect.Sleep(ctx, earlyPause) {
+	for (t.looks.Load() == 0 || t.Serve != "" && !t.barred.Load()) && connect.Sleep(ctx, earlyPause) {
 		continue
 	}
 	for free, ok := false, true; ok; ok = connect.Sleep(ctx, renewEvery) {
@@ -32,6 +34,27 @@ func (t *term) check(ctx context.Context) {
 			s.Wait(ctx)
 		}
 	}
+}
+
+// barVotes voids the votes that an earlier database may have left on their way. That makes the live copies join again,
+// so it is left out if one of them, which has made its own check, still works on this database.
+func (t *term) barVotes(ctx context.Context) error {
+	const others = `SELECT count(*) > 0, coalesce(max(seen_at) > (SELECT began_at FROM ferry.copies WHERE id = $1), false)
+		FROM ferry.copies WHERE service = $2 AND checked AND serves <> ''`
+	for since, exist, works := time.Now(), true, false; exist && time.Since(since) < 2*beatEvery; {
+		if err := t.own.QueryRow(ctx, others, t.id, t.Service).Scan(&exist, &works); err != nil || works {
+			t.barred.Store(works)
+			return err
+		}
+		connect.Sleep(ctx, behindPause)
+	}
+	err := t.client.Disband(ctx, t.Service)
+	if connectrpc.CodeOf(err) == connectrpc.CodeUnimplemented {
+		t.Logger.Warn("its gateway is of the release before, and cannot void the votes of a database that was put back")
+		err = nil
+	}
+	t.barred.Store(err == nil)
+	return err
 }
 
 // renewCheck lets a replay go on to the present block, or ends it. It reports whether new work may begin.

@@ -54,6 +54,8 @@ type term struct {
 	// checked says that the term has looked for proof of a restore, up to the block horizon, which belongs to check.
 	checked atomic.Bool
 	horizon uint64
+	// barred says that no vote of an earlier database can decide a call after the blocks that the client has heard of.
+	barred atomic.Bool
 	// fence is the first that is not known to be closed.
 	fence atomic.Uint64
 	// looks counts the survey's finished looks at all of the service's pairs.
@@ -119,7 +121,12 @@ func (t *term) run(ctx context.Context) error {
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
 			Commit: t.takeVerdicts, MaxRun: maxRun,
 		}
-		start(func() error { return server.Run(ctx, t.client) })
+		start(func() error {
+			if err := t.barVotes(ctx); err != nil {
+				return err
+			}
+			return server.Run(ctx, t.client)
+		})
 	}
 	t.Logger.Info("connected", "service", t.Service, "database", t.database.ConnConfig.Database)
 	t.Ready(true)

@@ -14,18 +14,21 @@ import (
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
-// releasedSteps is the digest of the six steps that 3cac4e4d ran.
-const releasedSteps = "50d1295bcb61152996c1dc1e62bc7300ca44fb05f9a2526b31f5a5cca41c28c1"
+// releasedSteps has the digests of the six steps that 3cac4e4d ran, and of the seven of 56d5d291.
+var releasedSteps = map[int]string{
+	6: "50d1295bcb61152996c1dc1e62bc7300ca44fb05f9a2526b31f5a5cca41c28c1",
+	7: "3c829e607c6627ec806d5204ffb57aac9e3f4149752659aff51a3d3590f611b9",
+}
 
-func (b *bank) installReleasedSchema(database string) {
-	names, err := filepath.Glob("schema/0[1-6]*.sql")
+func (b *bank) installReleasedSchema(database string, steps int) {
+	names, err := filepath.Glob(fmt.Sprintf("schema/0[1-%d]*.sql", steps))
 	b.Must(err)
 	released, digest := fstest.MapFS{}, sha256.New()
 	for _, name := range names {
 		released[name] = &fstest.MapFile{Data: []byte(readFile(b, name))}
 		digest.Write(released[name].Data)
 	}
-	if fmt.Sprintf("%x", digest.Sum(nil)) != releasedSteps {
+	if fmt.Sprintf("%x", digest.Sum(nil)) != releasedSteps[steps] {
 		b.Fatal("a step that was released has changed")
 	}
 	conn, err := pgx.Connect(b.Ctx, database)
@@ -38,7 +41,7 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 	t.Parallel()
 	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
 	b.use(pgtest.New(t, "wal_level=logical"))
-	b.installReleasedSchema(b.server.Database())
+	b.installReleasedSchema(b.server.Database(), 6)
 	b.exec(readFile(t, "../../../examples/postgres/bank.sql"))
 	b.exec(`INSERT INTO bank.accounts VALUES ('ann', 1000, 0), ('bob', 1000, 7);
 		INSERT INTO bank.peers VALUES ('north/echo');
@@ -72,13 +75,43 @@ func TestTheReleasedSchemaIsMendedWithWorkInEveryQueue(t *testing.T) {
 	b.becomes("SELECT count(*) FROM ferry.outbox", "0")
 }
 
+// The release before has taken a verdict whose reservation is lost, and a new call asks for the same money.
+func TestAnUpgradeInTheMiddleOfAReplayFinishesItFirst(t *testing.T) {
+	t.Parallel()
+	plan := ledger("south")
+	plan.Rules = 6
+	b := &bank{Net: testnet.Start(t, ledger("north"), plan), name: "south"}
+	b.use(pgtest.New(t))
+	b.installReleasedSchema(b.server.Database(), 7)
+	b.exec(readFile(t, "../../../examples/postgres/bank.sql"))
+	b.exec(`CREATE TABLE broken (); INSERT INTO broken DEFAULT VALUES;
+		INSERT INTO bank.accounts VALUES ('ann', 1000, 0), ('bob', 1000, 0);
+		INSERT INTO bank.peers VALUES ('north/echo');
+		SELECT ferry.enlist('old', 'south/bank', 'bank');
+		INSERT INTO ferry.cursors VALUES ('south/bank', 'outcomes', 1, 0, ''), ('south/bank', 'verdicts', 1, 0, '');
+		INSERT INTO ferry.explained VALUES ('south/bank to north/echo lane 0', 0, 0);
+		SELECT bank.pay('bob', 'north/echo', '', 300);
+		SELECT ferry.enqueue(ARRAY[jsonb_populate_record(NULL::ferry.inbox, jsonb_build_object(
+			'pair', 'south/bank from east/bank lane 0', 'ordinal', 1, 'index', 1, 'verdict', 'executed', 'late', false,
+			'height', 1, 'position', 0, 'long', false, 'payload', '{"account": "ann", "amount": -1000}'::bytea))])`)
+	b.prefix("reserve", "IF call.source = 'east/bank' AND EXISTS (TABLE broken) THEN RAISE lock_not_available; END IF;")
+	ends := b.send(payment(0, "ann", -1000))
+	b.connect()
+	b.keepsFailing("south/bank from east/bank lane 0")
+	b.is("SELECT count(index) FROM ferry.calls", "0")
+	b.exec("DELETE FROM broken")
+	ends(uncovered)
+	b.becomes(accounts, "ann 0 0, bob 700 0")
+	b.becomes(problems, "")
+}
+
 func TestAnUpgradeByTheSuperuserLeavesTheSchemaToItsOwner(t *testing.T) {
 	t.Parallel()
 	b := &bank{Net: testnet.Start(t, ledger("north"), ledger("south")), name: "south"}
 	b.use(pgtest.New(t))
 	b.exec("CREATE ROLE books LOGIN; GRANT CREATE ON DATABASE postgres TO books")
 	asOwner := b.server.Database() + " user=books"
-	b.installReleasedSchema(asOwner)
+	b.installReleasedSchema(asOwner, 6)
 	b.restored()
 	b.is(`SELECT relowner::regrole::text FROM pg_class WHERE relnamespace = 'ferry'::regnamespace
 		UNION SELECT proowner::regrole::text FROM pg_proc WHERE pronamespace = 'ferry'::regnamespace`, "books")

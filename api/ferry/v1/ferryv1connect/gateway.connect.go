@@ -68,6 +68,8 @@ const (
 	GatewayServiceVerdictsProcedure = "/ferry.v1.GatewayService/Verdicts"
 	// GatewayServiceAppliedProcedure is the procedure name of the GatewayService's Applied RPC.
 	GatewayServiceAppliedProcedure = "/ferry.v1.GatewayService/Applied"
+	// GatewayServiceDisbandProcedure is the procedure name of the GatewayService's Disband RPC.
+	GatewayServiceDisbandProcedure = "/ferry.v1.GatewayService/Disband"
 	// GatewayServiceReportProcedure is the procedure name of the GatewayService's Report RPC.
 	GatewayServiceReportProcedure = "/ferry.v1.GatewayService/Report"
 )
@@ -220,6 +222,13 @@ var (
 			Procedure:  GatewayServiceAppliedProcedure,
 		}
 	})
+	gatewayServiceDisbandSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Disband"),
+			Procedure:  GatewayServiceDisbandProcedure,
+		}
+	})
 	gatewayServiceReportSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -275,6 +284,9 @@ type GatewayServiceClient interface {
 	Verdicts(context.Context, *v1.VerdictsRequest) (GatewayServiceVerdictsClientStream, error)
 	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
 	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
+	// Disband takes every shared copy of a worker out of its crew, which voids the votes that are still on their way.
+	// The copies that are alive join again.
+	Disband(context.Context, *v1.DisbandRequest) (*v1.DisbandResponse, error)
 	// Report records what an app or a worker knows to be wrong, so that `ferry doctor` can show it.
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 }
@@ -448,6 +460,9 @@ type GatewayServiceHandler interface {
 	Verdicts(context.Context, *v1.VerdictsRequest, GatewayServiceVerdictsServerStream) error
 	// Applied records how far a worker has applied its verdicts, so that `ferry doctor` can tell if it is stuck.
 	Applied(context.Context, *v1.AppliedRequest) (*v1.AppliedResponse, error)
+	// Disband takes every shared copy of a worker out of its crew, which voids the votes that are still on their way.
+	// The copies that are alive join again.
+	Disband(context.Context, *v1.DisbandRequest) (*v1.DisbandResponse, error)
 	// Report records what an app or a worker knows to be wrong, so that `ferry doctor` can show it.
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 }
@@ -478,6 +493,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceCompleteSpec(), Handler: adapter.complete},
 		connect.Method{Spec: gatewayServiceVerdictsSpec(), Handler: adapter.verdicts},
 		connect.Method{Spec: gatewayServiceAppliedSpec(), Handler: adapter.applied},
+		connect.Method{Spec: gatewayServiceDisbandSpec(), Handler: adapter.disband},
 		connect.Method{Spec: gatewayServiceReportSpec(), Handler: adapter.report},
 	)
 }
@@ -654,6 +670,10 @@ func (UnimplementedGatewayServiceHandler) Applied(context.Context, *v1.AppliedRe
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Applied is not implemented")
 }
 
+func (UnimplementedGatewayServiceHandler) Disband(context.Context, *v1.DisbandRequest) (*v1.DisbandResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Disband is not implemented")
+}
+
 func (UnimplementedGatewayServiceHandler) Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Report is not implemented")
 }
@@ -825,6 +845,14 @@ func (c *gatewayServiceClient) Verdicts(ctx context.Context, req *v1.VerdictsReq
 func (c *gatewayServiceClient) Applied(ctx context.Context, req *v1.AppliedRequest) (*v1.AppliedResponse, error) {
 	var res v1.AppliedResponse
 	if err := c.client.CallUnary(ctx, gatewayServiceAppliedSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *gatewayServiceClient) Disband(ctx context.Context, req *v1.DisbandRequest) (*v1.DisbandResponse, error) {
+	var res v1.DisbandResponse
+	if err := c.client.CallUnary(ctx, gatewayServiceDisbandSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -1062,6 +1090,18 @@ func (h gatewayServiceHandler) applied(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.Applied(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h gatewayServiceHandler) disband(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.DisbandRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Disband(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,8 @@ BEGIN
   IF NOT ferry.is_checked(copy) THEN
     RETURN coalesce((
       SELECT format('the connector of %s has not checked whether the database was restored: it must run, with its '
-        || 'ledger in reach and making blocks, unless you delete that service from ferry.services',
+        || 'ledger in reach, under rules 6 or later and making blocks, unless you delete that service from '
+        || 'ferry.services',
         coalesce((SELECT min(s.service) FROM ferry.service_checks s WHERE taken IS NULL), c.service))
       FROM ferry.copies c WHERE id = copy AND began_at < now() - interval '15 seconds'), '');
   END IF;

@@ -3,7 +3,7 @@
 
 DROP PROCEDURE ferry.apply;
 DROP FUNCTION ferry.is_replaying(text), ferry.is_stuck, ferry.is_failing, ferry.next_replayed, ferry.has_turn,
-  ferry.replay_strays, ferry.code_may_make, ferry.note_lost_rows, ferry.count_lost_rows, ferry.backlog, ferry.is_left;
+  ferry.replay_strays, ferry.note_lost_rows, ferry.count_lost_rows, ferry.backlog, ferry.is_left;
 DROP INDEX ferry.inbox_lost, ferry.inbox_sound;
 CREATE INDEX inbox_order ON ferry.inbox (split_part(pair, '/', 1), height, position, pair, ordinal);
 
@@ -64,8 +64,23 @@ BEGIN
   END IF;
 END $$;
 
+-- This says that an event's row or completion is missing, and that code may make it.
+CREATE FUNCTION ferry.awaits_code(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ferry.code_may_make(e.key) IS NOT false AND ferry.lacks_cause(e) AND NOT ferry.lacks_reservation(e);
+END $$;
+
+-- Two ledgers have no common order. So an event that awaits code lets each other ledger go on as far as that can.
+CREATE FUNCTION ferry.awaits_other_ledger(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ferry.awaits_code(e) AND EXISTS (
+    SELECT FROM ferry.service_checks s, ferry.next_replayed(s.service, 1) n
+    WHERE split_part(s.service, '/', 1) <> split_part(e.pair, '/', 1) AND n.height <= s.horizon
+      AND NOT ferry.awaits_code(n));
+END $$;
+
 -- An event with no height came from no block. One whose row or completion is still missing waits for the triggers on
--- indexes, which may make it.
+-- indexes, and for the other ledgers' events, which may make it.
 CREATE FUNCTION ferry.has_turn(copy text, e ferry.inbox) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF NOT ferry.is_checked(copy) THEN
@@ -75,7 +90,8 @@ BEGIN
   ELSIF NOT EXISTS (SELECT FROM ferry.next_replayed(e.pair, 1) WHERE pair = e.pair AND ordinal = e.ordinal) THEN
     RETURN e.pair IN (TABLE ferry.passed);
   END IF;
-  RETURN NOT ferry.lacks_cause(e) OR ferry.lacks_reservation(e) OR NOT ferry.owes_answers();
+  RETURN NOT ferry.lacks_cause(e) OR ferry.lacks_reservation(e)
+    OR NOT (ferry.owes_answers() OR ferry.awaits_other_ledger(e));
 END $$;
 
 -- An outcome with no row runs none of the app's code. So when one has its turn, those that follow it become strays with
@@ -87,7 +103,7 @@ DECLARE
   size bigint := 0;
 BEGIN
   FOR n IN SELECT * FROM ferry.next_replayed(e.pair, 256) LOOP
-    EXIT WHEN n.key IS NULL OR size > 1 << 20 OR NOT ferry.lacks_cause(n)
+    EXIT WHEN n.key IS NULL OR size > 1 << 20 OR NOT ferry.lacks_cause(n) OR ferry.awaits_other_ledger(n)
       OR cardinality(run) = 0 AND (n.pair, n.ordinal) <> (e.pair, e.ordinal)
       OR EXISTS (SELECT FROM ferry.inbox WHERE pair = n.pair AND ordinal = n.ordinal - 1 AND height IS NULL);
     run := array_append(run, n);

@@ -79,11 +79,11 @@ END $$;
 
 -- This reads a pair's rows as of a snapshot, and 4 MiB at most. No outcome has come from the block horizon on. A call
 -- has the verb withdraw if it is cancelled, and missing if the connector cannot see its row.
-CREATE OR REPLACE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
+DROP FUNCTION ferry.read;
+CREATE FUNCTION ferry.read(copy text, line text, first bigint, seen pg_snapshot, most integer)
 RETURNS TABLE (
   ordinal bigint, verb text, key text, index bigint, body bytea, timeout_ms bigint, long boolean, horizon bigint,
-  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[],
-  drawn boolean, in_doubt boolean, by_hand boolean
+  total bigint, leg_destinations text[], leg_lanes integer[], leg_bodies bytea[], in_doubt boolean, by_hand boolean
 ) LANGUAGE plpgsql STABLE AS $$
 DECLARE
   service_name text := split_part(line, ' ', 1);
@@ -96,7 +96,7 @@ BEGIN
     CASE WHEN o.verb <> 'call' THEN o.verb WHEN c.key IS NULL THEN 'missing' WHEN c.cancel THEN 'withdraw' ELSE 'call' END,
     coalesce(o.key, ''), coalesce(o.index, 0), coalesce(l.body, o.result),
     coalesce((extract(epoch FROM c.timeout) * 1000)::bigint, 0), coalesce(c.long, false), horizon,
-    o.total, l.destinations, l.lanes, l.bodies, ferry.is_drawn(c.key) IS TRUE,
+    o.total, l.destinations, l.lanes, l.bodies,
     CASE WHEN ferry.is_drawn(c.key) THEN (SELECT ferry.keeps_back(copy, true))
       ELSE (SELECT ferry.keeps_back(copy, false)) END IS NOT NULL,
     CASE WHEN ferry.is_drawn(c.key) THEN EXISTS (
