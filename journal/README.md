@@ -28,6 +28,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [retries](retries.md): how retries share a limited service's runs.
 - [two-times](two-times.md): a ledger that is ahead keeps two times.
 - [who-is-in-office](who-is-in-office.md): when signatures alone prove an outcome.
+- [signatures-only](signatures-only.md): why signatures alone take a flag of their own.
 - [rules-6](rules-6.md): a version for the fixes, and the end of rules 4.
 - [lifting](lifting.md): a release runs two versions of the rules, and how a ledger under older ones gets its next block.
 - [fourth-release-code](fourth-release-code.md): what was deleted with the fourth release, what had to stay, and storms beside the fifth.
@@ -104,6 +105,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [opening-a-store](opening-a-store.md): check first, and only then change.
 - [pins](pins.md): what a node keeps of archived blocks, and when it lets go of them.
 - [catalog](catalog.md): the state commits to the history, and one scrubber mends it.
+- [what-a-store-must-do](what-a-store-must-do.md): conditional writes, the probes, pruning and a slow archive.
 - [cheaper-block](cheaper-block.md): one journal, two syncs, and each payload written once.
 - [cost-of-the-fixes](cost-of-the-fixes.md): the fifth release against the fixes since, in turns.
 - [cost-of-a-call](cost-of-a-call.md): what each call and byte costs, why huge pages are gone, and where the bytes written go.
@@ -146,6 +148,9 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
 - [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 - [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.
+- [known-restores](known-restores.md): how the connector proves a restore, and why only the operator passes over a failure.
+- [late-proofs](late-proofs.md): barring a lost database's calls and votes before the check for a restore.
+- [webhook-contract](webhook-contract.md): what only a webhook's service can decide.
 
 ## Operating
 
@@ -166,6 +171,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 
 - [simulation](simulation.md): what the simulation found.
 - [engine-simulation](engine-simulation.md): running the real engine under a seed.
+- [test-tiers](test-tiers.md): two tiers of tests, and turns for networks.
 - [admitted-bugs](admitted-bugs.md): what became of each fault that the fifth release admitted.
 - [untraced](untraced.md): failures and leads that nobody has traced.
 - [audit](audit.md): the audit, and each of its runs.

@@ -22,8 +22,11 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
 - One failing event stops the whole database during a replay, until the operator mends it or calls `ferry.pass_over`.
 - After a restart of the server, all services wait for each one's check. Any of them may hold the only proof.
 - A call that another program makes as the service looks like a lost row, and begins a replay.
-- Fences bar only calls with drawn keys. A vote, or a call with the app's own key, that is held up on its way until after the check is proof only once its event comes.
-- Two ledgers have no common order, and a `reserve` runs again at its verdict's place. A row can therefore still be made again late, which is reported as a `disorder`.
+- A call or vote that is held up on its way would be proof too late, so [both are barred first](late-proofs.md).
+- Two ledgers have no common order. A test showed an outcome overtaken because another ledger's trigger had yet to make its row. So an event whose cause is missing waits while another ledger's next event has its own.
+  If both lack theirs, nothing says which was first, and both go on.
+- No block says when a `reserve` ran, or a trigger on a row that was never saved, or code that the operator has passed over. Their rows can be made again after their outcomes' turn, which is reported as a `disorder`.
+  The connector cannot wait for them, since a row of the app's own transactions looks the same and never comes again. To date them, it would have to write to the ledger before each such run, which costs every vote a further block.
 
 ## pg_repack
 

@@ -152,6 +152,7 @@ Each entry says who found one bug, how it showed, its cause, the fix with its co
 - [disagreeing-validators-never-come-back](disagreeing-validators-never-come-back.md): After an even split, neither cure brought the ledger back.
 - [disk-error-says-delete-last-signed](disk-error-says-delete-last-signed.md): A full disk had a validator advise deleting its record of votes.
 - [disk-stall-rests-a-sound-service](disk-stall-rests-a-sound-service.md): A stall of the disk rested a sound service for good.
+- [dismissal-ends-a-validator-that-keeps-its-seat](dismissal-ends-a-validator-that-keeps-its-seat.md): A dismissal ended a validator that keeps its seat.
 - [distant-gateway-never-ends-a-listing](distant-gateway-never-ends-a-listing.md): Through a distant gateway, a listing never ended.
 - [diverged-validators-all-say-delete](diverged-validators-all-say-delete.md): Every validator advised deleting its data.
 - [doctor-blames-a-worker-after-a-large-call](doctor-blames-a-worker-after-a-large-call.md): `doctor` blamed a sound worker after a large call.
