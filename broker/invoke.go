@@ -8,7 +8,8 @@ import (
 
 // invoke runs a contract's Invoke handler, unless its key shows that it has succeeded before (L5).
 func (b *Block) invoke(op *txn.Op) event.Result {
-	keySpace := invocationKeys(op.Service)
+	// No service has such a name, so these keys are apart from those of calls.
+	keySpace := op.Service + "/"
 	id, digest := idOf(keySpace, op.Key), txn.ContentDigest(contract.Address{}, 0, op.Body)
 	switch known := b.keyed(&id, keySpace, op.Key); {
 	case known.saved() && known.digest != shortDigest(digest[:]):
@@ -46,15 +47,6 @@ func (b *Block) invoke(op *txn.Op) event.Result {
 		b.forgetLater(&id)
 	}
 	return event.Result{Code: event.Done}
-}
-
-// invocationKeys is a name that no service has, so these keys are apart from those of calls.
-func invocationKeys(service string) string { return service + "/" }
-
-func (v *View) hasInvoked(service, key string) bool {
-	keySpace := invocationKeys(service)
-	known := v.keyed(new(idOf(keySpace, key)), keySpace, key)
-	return known.saved()
 }
 
 // ownPair names a run that belongs to no call.

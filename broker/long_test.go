@@ -220,16 +220,6 @@ func TestL5AKeyInvokesOnceUntilItIsForgotten(t *testing.T) {
 	f.runs(f.a, "early:false@1 pay1")
 }
 
-func TestL5AWithdrawnKeySaysWhetherItHasInvoked(t *testing.T) {
-	f := deferring(t, brokertest.Terms())
-	op := f.invocation("after 1")
-	invoked := func() bool { return f.a.View().LookupKey(op.Service, op.Key).Invoked }
-	f.codes(f.a.Do(txn.Op{Kind: txn.Withdraw, Service: op.Service, Key: op.Key}), event.Done)
-	f.equal(invoked(), false)
-	f.codes(f.a.Do(op), event.Done)
-	f.equal(invoked(), true)
-}
-
 func TestL6TimersFireOnceAndInOrder(t *testing.T) {
 	f := deferring(t, brokertest.Terms())
 	var ops []txn.Op

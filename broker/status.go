@@ -51,7 +51,7 @@ func (v *View) LookupKey(service, key string) *ferryv1.CallStatus {
 	case known.forgotten:
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_FORGOTTEN, Key: key}
 	case known.barred:
-		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key, Invoked: v.hasInvoked(service, key)}
+		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_WITHDRAWN, Key: key}
 	case !known.saved():
 		return &ferryv1.CallStatus{Stage: ferryv1.Stage_STAGE_NOT_FOUND, Key: key}
 	default:

@@ -27,7 +27,6 @@ func (c *Client) LookupIndex(ctx context.Context, pair *ferryv1.Pair, index uint
 }
 
 // Withdraw bars a service's key for ever, unless a call is saved under it. The stage tells which.
-// It bars no invocation, and the status's Invoked says whether one has succeeded under the key so far.
 // An error leaves that open. It matches ErrUnknown if asking again cannot help, though the key may have a call: the
 // ledger has forgotten the key, or has lost the block in which its call ended.
 func (c *Client) Withdraw(ctx context.Context, from, key string) (*ferryv1.CallStatus, error) {

@@ -421,9 +421,7 @@ type CallStatus struct {
 	// The name of the token under which an app made the call, from rules 5 on. No other ledger learns it.
 	Token string `protobuf:"bytes,30,opt,name=token,proto3" json:"token,omitempty"`
 	// As in Outcome. It is set once a call has its verdict, or a deal has settled.
-	Agreed bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	// For a withdrawn key: an invocation has succeeded under it. A withdrawal bars only calls, so one may also do so later.
-	Invoked       bool `protobuf:"varint,41,opt,name=invoked,proto3" json:"invoked,omitempty"`
+	Agreed        bool `protobuf:"varint,40,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,13 +592,6 @@ func (x *CallStatus) GetToken() string {
 func (x *CallStatus) GetAgreed() bool {
 	if x != nil {
 		return x.Agreed
-	}
-	return false
-}
-
-func (x *CallStatus) GetInvoked() bool {
-	if x != nil {
-		return x.Invoked
 	}
 	return false
 }
@@ -1494,7 +1485,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\x04Pair\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x12\n" +
-	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xbe\x05\n" +
+	"\x04lane\x18\x03 \x01(\rR\x04lane\"\xa4\x05\n" +
 	"\n" +
 	"CallStatus\x12%\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x0f.ferry.v1.StageR\x05stage\x12\x10\n" +
@@ -1518,8 +1509,7 @@ const file_ferry_v1_status_proto_rawDesc = "" +
 	"\apending\x18\x11 \x01(\bR\apending\x12\"\n" +
 	"\x04deal\x18\x12 \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\tR\x05token\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\x12\x18\n" +
-	"\ainvoked\x18) \x01(\bR\ainvoked\"z\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"z\n" +
 	"\x04Deal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.ferry.v1.LegStatusR\x04legs\x12\x1e\n" +

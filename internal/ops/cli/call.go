@@ -177,11 +177,6 @@ func writeCall(w io.Writer, call inspect.Call) {
 		fmt.Fprintf(w, "pair\t%s\nindex\t%d\n", call.Pair, call.Index)
 	}
 	fmt.Fprintf(w, "stage\t%s\n", call.Stage)
-	if call.Invoked {
-		fmt.Fprintln(w, "note\tan invocation has succeeded under this key, and is not undone: only calls are barred")
-	} else if call.Stage == "withdrawn" {
-		fmt.Fprintln(w, "note\tonly calls are barred, so an invocation may still succeed under this key")
-	}
 	if call.Pending {
 		fmt.Fprintln(w, "verdict\tpending")
 	}

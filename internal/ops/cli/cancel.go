@@ -17,7 +17,7 @@ func (a *app) cancelCommand() *cobra.Command {
 }
 
 func (a *app) withdrawCommand() *cobra.Command {
-	return a.keyCommand("withdraw", "Bar calls under a key for ever, unless one is already saved",
+	return a.keyCommand("withdraw", "Bar a key for ever, unless a call is already saved under it",
 		(*client.Client).Withdraw)
 }
 

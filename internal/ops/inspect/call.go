@@ -108,8 +108,6 @@ type Call struct {
 	Agreed        bool      `json:"agreed,omitempty"`
 	Parent        *Parent   `json:"parent,omitempty"`
 	Token         string    `json:"token,omitempty"`
-	// Invoked says that an invocation has succeeded under a key that is withdrawn.
-	Invoked bool `json:"invoked,omitempty"`
 }
 
 // Parent is the call whose handler made another.
@@ -135,7 +133,7 @@ func CallOf(s *ferryv1.CallStatus) Call {
 		Stage: words(s.Stage), Verdict: words(s.Verdict), Reason: words(s.Reason), Result: s.Result,
 		SavedHeight: s.SavedHeight, Saved: timeOf(s.SavedUnixMs), Deadline: timeOf(s.DeadlineUnixMs),
 		SettledHeight: s.SettledHeight, Settled: timeOf(s.SettledUnixMs), CancelSent: s.CancelSent, Waived: s.Waived,
-		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token, Agreed: s.Agreed, Invoked: s.Invoked,
+		Parent: ParentOf(s.Parent), Pending: s.Pending, Token: s.Token, Agreed: s.Agreed,
 	}
 }
 

@@ -249,7 +249,7 @@ type GatewayServiceClient interface {
 	CallStream(context.Context) (GatewayServiceCallStreamClientStream, error)
 	// Lookup reads the source's record of a call.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
-	// Withdraw returns the call saved under a key, or else bars the key for ever. It bars no invocation.
+	// Withdraw returns the call saved under a key, or else bars the key for ever.
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
 	// Cancel asks the destination to roll a call back if it is still undecided.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
@@ -425,7 +425,7 @@ type GatewayServiceHandler interface {
 	CallStream(context.Context, GatewayServiceCallStreamServerStream) error
 	// Lookup reads the source's record of a call.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.LookupResponse, error)
-	// Withdraw returns the call saved under a key, or else bars the key for ever. It bars no invocation.
+	// Withdraw returns the call saved under a key, or else bars the key for ever.
 	Withdraw(context.Context, *v1.WithdrawRequest) (*v1.WithdrawResponse, error)
 	// Cancel asks the destination to roll a call back if it is still undecided.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
