@@ -27,22 +27,23 @@ var (
 func Contracts() map[string]contract.Contract {
 	return map[string]contract.Contract{
 		"port": {
-			Send: declareUnsold, Callback: cleared, Rollback: rolledBack,
-			Prepare: onTerms(reserve), Commit: release, Abort: giveBack, ReadsTerms: true,
+			Send: exact(declareUnsold), Callback: cleared, Rollback: rolledBack,
+			Prepare: exact(onTerms(reserve)), Commit: release, Abort: giveBack, ReadsTerms: true,
 			Query: queryStatus, Version: 4, Previous: &portV3,
 		},
 		"customs": {
-			Execute: unlessReserved(inspect), Invoke: rule,
-			Prepare: onTerms(screen), Commit: permit, Abort: giveBack, ReadsTerms: true,
+			Execute: exactly(unlessReserved(inspect)), Invoke: rule,
+			Prepare: exact(onTerms(screen)), Commit: permit, Abort: giveBack, ReadsTerms: true,
 			Query: queryStatus, Version: 4, Previous: &customsV3,
 		},
 		"bank": {
-			Send: lockEscrow, Propose: proposeOnTerms, Callback: payOut, Rollback: refund, ReadsTerms: true,
+			Send: exact(lockEscrow), Propose: exact(proposeOnTerms), ReadsTerms: true,
+			Callback: payOut, Rollback: refund,
 			Query: queryAccount, Version: 3, Previous: &bankV2,
 		},
 		"carrier": {
-			Execute: unlessReserved(handleCargo),
-			Prepare: onTerms(reserve), Commit: release, Abort: giveBack, ReadsTerms: true,
+			Execute: exactly(unlessReserved(handleCargo)),
+			Prepare: exact(onTerms(reserve)), Commit: release, Abort: giveBack, ReadsTerms: true,
 			Query: queryStatus, Version: 3, Previous: &carrierV2,
 		},
 	}
