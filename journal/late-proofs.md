@@ -10,7 +10,7 @@ The invariant is now that whatever an earlier database sent either shows in the 
 ## Calls
 
 [Fences](connector-fence.md) already did this for drawn keys. Now every call names one, so the connector needs rules 6. A page of rows looks its fence up while the database flushes.
-@BENCH@
+Two runs each on four cores of a busy machine showed no cost beyond their noise. `BothWays` gave 684 and 622 calls a second before, and 661 and 636 after. A lone call waited 13 and 9 ms longer than the Go client's before, and 15 and 9 ms after.
 
 ## Votes
 
@@ -32,3 +32,8 @@ A gateway of the release before lacks the request. The connector warns and goes 
 
 `databases/storm` was wrong on five seeds after the replay was built. Each line that it printed was of a cancelled row that never left, and so had no index.
 The release before is wrong in the same way on the same seed. The manual and P1 allow such a row, and `storm-with-withdrawals` checks that the ledger has barred its key. That was right on all five seeds.
+
+## Restores under load
+
+A further storm put one bank's server back to a backup again and again, at times with its gateway or a copy paused. That bank had little money, and its `commit` passed some on.
+In five runs with 32 restores and 21,700 committed calls, the money added up, and each call was committed once and in order. One run had the nodes and gateways of the release before.

@@ -132,7 +132,8 @@ func TestNoVoteOfALostDatabaseCountsAfterTheCheck(t *testing.T) {
 		Commit: func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error { return nil },
 		Vote: func(ctx context.Context, run *ferryv1.Run) ([]client.Vote, error) {
 			if run.Pair.Lane == 2 {
-				connect.Sleep(ctx, 3*time.Second) // Its gateway then gives it thrice as long, before it takes its pairs.
+				// Its gateway then waits thrice as long for a vote, before it takes its pairs.
+				connect.Sleep(ctx, 3*time.Second)
 				return []client.Vote{{Refuse: true}}, nil
 			}
 			select {

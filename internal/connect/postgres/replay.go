@@ -39,7 +39,8 @@ func (t *term) check(ctx context.Context) {
 // barVotes voids the votes that an earlier database may have left on their way. That makes the live copies join again,
 // so it is left out if one of them, which has made its own check, still works on this database.
 func (t *term) barVotes(ctx context.Context) error {
-	const others = `SELECT count(*) > 0, coalesce(max(seen_at) > (SELECT began_at FROM ferry.copies WHERE id = $1), false)
+	const others = `SELECT count(*) > 0,
+			coalesce(max(seen_at) > (SELECT began_at FROM ferry.copies WHERE id = $1), false)
 		FROM ferry.copies WHERE service = $2 AND checked AND serves <> ''`
 	for since, exist, works := time.Now(), true, false; exist && time.Since(since) < 2*beatEvery; {
 		if err := t.own.QueryRow(ctx, others, t.id, t.Service).Scan(&exist, &works); err != nil || works {

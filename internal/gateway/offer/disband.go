@@ -25,7 +25,8 @@ func (srv *Server) Disband(ctx context.Context, req *ferryv1.DisbandRequest) (*f
 	inbox, failure := srv.gateway.Inbox(ctx, present.Height, &ledgerv1.InboxRequest{Service: service.Name})
 	var leaves []submit.Entry
 	for _, name := range copiesOf(inbox.GetCrew()) {
-		leaves = append(leaves, submit.Entry{Op: txn.Op{Kind: txn.Leave, Service: service.Name, Round: uint64(name) << 32}})
+		leave := txn.Op{Kind: txn.Leave, Service: service.Name, Round: uint64(name) << 32}
+		leaves = append(leaves, submit.Entry{Op: leave})
 	}
 	res := &ferryv1.DisbandResponse{Height: inbox.GetHeight()}
 	if len(leaves) > 0 {
