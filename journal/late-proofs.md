@@ -9,7 +9,7 @@ The invariant is now that whatever an earlier database sent either shows in the 
 
 ## Calls
 
-[Fences](connector-fence.md) already did this for drawn keys. Now every call names one, so the connector needs rules 6. A page of rows looks its fence up while the database flushes.
+[Fences](connector-fence.md) already did this for drawn keys. Now every call names one. A page of rows looks its fence up while the database flushes.
 Two runs each on four cores of a busy machine showed no cost beyond their noise. `BothWays` gave 684 and 622 calls a second before, and 661 and 636 after. A lone call waited 13 and 9 ms longer than the Go client's before, and 15 and 9 ms after.
 
 ## Votes

@@ -135,7 +135,7 @@ func TestNoBlockRunsTheInboxOfASilentSource(t *testing.T) {
 	f, _ := besideSource(t)
 	block := heldCalls["in an inbox"](f)
 	f.waitFor(func() bool { return f.Host.MaySign(block) })
-	openbug.Shows(t, "A ledger that has been settled with can run while it does not reach the survivor",
+	openbug.Shows(t, "A ledger that its settlement did not stop can run while the survivor is away",
 		errors.New("it signs a block that may run the survivor's call"))
 }
 
@@ -148,7 +148,7 @@ func TestANodeThatIsCutOffDeniesNoSettlement(t *testing.T) {
 	f.Start()
 	for serves, want := range map[bool]error{true: nil, false: sighting.ErrUnsure} {
 		f.Host.SetServing(serves)
-		if _, err := sighting.Dismissals(f.ctx, f.Node, identity.NewKey(), peerName); !errors.Is(err, want) {
+		if _, err := sighting.Dismissals(f.ctx, f.Node, identity.NewKey(), peerName, nil); !errors.Is(err, want) {
 			t.Errorf("while serving is %v, it answers %v", serves, err)
 		}
 	}

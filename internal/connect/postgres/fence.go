@@ -14,21 +14,12 @@ import (
 // a lost row's call names no later fence than was open when the row was lost, and closing that one bars the call
 // wherever it is held up. See journal/connector-fence.md.
 
-// fenceRules is the first version of the rules under which a call can name a fence.
-const fenceRules = 6
-
 func fenceKey(number uint64) string { return fmt.Sprint("ferry.fence.", number) }
 
 // closeFence returns once each call that was sent before shows in the client's reads, or never will.
 func (t *term) closeFence(ctx context.Context) error {
-	info, err := t.client.Info(ctx)
-	if err != nil {
-		return err
-	} else if info.Rules < fenceRules {
-		return fmt.Errorf("its ledger or gateway is not under rules %d: upgrade them, and run `ferry admin upgrade`",
-			fenceRules)
-	}
-	if err = t.findFenceNow(ctx); err == nil {
+	err := t.findFenceNow(ctx)
+	if err == nil {
 		_, err = t.client.Withdraw(ctx, t.Service, fenceKey(t.fence.Load()))
 	}
 	if err == nil {

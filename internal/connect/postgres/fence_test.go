@@ -165,18 +165,6 @@ func TestNoVoteOfALostDatabaseCountsAfterTheCheck(t *testing.T) {
 	}
 }
 
-func TestACopyUnderRules5SaysWhatItNeedsAndGoesOnOnceItHasThat(t *testing.T) {
-	t.Parallel()
-	plan := ledger("south")
-	plan.Rules = 5
-	b := open(testnet.Start(t, ledger("north"), plan), "south")
-	p := b.connect()
-	b.exec(insert("a"))
-	b.Until("it names the remedy", func() bool { return strings.Contains(readFile(t, p.Log), "ferry admin upgrade") })
-	b.OK("admin", "upgrade", "south")
-	b.becomes(order, "a")
-}
-
 func TestAHeldCallThatComesBeforeItsFenceIsClosedRaisesADoubt(t *testing.T) {
 	b := south(t)
 	if fate := b.loseAHeldCall(draw("north/bank"))(); fate != ferryv1.Fate_FATE_SAVED {

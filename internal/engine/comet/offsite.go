@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
@@ -28,6 +29,10 @@ type offSite struct {
 	stop context.CancelFunc
 	// wanted is a height that the keeper needs the ledger to reach.
 	wanted int64
+	// stopped says which recovery has stopped the node's generation, or is "".
+	stopped string
+	// alone says that the ledger is fenced through a bucket.
+	alone atomic.Bool
 }
 
 // holdsUp says why a block has waited long for its copy, or "".
@@ -47,7 +52,7 @@ func (c *Config) Site() offsite.Site {
 }
 
 // openOffSite returns what must be called once the driver and the workers have ended.
-func (n *node) openOffSite() (closeIt func()) {
+func (n *node) openOffSite(departure *offsite.Departure) (closeIt func()) {
 	cfg, metrics := n.cfg, offsite.NewMetrics(n.cfg.Metrics)
 	if cfg.History.Archive == nil {
 		return func() {}
@@ -68,18 +73,15 @@ func (n *node) openOffSite() (closeIt func()) {
 		}
 		n.host.SetTrouble(report)
 	}
-	var wantBlock func()
-	if !cfg.History.OffSite { // Otherwise the archive has every block that was confirmed.
-		wantBlock = n.wantBlock
-	}
 	keeper := offsite.NewKeeper(offsite.Config{
 		Site: cfg.Site(), Generation: cfg.generation, Store: n.disk.store.Store, Verifiers: cfg.Verifiers,
 		Pace:     offsite.NewPace(cfg.Interval, func(reason string) { tell(&slow, reason) }),
 		Archived: n.host.History().ArchivedHeight, Logger: cfg.Logger, Metrics: metrics,
-		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: wantBlock,
+		Formers: n.host.History().Formers, Rival: n.heedRivalCopies, WantBlock: n.wantBlock,
+		OffSite: cfg.History.OffSite, Departure: departure, Stopped: n.heedStop,
 		Trouble: func(reason string) { tell(&trouble, reason) }, Misuse: func(reason string) { tell(&misuse, reason) },
 	})
-	n.offSite = offSite{keeper: keeper, stop: func() {}}
+	n.offSite.keeper, n.offSite.stop = keeper, func() {}
 	n.workers.Go(func() { keeper.Run(n.ctx) })
 	return keeper.Close
 }
@@ -133,6 +135,7 @@ func (n *node) keepResumed() error {
 	if seat, seated := n.seatOffSite(n.chain.epoch.Root); seated {
 		n.offSite.keeper.Seated(seat)
 	}
+	n.followFence()
 	n.keepLastAttested()
 	for i, block := range n.chain.unattested {
 		seat, seated := n.seatOffSite(block.root)
@@ -187,7 +190,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		block.published = func() { keeper.Copy(seat, offsite.Block{Record: block.record, Writes: noted.Writes}) }
 		return
 	}
-	noted.Decided = n.encodeDecided(block.height())
+	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fenced
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {
 		time.AfterFunc(lateCopyWithin, func() {

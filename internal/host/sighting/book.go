@@ -38,6 +38,9 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	// LedgersOf names the ledgers that list a node with this key. Any member can list another's.
 	LedgersOf func(identity.PublicKey) []string
+	// IsAdded, if set, reports whether a record is a peer's, is later than the one that is known here, and has a node
+	// with this key.
+	IsAdded func(peer string, key identity.PublicKey, untrusted []byte) bool
 	// Incoming returns the ledger's end of the routes from some peers. Moved names those for which that may have
 	// changed since it returned a mark, and all for the zero mark. Both fail while the node has no state. The host sets
 	// them.
@@ -60,6 +63,8 @@ type Config struct {
 	// for, and as it judges one. The last call counts. The host sets Registry, by which that is checked.
 	AskForDismissal func(ctx context.Context, own *registry.Registry, heard func(dismissed bool))
 	Registry        func() (*registry.Registry, error)
+	// StandsAlone, if set, reports whether the ledger is fenced, so that no work need wait for that question.
+	StandsAlone func() bool
 	// AskSource is set with it. It puts that question to all of a peer's nodes, and also calls assured once a quorum of
 	// them have denied a settlement. NodesOf lists them, with that quorum. Both get the root of the peer's route.
 	AskSource func(

@@ -146,7 +146,7 @@ func TestARestoredLedgerStartsCold(t *testing.T) {
 	reboot(o, "port")
 	loseGateway(o)
 	o.Start("port.gateway0")
-	o.Expect("restore port "+backup, 0, "Restored port")
+	o.Expect("restore port --old-validators-gone "+backup, 0, "Restored port")
 	o.Start(port...)
 	o.Eventually("doctor", awaitsPeer, "no answer from customs (")
 	o.Start(customs...)

@@ -170,7 +170,7 @@ func reseatPort(o *testnet.Operator) (validators string) {
 	first, order := o.Network().Ledger("port").Validators, filepath.Join(o.TempDir(), "order")
 	validators = fmt.Sprintf("%s,%s", first[0], first[1])
 	o.OK("admin", "reseat", "port", order, "--validators", validators)
-	o.OK("restore", "port", o.Layout.NodeData(latest), "--order", order)
+	o.OK("restore", "port", "--old-validators-gone", o.Layout.NodeData(latest), "--order", order)
 	o.Start()
 	return validators
 }

@@ -36,19 +36,26 @@ type inquiry struct {
 	gone bool
 	// order, if set, is to be carried out on the data.
 	order *Reseating
-	// lossy is as in a Generation.
-	lossy bool
+	// lossy is as in a Generation. It is inherited if only an earlier restore's operator has said so.
+	lossy, inherited bool
 	// notes are the dismissalNotes that came with the data.
 	notes [][]byte
 }
 
-// acceptsLoss reports whether the operator has given up what the archive lacks.
-func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy }
+// acceptsLoss reports whether the operator has given up what the archive lacks. An earlier restore's word
+// does not cover the validators that an order has seated since.
+func (q inquiry) acceptsLoss() bool { return q.archiveRead && q.lossy && !q.inherited }
 
 // A finding is a search's, with the members that are toldOfAnotherOrder.
 type finding struct {
 	hindsight.Finding
 	reseated []hindsight.Unheard
+	answers  []answer
+}
+
+// hasMember reports whether any other member has answered.
+func (f finding) hasMember() bool {
+	return slices.ContainsFunc(f.answers, func(a answer) bool { return a.Of.Role == hindsight.Member && a.err == nil })
 }
 
 // ask returns once each witness has answered or had its time, which for the archive is as long as it takes to read.
@@ -86,12 +93,12 @@ func (q inquiry) ask(ctx context.Context) (last finding, _ error) {
 	if last.Proof == nil && (q.gone || q.order != nil && !q.lossy) {
 		last.Proof = notedByGateways(p, search, tip)
 	}
-	answers := heard.sofar()
+	last.answers = heard.sofar()
 	if last.Proof == nil && err == nil {
-		last.Proof, err = q.provedBySuccessors(ctx, asked, search, tip, answers)
+		last.Proof, err = q.provedBySuccessors(ctx, asked, search, tip, last.answers)
 	}
 	if !q.acceptsLoss() {
-		last.reseated = q.toldOfAnotherOrder(asked, answers)
+		last.reseated = q.toldOfAnotherOrder(asked, last.answers)
 	}
 	return last, errors.Join(err, ctx.Err())
 }
@@ -130,8 +137,7 @@ func (q inquiry) pastAnOrder() string {
 // checkNoneSawPast refuses data that a witness has seen past, or that the archive may have. The nodes wait for the
 // members when they start, but new validators take no member's proof that the former ones signed. So before an order is
 // carried out, every member must answer too.
-func checkNoneSawPast(ctx context.Context, q inquiry, done *Restored) error {
-	found, err := q.ask(ctx)
+func (q inquiry) checkNoneSawPast(found finding, err error, done *Restored) error {
 	if found.Proof != nil && !found.Proof.Root.Equal(q.data.Tip.Root) {
 		return hint.Next(fmt.Errorf("other validators have taken over: %s", found.Proof.Explain(q.data.Height)),
 			"if they still make blocks, just start this node; if not, "+findSuccessors)

@@ -105,6 +105,7 @@ func (w witnesses) nodesOf(
 	for at, node := range ledger.NodesOf(other) {
 		ask := func(ctx context.Context, tip hindsight.Tip) ([][]byte, error) {
 			q := sighting.Question{Ledger: w.Ledger.Name, Height: tip.Height, Head: tip.Heads[other.Name], Gone: w.gone}
+			q.Record = w.ownRecord()
 			if tip.IsCold() && id == "" {
 				q.Held, q.Members = held(), func(untrusted [][]byte) error {
 					w.Latest.heard.Take(network, untrusted)
@@ -112,7 +113,12 @@ func (w witnesses) nodesOf(
 				}
 			}
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
-			return untrusted, cmp.Or(w.heed(tip, other.Name, untrusted), err)
+			dismissal := w.heed(tip, other.Name, untrusted)
+			if dismissal != nil && !w.forCommand() {
+				// This may end the node before its vigil has asked, and the member may be away at its next start.
+				dismissal = errors.Join(dismissal, w.leave(ctx, w.noteOf(tip, other.Name, untrusted)))
+			}
+			return untrusted, cmp.Or(dismissal, err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)

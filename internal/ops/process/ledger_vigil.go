@@ -101,21 +101,28 @@ func (v *vigil) begin(ctx context.Context, own *registry.Registry, heard func(bo
 	return q, err == nil
 }
 
+// judge ends a node that has served. One that is still starting only signs nothing, since it may yet take a new
+// generation from its siblings, or be told to go on.
 func (q question) judge(dismissal func() error) {
 	q.judging.Lock()
 	defer q.judging.Unlock()
-	if q.dismissal == nil {
-		q.dismissal = dismissal()
+	if q.dismissal != nil && q.areAllOverruled() {
+		q.dismissal = nil
 	}
-	// The new validators may need this node to make a block. It takes no work while it waits to meet them.
-	mayFollow := isRelisted(q.dismissal) && !q.served.Load()
-	if q.heard(q.dismissal != nil); q.dismissal != nil && !mayFollow {
+	if q.dismissal == nil {
+		if q.dismissal = dismissal(); q.dismissal != nil && !q.served.Load() {
+			reason := q.dismissal.Error() + "; " + hindsight.OverruleWith
+			q.Logger.Warn("not signing", "reason", reason)
+			q.Waiting(reason)
+		}
+	}
+	if q.heard(q.dismissal != nil); q.dismissal != nil && q.served.Load() {
 		q.standDown(q.dismissal)
 	}
 }
 
 func (q question) put(ctx context.Context, node memberNode) error {
-	shown, failure := sighting.Dismissals(ctx, node.Node, q.PrivateKey, q.Ledger.Name)
+	shown, failure := sighting.Dismissals(ctx, node.Node, q.PrivateKey, q.Ledger.Name, q.ownRecord())
 	if q.heed(q.tip, node.member, shown) != nil {
 		q.judge(func() error {
 			q.heard(true) // It takes no work meanwhile.
