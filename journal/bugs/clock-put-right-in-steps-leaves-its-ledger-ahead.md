@@ -4,7 +4,7 @@ An independent tester, a model, set a node's clock back a minute, and then corre
 
 Block time ignores a rise of the clock only if that is over 5 s beyond the interval. A smaller one looks just like a late block, and a block has no third time to tell them apart.
 
-**Fixed on the simulated ledger, and open on CometBFT.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
+**Fixed for steps, and open for a quick slew.** A rule that counts at most one interval for each block was built, and dropped. It passes the test below, whose blocks come a true second apart. But real blocks are cut by the clock, so a step of
 under one interval only brings the next block sooner, with the very stamp that a sound clock would have given it. No rule on stamps can tell those two apart. In the broker's fixture, with blocks of 1 s paced by the clock:
 
 | | Today | One interval at most |
@@ -42,11 +42,13 @@ That argument was once taken to show that no fix exists. It assumes that a block
 
 So an engine may now tell `BlockTimeWithin` the most time that has passed since the last block. It counts only while the ledger is ahead, and only if it is less than the stamps say. The simulated ledger does so, and shows no lead with steps of 0.5 s or of 4 s.
 
-| What is left | What it takes |
-|---|---|
-| CometBFT | A rider with the proposer's figure, under new rules. Validators need not agree with it, since a false one can only keep block time still for that proposer's block. |
-| A slew of over a fifteenth, as chrony's fastest is | Linux's `CLOCK_MONOTONIC_RAW`, since a slew also moves the clock that Go reads. Tests that run in virtual time would need their own. |
+On CometBFT, under rules 7, the proposer gives that figure in a rider. Validators need not agree with it, since a false one can only keep block time still for that proposer's block.
+It sends the time between the stamps, less the steps of over 50 ms that it has seen, and only if there were any. To time the blocks themselves would leave out each proposal's journey, and slow every ledger that is ahead.
+With four validators and steps of 2 s, block time was never ahead. It was 1.8 s behind before the last step, and right after it.
 
-**Cost:** one subtraction for each block.
+**Still open.** A slew of over a fifteenth, as chrony's fastest is, also moves the monotonic clock that Go reads. Linux's `CLOCK_MONOTONIC_RAW` would show it, but tests that run in virtual time would need their own. That was not built.
 
-`TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead` tests the fix. `TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows what stamps alone give, as an expected failure.
+**Cost:** one more read of the state for each proposal.
+
+`TestR24AClockThatIsPutRightInStepsPushesNoSimulatedLedgerAhead` and `TestR24ClocksThatArePutRightInStepsPushNoLedgerAhead` test the fix.
+`TestR24AClockThatIsPutRightInStepsPushesNoLedgerAhead` shows what stamps alone give, which is all that a slew leaves, as an expected failure.

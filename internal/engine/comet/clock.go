@@ -26,6 +26,8 @@ type clock struct {
 	base, setAt time.Time
 	// heard has, for each peer, the last few estimates of what its clock read at started.
 	heard map[int][]time.Time
+	// steps are those of the ledger's time.
+	steps steady.Steps
 }
 
 func newClock() *clock {
@@ -89,7 +91,32 @@ func (c *clock) now() time.Time {
 		// The latest is the one that was least delayed.
 		return slices.MaxFunc(c.heard[peer], time.Time.Compare).Add(elapsed), true
 	})
-	return decide.LedgerTime(own, readings, c.seats.Validators)
+	now := decide.LedgerTime(own, readings, c.seats.Validators)
+	c.steps.Note(now, elapsed)
+	return now
+}
+
+// gainedSince is by how much the ledger's time has been set forward since it had a reading.
+func (c *clock) gainedSince(reading time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.steps.Since(reading)
+}
+
+// passedUntil returns the time from the last block to a stamp, less the clock's steps. It is nil unless the ledger is
+// ahead and there were some, so that the noise of a measure slows no other block.
+func (b *ballot) passedUntil(stamp time.Time) *time.Duration {
+	if b.chain.height() == 0 {
+		return nil
+	}
+	state, timeMs := b.chain.disk.store.Tip(), b.chain.last.GetTimeUnixMs()
+	defer state.Release()
+	lastMs := b.chain.executor.broker.View(state).ClockMs(timeMs)
+	last := time.UnixMilli(lastMs)
+	if gained := b.clock.gainedSince(last.Add(time.Millisecond)); lastMs < timeMs && gained > 0 {
+		return new(max(0, stamp.Sub(last)-gained))
+	}
+	return nil
 }
 
 // local returns the moment at which the ledger's clock reads a time, with a monotonic reading.

@@ -106,6 +106,31 @@ func TestBlockTimeMovesOnAfterEveryClockWasAhead(t *testing.T) {
 	}
 }
 
+func TestR24ClocksThatArePutRightInStepsPushNoLedgerAhead(t *testing.T) {
+	c := newCluster(t, 4, func(_ int, cfg *comet.Config) {
+		cfg.AllowFaults, cfg.Genesis.Versions.Rules = true, broker.NewestRules
+	})
+	height := c.save(0)
+	for skew := -40 * time.Second; skew <= 0; skew += 2 * time.Second {
+		for _, node := range c.all() {
+			c.skew(node, skew)
+		}
+		// The nodes agree on each setting before the next.
+		set := time.Now().UnixMicro()
+		c.until("a block follows the setting", func() bool {
+			height++
+			return c.blocks(0, height, height)[0].GetCutUnixUs() > set
+		})
+		height += 2
+		if lead := time.Until(time.UnixMilli(c.blocks(0, height, height)[0].GetTimeUnixMs())); lead > time.Second {
+			t.Fatalf("with %v to go, the ledger is %v ahead", -skew, lead)
+		}
+	}
+	for _, node := range c.all() {
+		c.audit(node, height)
+	}
+}
+
 func TestALedgerGoesOnWithHalfOfItsClocksAhead(t *testing.T) {
 	c := newCluster(t, 4, func(node int, cfg *comet.Config) { cfg.MoveClock(time.Duration(node/2) * time.Hour) })
 	c.settle()

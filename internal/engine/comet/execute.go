@@ -156,7 +156,11 @@ func (x *execution) blockTime(stamp time.Time) time.Time {
 	if g := x.cfg.generation; g.BeginsAt(x.draft.Height()) {
 		afterMs = max(afterMs, g.VouchedMs)
 	}
-	return x.broker.View(x.draft).BlockTime(afterMs+1, stamp, x.pace.Interval())
+	view := x.broker.View(x.draft)
+	if passed := x.riders.passed; passed != nil && view.Registry().InForce().Rules >= passedRules {
+		return view.BlockTimeWithin(afterMs+1, stamp, x.pace.Interval(), *passed)
+	}
+	return view.BlockTime(afterMs+1, stamp, x.pace.Interval())
 }
 
 // apply runs the deliveries first whatever the proposer's order, so that they keep their claim on the block (R9).

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"math"
+	"time"
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/internal/wire/codec"
@@ -14,6 +15,10 @@ const (
 	maxPackedBytes, maxFieldBytes = 64 << 10, 192 << 10
 	// maxPassedOver peers fit beside the other fields.
 	maxPassedOver = 512
+	// passedPlace comes before the time that has passed. It is no limit's place, so earlier rules read no further.
+	passedPlace = math.MaxUint32 - 1
+	// passedRules is the first version of the rules that heeds that time.
+	passedRules = 7
 )
 
 // riders are the parts of a manifest that most blocks leave empty.
@@ -25,6 +30,9 @@ type riders struct {
 	testimony []byte
 	// passedOver is as in broker.Env, and needs fieldRules too.
 	passedOver []string
+	// passed, if set, is as in broker.BlockTimeWithin. No validator checks it, since a false one can only keep a ledger
+	// that is ahead from getting further ahead in this block.
+	passed *time.Duration
 }
 
 // encodedRiders can be read only by one who knows how many services the ledger has.
@@ -49,6 +57,9 @@ func (r riders) encode(rules uint32) encodedRiders {
 			out = codec.AppendUints(out, uint64(place), uint64(limit.Runs), uint64(limit.Pool), uint64(limit.Cost))
 		}
 	}
+	if r.passed != nil && rules >= passedRules {
+		out = codec.AppendUints(out, passedPlace, uint64(min(r.passed.Milliseconds(), math.MaxInt32)))
+	}
 	return encodedRiders{true, string(out)}
 }
 
@@ -68,6 +79,10 @@ func (e encodedRiders) decode(services int) riders {
 	}
 	for in.Len() > 0 {
 		place := in.Uint()
+		if place == passedPlace {
+			r.passed = new(time.Duration(in.UpTo(math.MaxInt32)) * time.Millisecond)
+			break
+		}
 		limit := broker.Limit{
 			Runs: uint32(in.UpTo(math.MaxUint32)), Pool: broker.Pool(in.UpTo(uint64(broker.RestedSends))),
 			Cost: uint32(in.UpTo(math.MaxUint32)),

@@ -37,6 +37,19 @@ func TestAManifestCarriesItsRidersInEitherForm(t *testing.T) {
 	}
 }
 
+// R17: under rules 6 a block must have the bytes that the last release gives it.
+func TestThePassedTimeRidesOnlyUnderRules7(t *testing.T) {
+	timed := someRiders
+	timed.passed = new(1500 * time.Millisecond)
+	if got, want := timed.encode(passedRules-1), someRiders.encode(passedRules-1); got != want {
+		t.Errorf("under rules 6 they are %+v", got)
+	}
+	got := timed.encode(passedRules).decode(2)
+	if got.passed == nil || *got.passed != *timed.passed || !slices.Equal(got.limits, timed.limits) {
+		t.Errorf("under rules 7 they come back as %+v", got)
+	}
+}
+
 func TestR9RidersThatDoNotDecodeSetNoLimit(t *testing.T) {
 	for name, encoded := range map[string]encodedRiders{
 		"a torn number": {false, "\x80"}, "an endless number": {false, strings.Repeat("\xff", 99)},
