@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 
@@ -11,7 +12,7 @@ import (
 
 func TestADismissalSparesANodeThatMayYetFollowTheNewValidators(t *testing.T) {
 	for name, c := range map[string]struct{ listed, served, ends bool }{
-		"with the former file":        {false, false, true},
+		"with the former file":        {false, false, false},
 		"with the new file":           {true, false, false},
 		"at work with the former set": {true, true, true},
 	} {
@@ -23,6 +24,7 @@ func TestADismissalSparesANodeThatMayYetFollowTheNewValidators(t *testing.T) {
 		var barred bool
 		w.served, w.standDown = new(atomic.Bool), func(cause error) { ended = cause }
 		w.served.Store(c.served)
+		w.Logger, w.Waiting = slog.New(slog.DiscardHandler), func(string) {}
 		q := question{&vigil{witnesses: w}, tip, func(dismissed bool) { barred = dismissed }}
 		q.judge(func() error { return w.heed(tip, "bank", shown) })
 		if !barred || errors.Is(ended, hindsight.ErrDismissed) != c.ends {
