@@ -118,12 +118,7 @@ func (w witnesses) nodesOf(
 				}
 			}
 			untrusted, err := sighting.Ask(ctx, node, w.PrivateKey, q)
-			dismissal := w.heed(tip, other.Name, untrusted)
-			if dismissal != nil && !w.forCommand() {
-				// This may end the node before its vigil has asked, and the member may be away at its next start.
-				dismissal = errors.Join(dismissal, w.leave(ctx, w.noteOf(tip, other.Name, untrusted)))
-			}
-			return untrusted, cmp.Or(dismissal, err)
+			return untrusted, cmp.Or(w.heed(tip, other.Name, untrusted), err)
 		}
 		source := hindsight.Source{Name: "node " + node.Name, Of: of, Ask: ask, Overruled: w.isOverruled(other.Name)}
 		source.Reserve = !w.forCommand() && !w.shares(w.place().Ledger, other, at)
