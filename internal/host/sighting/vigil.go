@@ -21,12 +21,14 @@ const (
 )
 
 // A vigil has a running node ask for dismissals before it takes on work, since validators that were only paused or cut
-// off make no start. Unless the ledger is fenced, it asks nothing while there is no work.
+// off make no start. Unless the ledger is fenced, it asks once at its start, and then nothing while there is no work.
 // See journal/dismissals.md.
 type vigil struct {
 	ctx       context.Context
 	end       context.CancelFunc
 	dismissed atomic.Bool
+	// hasAsked is false until the first question. A warm start makes no search, so only that reads the node's own disk.
+	hasAsked atomic.Bool
 
 	mu sync.Mutex
 	// began is when the last question to any members did, and over is closed once that has been answered or has had its
@@ -47,7 +49,7 @@ type vigil struct {
 func (b *Book) KeepVigil(ctx context.Context) {
 	v := &b.vigil
 	for b.config.AskForDismissal != nil && wake.Sleep(ctx, wake.NextBeat()) {
-		if b.standsAlone() {
+		if b.standsAlone() || !v.hasAsked.Load() {
 			b.listen()
 		}
 		v.lock()
@@ -128,6 +130,7 @@ func (b *Book) awaited() <-chan struct{} {
 		v.began, v.over = began, over
 		b.beginQuestion(tellWithin, func(ctx context.Context, release func()) {
 			if own, err := b.config.Registry(); err == nil {
+				v.hasAsked.Store(true)
 				b.config.AskForDismissal(ctx, own, func(dismissed bool) {
 					v.dismissed.Store(dismissed)
 					release()

@@ -36,6 +36,9 @@ func TestANodeAsksForADismissalBeforeItTakesWorkAndSeldomWaits(t *testing.T) {
 				t.Fatalf("dismissed is %v after %v", dismissed, time.Since(began))
 			}
 		}
+		if time.Sleep(time.Hour); asked.Swap(0) != 1 {
+			t.Fatal("an idle node must ask once, at its start")
+		}
 		takeAfter(time.Hour, trip, false)
 		for range 100 {
 			takeAfter(renewAfter/10, 0, false)
