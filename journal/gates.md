@@ -33,6 +33,16 @@ copies, so it looks under the names of over a third of the seats. Other reads ar
 A fenced ledger's archive has every attested block, so its word replaces the members'. That needs the node's own gate and a copy of one of its last two blocks, since a new place knows nothing of
 what was signed elsewhere. Members get 3 s between them and are asked until they answer, because the bucket may have gone back with the disks.
 
+Each row is one run on four cores, with one MinIO. Every process was killed and its memory cleared, and some members stayed down. No run needed a command.
+
+| Members | Validators each | Down | Every other member had carried a call after |
+|---|---|---|---|
+| 14 | 4 | 2 | 5.2 s |
+| 60 | 1 | 5 | 9.7 s |
+| 60 | 4 | 5 | 103 s |
+
+The last misses the aim of 30 s. Its 300 processes took 63 s to found that network, so the cores are likely the limit. A cold start also still asks every node of every member, though it waits for none.
+
 A directory is likely to be on the same storage as the disks, so it spares no wait. A running node asks for dismissals in the background, and waits for that only after its process has stood still.
 At first it asked only when work came. Validators that had been reseated from a replica of their bucket then confirmed a call before the answer, so it now also asks every 5 s while idle.
 A call that comes sooner after they reach a member can still be lost, which is why such a recovery needs the operator's word.
