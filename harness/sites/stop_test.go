@@ -37,6 +37,10 @@ func lostWithGates(t *testing.T) (*world, string) {
 func (w *world) wantStops(archive string, generations int) {
 	w.Helper()
 	stops, err := filepath.Glob(filepath.Join(archive, "port.recovery", "f*", "stop*"))
+	stops = slices.DeleteFunc(stops, func(path string) bool {
+		content, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(content, []byte(`"stop"`)) // It only announces the generation.
+	})
 	if w.Must(err); len(stops) != generations {
 		w.Fatalf("%d generations should be stopped, and the stops are %q", generations, stops)
 	}
@@ -92,6 +96,31 @@ func TestOnlyASettlementThatIsSignedStopsTheLedger(t *testing.T) {
 	w.wantStops(archive, 0)
 	w.OK("admin", "settlement", "sign", "port", file)
 	w.wantStops(archive, 1)
+
+	// No survivor has applied it, so none can show it.
+	w.Expect("restore port --old-validators-gone", 1, "signed a settlement", "--despite-settlement")
+	w.OK("restore", "port", "--despite-settlement")
+	w.OK("restore", "port")
+	w.Start()
+	w.Succeeds("admin service add port/after echo")
+}
+
+// Promise 3: the restored validators have opened no gate when the settlement is signed.
+func TestASettlementStopsARestoredLedgerThatHasYetToStart(t *testing.T) {
+	t.Parallel()
+	w, _ := lostWithGates(t)
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("restore", "port")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.OK("admin", "settlement", "sign", "port", file)
+	w.Start()
+	w.Until("the validators find their stop", func() bool {
+		if said, _, code := w.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
+			t.Fatalf("they have confirmed a call: %s", said)
+		}
+		return w.hasLogged(offsite.ErrStopped.Error(), portNodes...)
+	})
 }
 
 func TestALedgerWithNoFenceIsRestoredElsewhereOnlyOnTheOperatorsWord(t *testing.T) {
@@ -243,14 +272,35 @@ func TestValidatorsThatASettlementHasStoppedConfirmNothing(t *testing.T) {
 	e.expectStopped(e.machines)
 }
 
+// Promise 1. The steps are those of docs/generations.md.
+func TestALedgerThatAMistakenVouchHasStoppedComesBackWhole(t *testing.T) {
+	e := newEstate(t)
+	mistaken := e.machines[3]
+	mistaken.Stop(mistaken.node)
+	e.call()
+	mistaken.OK("vouch", "port", "--old-validators-gone")
+	mistaken.Start()
+	e.expectStopped(e.machines[:3])
+
+	for _, m := range e.machines {
+		m.Stop(m.node)
+	}
+	e.Must(errors.Join(os.RemoveAll(mistaken.Layout.NodeData(mistaken.node)),
+		os.Remove(filepath.Join(mistaken.Layout.NodeState(mistaken.node), "generation"))))
+	e.restore()
+	e.check()
+}
+
 // expectStopped wants no call confirmed, before some validators have found their stop or afterwards.
 func (e *estate) expectStopped(machines []*machine) {
 	e.Helper()
+	// Such a call may be saved once the ledger is restored, so it has a lane of its own.
+	const probe = "call port/echo bank/echo --lane 7 --detach --wait 2s"
 	e.until("every validator has found its stop", func() bool {
 		told := !slices.ContainsFunc(machines, func(m *machine) bool {
 			return !m.hasLogged(offsite.ErrStopped.Error())
 		})
-		if said, _, code := e.Try("call", "port/echo", "bank/echo", "--detach", "--wait", "2s"); code == 0 {
+		if said, _, code := e.Try(strings.Fields(probe)...); code == 0 {
 			e.Fatalf("they have confirmed a call: %s", said)
 		}
 		return told
