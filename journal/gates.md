@@ -20,6 +20,8 @@ below the block. A recovery writes stops and then reads. So either the validator
 | Both requests at once | The gate may be read before the stop, and the copy land after the recovery's reading. |
 | Leases, or other members as witnesses | A lease is unsound across a pause. Witnesses hold only hashes, and make a third member's outage ours. |
 
+The one copy that a validator writes over is its own of the same decision. Its result may differ: validators that [ran the wrong program](../docs/cometbft.md#validators-that-disagree) could otherwise never sign that block.
+
 A node opens each gate once, and notes that in `gates.json`. If every start opened it, a bare mount point would pass for a new archive. The store is probed first, and `admin upgrade` asks each node for the
 result, since a store that failed only at the upgrade would halt the ledger.
 
@@ -31,7 +33,13 @@ copies, so it looks under the names of over a third of the seats. Other reads ar
 ## Starts
 
 A fenced ledger's archive has every attested block, so its word replaces the members'. That needs the node's own gate and a copy of one of its last two blocks, since a new place knows nothing of
-what was signed elsewhere. Members get 3 s between them and are asked until they answer, because the bucket may have gone back with the disks.
+what was signed elsewhere.
+
+Those two were not enough. A second model showed three losses that 56d5d291 did not have. Snapshots booted beside a replica that lagged as much, with and without a restore, and denied a settled call.
+A ledger that had been settled with was restored, started without the survivor, and executed a refunded call. So a gate also notes that its validator has finished a start at that address, and only then
+spares a wait. Until that it keeps the address of its original.
+
+Members get 3 s between them and are asked until they answer, because the bucket may have gone back with the disks.
 
 A directory is likely to be on the same storage as the disks, so it spares no wait. A running node asks for dismissals in the background, and waits for that only after its process has stood still.
 At first it asked only when work came. Validators that had been reseated from a replica of their bucket then confirmed a call before the answer, so it now also asks every 5 s while idle.
@@ -41,7 +49,7 @@ A call that comes sooner after they reach a member can still be lost, which is w
 
 A validator that takes another archive, or gives up off-site blocks, writes that in its old gate. Without this, a twin could sign through the old place, a recovery could take it for the present one, and a move
 could get past a stop. The first design closed the gate at the start. But a rehearsal's machines may have the real ones' `gates.json`, and would have stopped them. So the gate is closed before the first
-signature in the same generation, which a rehearsal never makes.
+signature in the same generation, which a rehearsal never makes, and only once the start is over. Before that rule, merely booting a snapshot without `off_site` halted the real ledger.
 
 The old place gets 3 s, and is then tried in the background. To wait for it would leave no way out of a bucket that is lost.
 

@@ -44,6 +44,24 @@ func TestAFencedLedgerComesBackFromAPowerCutWhileAnotherMemberIsDown(t *testing.
 	f.check()
 }
 
+// Promise 3: the survivor alone knows that the calls which this ledger still holds were refunded.
+func TestALedgerThatIsRestoredAfterASettlementWaitsForTheSurvivor(t *testing.T) {
+	t.Parallel()
+	bucket, _ := startMinIO(t)
+	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.cutPower()
+	file := filepath.Join(t.TempDir(), "settlement.json")
+	w.OK("admin", "peer", "suspend", "bank", "port")
+	w.OK("admin", "settlement", "draft", "bank", "port", file)
+	w.OK("admin", "settlement", "sign", "port", file)
+	w.OK("admin", "settlement", "apply", "bank", file)
+	w.Stop("bank.node0")
+	w.OK("restore", "port", "--without", "bank")
+	w.startPort()
+	w.Eventually("doctor", "its start is cold", "has no answer from bank")
+}
+
 func TestALedgerWhoseArchiveIsADirectoryStillWaitsForTheMembers(t *testing.T) {
 	t.Parallel()
 	w, _ := inDirectory(t, true)

@@ -98,6 +98,9 @@ func (n *node) advance() error {
 	n.noteSilent()
 	n.noteStart()
 	effects := n.core.Next(n.facts())
+	if err := n.followStart(); err != nil {
+		return err
+	}
 	n.plan.show(n.chain.pacer, n.core.PacedUntil())
 	n.host.SetBehind(n.core.IsBehind())
 	for _, effect := range effects {
@@ -182,7 +185,7 @@ func (n *node) resume() error {
 		if err := n.chain.mark(waiting); err != nil {
 			return err
 		}
-		waiting.sign(n.keys)
+		n.sign(waiting)
 	}
 	if err := n.keepResumed(); err != nil {
 		return err

@@ -12,7 +12,7 @@ func (c *chain) noteFence(rules uint32) {
 	c.fenced = c.cfg.History.OffSite && rules >= offsite.FenceRules
 }
 
-// depart closes the gates that a node without off-site blocks has left. One with them leaves that to its keeper.
+// depart notes the gates that the node has left. If it has off-site blocks, its keeper closes them.
 func (n *node) depart() (*offsite.Departure, error) {
 	cfg := n.cfg
 	site := offsite.Site{Network: cfg.Network, Ledger: cfg.Ledger, GenesisMs: cfg.GenesisTime.UnixMilli()}
@@ -21,21 +21,45 @@ func (n *node) depart() (*offsite.Departure, error) {
 	}
 	departure, err := offsite.Depart(site, cfg.generation, cfg.History.OffSite,
 		&offsite.Openings{Disk: cfg.Disk, Dir: cfg.stateDir()})
-	if err != nil || cfg.History.OffSite {
-		return departure, err
+	if !cfg.History.OffSite && departure.IsDue() {
+		n.offSite.leaving = departure
 	}
+	return departure, err
+}
+
+// followStart acts once the node's start is over. Until then it may be a copy of a running node, with that one's notes.
+func (n *node) followStart() error {
 	// A node with no data may be a rehearsal's, which has yet to take its generation.
-	if n.disk.store.Height() == 0 {
-		return departure, nil
+	if n.offSite.started || !n.core.HasStarted() || n.chain.height() == 0 {
+		return nil
 	}
-	finished, err := departure.Begin(n.ctx)
-	if !finished && err == nil {
+	if n.offSite.started = true; n.cfg.History.OffSite {
+		n.offSite.keeper.Started()
+	}
+	departure := n.offSite.leaving
+	if departure == nil {
+		return nil
+	}
+	if finished, err := departure.Begin(n.ctx); err != nil {
+		return whenStopped(err)
+	} else if !finished {
 		n.workers.Go(func() {
 			err := departure.Finish(n.ctx)
 			n.post(n.ctx, func() error { return whenStopped(err) })
 		})
 	}
-	return departure, whenStopped(err)
+	n.offSite.leaving = nil
+	for _, block := range n.chain.unattested {
+		n.signAndSend(block)
+	}
+	return nil
+}
+
+// sign does nothing while the node has a gate to close.
+func (n *node) sign(block *unattested) {
+	if n.offSite.leaving == nil {
+		block.sign(n.keys)
+	}
 }
 
 // whenStopped adds the next step.

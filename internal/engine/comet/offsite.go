@@ -31,6 +31,9 @@ type offSite struct {
 	wanted int64
 	// stopped says which recovery has stopped the node's generation, or is "".
 	stopped string
+	// started says that the node's start is over. leaving is nil unless it has no off-site blocks, and gates to close.
+	started bool
+	leaving *offsite.Departure
 	// alone says that the ledger is fenced through a bucket.
 	alone atomic.Bool
 }
@@ -191,6 +194,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		return
 	}
 	noted.Decided, noted.Fenced = n.encodeDecided(block.height()), n.chain.fenced
+	noted.IsDecided = n.isDecided(block.height())
 	ctx, cancel := context.WithCancel(n.offSite.ctx)
 	block.published = func() {
 		time.AfterFunc(lateCopyWithin, func() {
@@ -220,7 +224,7 @@ func (n *node) signSecured(block *unattested) error {
 }
 
 func (n *node) signAndSend(block *unattested) {
-	if block.sign(n.keys); block.own != nil {
+	if n.sign(block); block.own != nil {
 		n.courier.Count(signatureParcel(block.height(), block.own))
 		n.dispatch(signatureParcel(block.height(), block.own))
 	}

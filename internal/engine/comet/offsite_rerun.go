@@ -31,6 +31,19 @@ func (n *node) encodeDecided(height int64) (pieces [][]byte) {
 	return pieces
 }
 
+// isDecided is an offsite.Block's. It returns nil if the node has not run that block itself.
+func (n *node) isDecided(height int64) func(untrusted []byte) bool {
+	own := n.disk.recent.decision(height)
+	if own == nil {
+		return nil
+	}
+	return func(untrusted []byte) bool {
+		in := codec.NewReader(untrusted)
+		other, err := decodeCandidate(bft.ReadDecision, height, in.Bytes())
+		return err == nil && other.ID == own.ID
+	}
+}
+
 // rerun is an offsite.Rerun, for what encodeDecided has given.
 func (c *Config) rerun(
 	blocks *store.Store, last *ledgerv1.Block, g generation.Generation, root route.TrustRoot, untrusted []byte,

@@ -38,8 +38,14 @@ type Block struct {
 	Writes [][]byte
 	// Decided, if set, is what Site.Rerun takes.
 	Decided [][]byte
+	// IsDecided, if set, reports whether another copy's Decided is of the same block.
+	IsDecided func(untrusted []byte) bool
 	// Fenced says that the validator signs it only with its gate's leave.
 	Fenced bool
+}
+
+func (b Block) isCopiedIn(c *blockCopy) bool {
+	return c.commitment == event.CommitmentOf(b.Record) || b.IsDecided != nil && b.IsDecided(c.decided())
 }
 
 func (b Block) size() int { return proto.Size(b.Record) + sizeOf(b.Writes) + sizeOf(b.Decided) }

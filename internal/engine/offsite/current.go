@@ -20,7 +20,10 @@ const (
 	followWithin, followPoll = time.Second, 10 * time.Millisecond
 )
 
-var errUnfenced = errors.New("the ledger is not fenced")
+var (
+	errUnfenced = errors.New("the ledger is not fenced")
+	errNewPlace = errors.New("the ledger has finished no start with this archive, in this generation")
+)
 
 // IsFenced reports whether a recovery can stop the ledger through its archive.
 func (k *Keeper) IsFenced() bool { return k.fence.seat.Load() != nil }
@@ -33,27 +36,27 @@ func (k *Keeper) CheckCurrent(ctx context.Context) error {
 		return nil
 	}
 	twin := k.checkNoTwin(ctx, *seat)
-	return errors.Join(twin, k.checkSeat(ctx, *seat))
+	_, err := k.checkSeat(ctx, *seat)
+	return errors.Join(twin, err)
 }
 
 // CheckStart fails unless the archive is the fence of data that ends at a height. It must have that data's last blocks,
-// since a new place knows nothing of what was signed elsewhere.
+// and an earlier start must have ended with it. A new place knows nothing of what was signed elsewhere, a replica may
+// lag, and a new generation may follow a settlement.
 func (k *Keeper) CheckStart(ctx context.Context, height uint64) error {
 	seat := k.fence.seat.Load()
 	if seat == nil || height == 0 {
 		return errUnfenced
 	}
-	if err := k.checkSeat(ctx, *seat); err != nil {
+	own, err := k.checkSeat(ctx, *seat)
+	if err != nil {
 		return err
-	}
-	if seat.Key == nil {
-		if found, err := k.everywhere().Gates(ctx, k.generation); !found.Covers(seat.Root) {
-			return errors.Join(errUnfenced, err)
+	} else if seat.Key == nil {
+		if found, err := k.everywhere().Gates(ctx, k.generation); !areQuorum(found.started, seat.Root) {
+			return errors.Join(errNewPlace, err)
 		}
-	}
-	// A recovery has just read the archive, if the generation has no attested block yet.
-	if !k.generation.IsZero() && height <= k.generation.Height+1 {
-		return nil
+	} else if !own.hasStarted(k.location()) {
+		return errNewPlace
 	}
 	first := max(height, 2) - 1
 	lacking, err := k.everywhere().lacking(ctx, first, height, hasWrites)
@@ -97,14 +100,18 @@ func (k *Keeper) checkNoTwin(ctx context.Context, seat Seat) error {
 	return nil
 }
 
-func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (err error) {
+// checkSeat returns the node's gate, unless it is a spare.
+func (k *Keeper) checkSeat(ctx context.Context, seat Seat) (own gate, err error) {
 	if seat.Key == nil {
 		err = k.checkUnstopped(ctx)
 	} else if err = k.enter(ctx, seat.Key); err == nil {
-		err = k.checkGate(ctx, seat.Key, k.nextHeight)
+		own, err = k.checkGate(ctx, seat.Key, k.nextHeight)
+		if err == nil && k.hasStarted() && !own.hasStarted(k.location()) {
+			err = k.markStarted(ctx, seat.Key)
+		}
 	}
 	k.heedStop(err)
-	return err
+	return own, err
 }
 
 // watchGate opens the gate of each seat that the node takes, and looks at it while there are no blocks. Until the
@@ -121,7 +128,7 @@ func (k *Keeper) watchGate(ctx context.Context) {
 		seat, reason := k.fence.seat.Load(), ""
 		if seat == nil {
 			_ = k.probe(ctx) // Obstacle has the result.
-		} else if err := k.checkSeat(ctx, *seat); errors.Is(err, errNoGate) || errors.Is(err, errMoved) ||
+		} else if _, err := k.checkSeat(ctx, *seat); errors.Is(err, errNoGate) || errors.Is(err, errMoved) ||
 			errors.Is(err, archive.ErrUnfit) {
 			reason = err.Error()
 		}

@@ -28,12 +28,13 @@ type Departure struct {
 	folder
 	openings *Openings
 	// to is the present Location, or nowhere.
-	to string
+	to  string
+	due bool
 }
 
 // Depart notes which gates of its generation a node has left. The site needs no archive unless it has off-site blocks.
 func Depart(site Site, in generation.Generation, offSite bool, openings *Openings) (*Departure, error) {
-	d := &Departure{folder{&site, in}, openings, nowhere}
+	d := &Departure{folder: folder{&site, in}, openings: openings, to: nowhere}
 	if offSite {
 		d.to = site.location()
 	}
@@ -41,15 +42,18 @@ func Depart(site Site, in generation.Generation, offSite bool, openings *Opening
 		n.Open = slices.DeleteFunc(n.Open, func(o opening) bool { return !strings.HasPrefix(o.Name, d.gatesPrefix()) })
 		for i := range n.Open {
 			if n.Open[i].Location != d.to {
-				n.Open[i].Left, n.HasLeft = true, true
+				n.Open[i].Left, n.HasLeft, d.due = true, true, true
 			}
 		}
 	})
 	return d, err
 }
 
-// Begin comes before the node's first signature. It fails with a Stop if one of those gates has that, and does not
-// fail for a place that is silent.
+// IsDue reports whether the node had left any gate when it started.
+func (d *Departure) IsDue() bool { return d.due }
+
+// Begin comes after the node's start, and before its first signature. It fails with a Stop if one of those gates has
+// that, and does not fail for a place that is silent.
 func (d *Departure) Begin(ctx context.Context) (finished bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, closeWithin)
 	defer cancel()

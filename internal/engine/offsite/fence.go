@@ -1,6 +1,7 @@
 package offsite
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -13,7 +14,6 @@ import (
 
 	"tidewater.example/ferry/internal/storage/archive"
 	"tidewater.example/ferry/internal/transport/wake"
-	"tidewater.example/ferry/internal/wire/event"
 )
 
 const (
@@ -41,6 +41,8 @@ type fence struct {
 	stop atomic.Pointer[Stop]
 	// probed is nil until the store has answered a probe.
 	probed atomic.Pointer[verdict]
+	// started is closed once the node knows of no later block than its own, and waits for no witness.
+	started chan struct{}
 	// departing is raised if the node signs while a gate that it has left is still open.
 	departing wake.Signal
 	departed  atomic.Bool
@@ -58,6 +60,22 @@ type verdict struct {
 func (k *Keeper) Fence(seat Seat) {
 	if before := k.fence.seat.Swap(&seat); before == nil || !before.Key.Equal(seat.Key) {
 		wake.Raise(k.fence.changed)
+	}
+}
+
+// Started says that the node's start is over. It is called once. Until then the node may be a copy that is only being
+// tried out, so it takes over no gate and closes none.
+func (k *Keeper) Started() {
+	close(k.fence.started)
+	wake.Raise(k.fence.changed)
+}
+
+func (k *Keeper) hasStarted() bool {
+	select {
+	case <-k.fence.started:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -109,8 +127,8 @@ func (k *Keeper) putFenced(ctx context.Context, key ed25519.PrivateKey, b Block)
 	if unwritten != nil && !errors.Is(unwritten, archive.ErrTaken) {
 		return unwritten
 	}
-	if err := errors.Join(unwritten, k.checkGate(ctx, key, func() uint64 { return height })); err != nil {
-		return err
+	if _, shut := k.checkGate(ctx, key, func() uint64 { return height }); unwritten != nil || shut != nil {
+		return errors.Join(unwritten, shut)
 	}
 	return k.depart(ctx)
 }
@@ -118,8 +136,13 @@ func (k *Keeper) putFenced(ctx context.Context, key ed25519.PrivateKey, b Block)
 // depart waits for the first signature. A rehearsal's nodes may have the real ones' notes, but they sign nothing in the
 // real ones' generation.
 func (k *Keeper) depart(ctx context.Context) error {
-	if k.fence.departed.Load() {
+	if k.fence.departed.Load() || !k.config.Departure.IsDue() {
 		return nil
+	}
+	select {
+	case <-k.fence.started:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	// The block may be attested by others meanwhile, which ends its context.
 	finished, err := k.config.Departure.Begin(context.WithoutCancel(ctx))
@@ -140,7 +163,8 @@ func (k *Keeper) finishDeparture(ctx context.Context) {
 	}
 }
 
-// createBlock writes over nothing but a copy of the same block, whose note may lack the attestation of the one before.
+// createBlock writes over nothing but a copy of the same block. Its note may lack the attestation of the one before,
+// and a node that had the wrong program has left another result.
 func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block) error {
 	name, content, err := f.encodeBlock(key, b)
 	if err != nil {
@@ -153,26 +177,26 @@ func (f folder) createBlock(ctx context.Context, key ed25519.PrivateKey, b Block
 	there, err := f.getBlock(ctx, archive.Object{Name: name}, b.Record.GetHeight())
 	if isSilence(err) {
 		return err
-	} else if err != nil || there.commitment != event.CommitmentOf(b.Record) {
+	} else if err != nil || !b.isCopiedIn(there) {
 		return taken
 	}
 	return f.Put(ctx, name, content)
 }
 
 // checkGate asks for the height once it has the gate, since the node may have gone on meanwhile.
-func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height func() uint64) error {
+func (k *Keeper) checkGate(ctx context.Context, key ed25519.PrivateKey, height func() uint64) (gate, error) {
 	g, _, err := k.getGate(ctx, k.gatesPrefix()+tagOf(key))
 	switch {
 	case archive.IsLoss(err):
-		return fmt.Errorf("%w (%w)", errNoGate, err)
+		err = fmt.Errorf("%w (%w)", errNoGate, err)
 	case g.Stop != nil:
-		return g.Stop
+		err = g.Stop
 	case g.isLeft(k.location()):
-		return g.left()
+		err = g.left()
 	case g.Floor > height():
-		return errOvertaken
+		err = errOvertaken
 	}
-	return err
+	return g, err
 }
 
 // enter opens a validator's gate if the node has never done so in this archive and generation. It then looks for a stop
@@ -212,9 +236,19 @@ func (k *Keeper) open(ctx context.Context, own opening, hasLeft bool) error {
 			return fmt.Errorf("%w (%w)", errNoGate, lost)
 		} else if g.isLeft(own.Location) && !hasLeft {
 			return g.left()
+		} else if g.isLeft(own.Location) {
+			g.MovedTo, g.Started = "", false
 		}
-		g.Location, g.MovedTo = own.Location, ""
+		g.Location = cmp.Or(g.Location, own.Location)
 		return nil
+	})
+}
+
+// markStarted lets a validator's later starts go by this archive alone.
+func (k *Keeper) markStarted(ctx context.Context, key ed25519.PrivateKey) error {
+	return k.changeGate(ctx, k.gatesPrefix()+tagOf(key), func(g *gate, lost error) error {
+		g.Location, g.Started = k.location(), true
+		return lost
 	})
 }
 

@@ -2,6 +2,7 @@ package offsite
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -39,7 +40,14 @@ func (h *history) validator(seat int) *validator {
 	return v.restart(*h.Site)
 }
 
+// restart goes through a whole start.
 func (v *validator) restart(at Site) *validator {
+	v.boot(at).Started()
+	return v
+}
+
+// boot begins a start.
+func (v *validator) boot(at Site) *validator {
 	departure, err := Depart(at, v.h.generation, true, v.state)
 	v.h.must(err)
 	v.stopped = false
@@ -175,7 +183,7 @@ func TestATwinNeitherSignsNorDeniesEvenOnceCopiesArePruned(t *testing.T) {
 func TestNoStartTakesAnEmptiedArchiveForANewOne(t *testing.T) {
 	h := newHistory(t)
 	v := h.validator(0)
-	h.must(errors.Join(v.sign(1, 0), v.CheckStart(t.Context(), 1)))
+	h.must(errors.Join(v.sign(1, 0), v.CheckCurrent(t.Context()), v.boot(*h.Site).CheckStart(t.Context(), 1)))
 	emptied := filepath.Join(h.dir, "port.recovery")
 	h.must(errors.Join(os.RemoveAll(emptied), os.Mkdir(emptied, 0o700)))
 	h.want("a block", v.sign(2, 0), errNoGate)
@@ -186,6 +194,64 @@ func TestNoStartTakesAnEmptiedArchiveForANewOne(t *testing.T) {
 		t.Error("a new place stands in for the members")
 	}
 	h.want("a block at a new place", v.sign(2, 0), nil)
+}
+
+func TestAStartGoesByNoArchiveWithWhichNoneHasEnded(t *testing.T) {
+	h, replica := newHistory(t), t.TempDir()
+	var all []*validator
+	for seat := range 3 {
+		all = append(all, h.validator(seat))
+		h.must(errors.Join(all[seat].sign(1, 0), all[seat].CheckCurrent(t.Context())))
+	}
+	all = append(all, h.validator(-1))
+	starts := func(what string, at Site, want error) {
+		for _, v := range all {
+			h.want(what, v.boot(at).CheckStart(t.Context(), 1), want)
+		}
+	}
+	starts("a start", *h.Site, nil)
+
+	h.must(os.CopyFS(replica, os.DirFS(h.dir)))
+	starts("a start with a replica", h.siteAt(replica), errNewPlace)
+	starts("another", h.siteAt(replica), errNewPlace)
+	if found, err := h.siteAt(replica).Gates(t.Context(), h.generation); err != nil || found.Covers(h.root) {
+		t.Errorf("a recovery would take the replica for the original: %+v, %v", found, err)
+	}
+	for _, v := range all[:3] {
+		_, err := v.restart(h.siteAt(replica)).checkSeat(t.Context(), v.seat)
+		h.must(err)
+	}
+	starts("a start after one has ended there", h.siteAt(replica), nil)
+
+	h.generation.Number, h.generation.Height = 1, 1
+	starts("the first start of a generation", h.siteAt(replica), errNewPlace)
+}
+
+func TestACopyThatIsStillStartingClosesNoGate(t *testing.T) {
+	h := newHistory(t)
+	v := h.validator(0)
+	h.must(v.sign(1, 0))
+	clone := v.twin().boot(h.siteAt(t.TempDir()))
+	h.must(clone.CheckCurrent(t.Context()))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	h.want("its block", clone.depart(ended), context.Canceled)
+	h.want("the real node's block", v.sign(2, 0), nil)
+}
+
+func TestAValidatorThatHadTheWrongProgramSignsTheSameDecision(t *testing.T) {
+	h := newHistory(t)
+	v := h.validator(0)
+	sign := func(decision string, result byte) error {
+		return v.put(t.Context(), v.seat, Block{
+			Record: &ledgerv1.Block{Height: 1, Statements: [][]byte{{result}}}, Writes: [][]byte{{}}, Fenced: true,
+			Decided:   [][]byte{[]byte(decision)},
+			IsDecided: func(other []byte) bool { return string(other) == decision },
+		})
+	}
+	h.must(sign("decided", 0))
+	h.want("another result", sign("decided", 1), nil)
+	h.want("another decision", sign("a twin's", 2), archive.ErrTaken)
 }
 
 func TestAValidatorThatMovesClosesItsGate(t *testing.T) {

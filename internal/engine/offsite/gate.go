@@ -11,8 +11,11 @@ import (
 
 // A gate says whether one validator may sign in one generation. Every change to it is a compare-and-swap.
 type gate struct {
-	// Location is the archive's, as the validator knows it. A replica of the gate therefore names its original.
+	// Location is the archive's, as the validator knows it. A replica of the gate therefore names its original, until
+	// the validator has finished a start there.
 	Location string `json:"location"`
+	// Started says that it has finished one at that Location, so that no block after its data was signed elsewhere.
+	Started bool `json:"started,omitempty"`
 	// Floor is the first height of which no copy may have been deleted. A free name below it shows nothing.
 	Floor uint64 `json:"floor"`
 	Stop  *Stop  `json:"stop,omitempty"`
@@ -22,6 +25,8 @@ type gate struct {
 
 // isLeft is false if the validator has only taken another name for the same place.
 func (g *gate) isLeft(here string) bool { return g.MovedTo != "" && g.MovedTo != here }
+
+func (g *gate) hasStarted(here string) bool { return g.Started && g.Location == here }
 
 func (g *gate) left() error {
 	return fmt.Errorf("%w, and gone on with %.200q: this node has its former settings", errMoved, g.MovedTo)

@@ -131,7 +131,10 @@ func NewKeeper(config Config) *Keeper {
 	return &Keeper{
 		config: config, folder: folder{&config.Site, config.Generation},
 		queue: make(chan queued, mostQueued), due: make(chan attempt, 1), seated: wake.NewSignal(),
-		fence: fence{changed: wake.NewSignal(), departing: wake.NewSignal(), entering: semaphore.NewWeighted(1)},
+		fence: fence{
+			changed: wake.NewSignal(), started: make(chan struct{}), departing: wake.NewSignal(),
+			entering: semaphore.NewWeighted(1),
+		},
 	}
 }
 

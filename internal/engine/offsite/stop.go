@@ -58,14 +58,16 @@ type Stopped struct {
 	// Elsewhere has the other Locations at which validators opened them, or to which they have moved. This archive may
 	// then be a replica, or a former one.
 	Elsewhere []string
-	// here has the tags of the other gates.
-	here []string
+	// here has the tags of the other gates, and started those of them that show a finished start.
+	here, started []string
 }
 
 func (s *Stopped) count(tag string, g gate, here string) {
 	s.Seats++
 	if at := cmp.Or(g.MovedTo, g.Location); at == here {
-		s.here = append(s.here, tag)
+		if s.here = append(s.here, tag); g.hasStarted(here) {
+			s.started = append(s.started, tag)
+		}
 	} else if !slices.Contains(s.Elsewhere, at) {
 		s.Elsewhere = append(s.Elsewhere, at)
 	}
@@ -73,10 +75,12 @@ func (s *Stopped) count(tag string, g gate, here string) {
 
 // Covers reports whether so many of a set's validators sign through this archive that no quorum is left without it,
 // even if some of those are faulty.
-func (s Stopped) Covers(root route.TrustRoot) bool {
+func (s Stopped) Covers(root route.TrustRoot) bool { return areQuorum(s.here, root) }
+
+func areQuorum(tags []string, root route.TrustRoot) bool {
 	validators, count := quorum.Validators(root.Data), 0
 	for _, key := range validators {
-		if slices.Contains(s.here, publicTag(key)) {
+		if slices.Contains(tags, publicTag(key)) {
 			count++
 		}
 	}

@@ -55,7 +55,7 @@ func (l *spreadLedger) checkpointBy(validators ...*validator) {
 func TestAStopReachesEveryStoreAndARecoveryPassesOverNone(t *testing.T) {
 	l := newSpreadLedger(t)
 	for _, v := range l.all {
-		l.must(v.sign(1, 0))
+		l.must(errors.Join(v.sign(1, 0), v.CheckCurrent(t.Context())))
 	}
 	l.must(os.Rename(l.dirs[0], l.dirs[0]+".away"))
 	if l.all[0].sign(2, 0) == nil || l.all[1].sign(2, 0) != nil || l.all[1].CheckStart(t.Context(), 2) != nil {

@@ -135,6 +135,11 @@ func (n *Node) Deadline() time.Time { return n.deadline }
 // Answering reports whether the node serves clients.
 func (n *Node) Answering() bool { return n.answering }
 
+// HasStarted reports whether the node has heard enough witnesses, and nothing shows that its data is old.
+func (n *Node) HasStarted() bool {
+	return n.ballot != nil && n.facts.Held == "" && !n.isSearching() && n.proven == 0
+}
+
 func (n *Node) do(effect any) { n.effects = append(n.effects, effect) }
 
 func (n *Node) wakeBy(at time.Time) {
