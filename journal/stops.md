@@ -20,6 +20,9 @@ A stop ends a generation and not a list of seats. A list would miss a validator 
 Stopping the generations that have gates was not enough. A tester, a model, restored a ledger after its settlement, and it executed a refunded call in a new generation. A restore that had not yet started had no gates to stop either.
 So a recovery announces its generation and then looks for a settlement's mark, and a settlement writes that mark and then lists the generations. One of the two always sees the other.
 
+A stopped validator still copies one block before it reads its gate. In two storms of four, such copies came after the second reading, and the restored nodes took them for a block that they lacked.
+So a restore that has stopped a quorum notes in the archive that its generation is whole. Starts and further machines then pass over that one block, and no later one.
+
 `spec/gate.pml` has both sides, with a faulty seat, a twin of each sound one, gates that open late, and pruning. It has no error in 6.4 million states, and each of its nine weakened rules fails.
 It has two heights and one store. It leaves out a second recovery, moves of the archive, a store that is out of reach, and liveness.
 

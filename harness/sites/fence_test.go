@@ -57,7 +57,7 @@ func TestALedgerThatIsRestoredAfterASettlementWaitsForTheSurvivor(t *testing.T) 
 	w.OK("admin", "settlement", "sign", "port", file)
 	w.OK("admin", "settlement", "apply", "bank", file)
 	w.Stop("bank.node0")
-	w.OK("restore", "port", "--without", "bank")
+	w.OK("restore", "port", "--without", "bank", "--despite-settlement")
 	w.startPort()
 	w.Eventually("doctor", "its start is cold", "has no answer from bank")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -207,6 +208,35 @@ func TestARestoreKeepsWhatWasConfirmedUntilItsStop(t *testing.T) {
 	w.OK("restore", "port")
 	w.Start()
 	w.Eventually("trace late --from port", "executed")
+}
+
+// A validator copies its block before it reads its gate, so stopped ones may still leave copies of the next.
+func TestCopiesThatFollowAStopHoldUpNoRecovery(t *testing.T) {
+	t.Parallel()
+	w, archive := inDirectory(t, true)
+	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
+	w.Eventually("call port/echo bank/echo --key second --wait 5s", "executed")
+	w.destroy(false)
+	w.Stop("bank.node0", "relay-0", "relay-1")
+	w.Must(os.RemoveAll(w.Layout.SeenFile("port.gateway0")))
+	last := lastBlock(w.Operator, "archive")
+	aside := map[string]string{}
+	for _, path := range objects(archive, fmt.Sprintf("port.recovery/g0/b*/h%012d.*", last)) {
+		aside[path] = filepath.Join(t.TempDir(), "copy")
+		w.Must(os.Rename(path, aside[path]))
+	}
+	var first, second process.Restored
+	w.Decode(w.OK("restore", "port", "--json", "--old-validators-gone", "--without", "bank"), &first)
+	for path, moved := range aside {
+		w.Must(os.Rename(moved, path))
+	}
+	w.Decode(w.OK("restore", "port", "--json", "--without", "bank", "--generation", first.Generation.String()), &second)
+	if first.Height != uint64(last-1) || second.Height != first.Height {
+		t.Fatalf("the restores end at blocks %d and %d, and the late copies are of %d", first.Height, second.Height, last)
+	}
+	w.startPort()
+	w.Succeeds("proceed port --without bank")
+	w.Succeeds("call port/echo bank/echo --detach --key afterwards", "saved")
 }
 
 // Promise 3.

@@ -65,11 +65,15 @@ func (r *Reader) lastInReach(f folder, after uint64) (finding, error) {
 // overlooked is Later for the generations from which one may have been restored. It leaves out those that a vouch has
 // disowned, and those whose last blocks an operator has given up.
 func (r *Reader) overlooked(by generation.Generation) (uint64, error) {
+	after := by.Height
+	if r.isWhole(by) {
+		after++
+	}
 	for _, f := range r.folders {
 		if f.generation.Number >= by.Number || f.generation.VouchedMs != by.VouchedMs || by.Height == 0 {
 			continue
 		}
-		last, err := r.lastFinding(f, by.Height)
+		last, err := r.lastFinding(f, after)
 		if err == nil && last.Height == 0 {
 			last.Attested, err = r.attestedInPlaceOf(f, by)
 		}

@@ -35,6 +35,9 @@ type Reader struct {
 	lineage  []folder
 	listings sync.Map
 	ahead    *ahead[[]lazyCopy]
+	// joined and joinedAt are zero, or as Join has set them.
+	joined   generation.Generation
+	joinedAt uint64
 }
 
 type lazyCopy struct {

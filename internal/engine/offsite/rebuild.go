@@ -147,7 +147,7 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 	var damage error
 	for more := true; err == nil; {
 		r.learn(b.root)
-		if done.Current = done.Current || b.root.Equal(r.roots[len(r.roots)-1]); !more {
+		if done.Current = done.Current || b.root.Equal(r.roots[len(r.roots)-1]); !more || b.isAtJoin() {
 			break
 		}
 		damage = nil
@@ -162,7 +162,9 @@ func (r *Reader) rebuildFrom(path string, c *checkpoint, root route.TrustRoot, s
 	case done.Height < max(done.Generation.Height, 1):
 		return done, cmp.Or(damage, fmt.Errorf("block %d is not in the archive: %w", done.Height+1, archive.ErrMissing))
 	}
-	done.Doubt, err = b.doubt(damage)
+	if !b.isAtJoin() {
+		done.Doubt, err = b.doubt(damage)
+	}
 	return done, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"tidewater.example/ferry/internal/engine/generation"
 	"tidewater.example/ferry/internal/storage/archive"
@@ -33,6 +34,32 @@ func (f folder) changeEverywhere(ctx context.Context, name string, change func(s
 func (s Site) Announce(ctx context.Context, g generation.Generation) error {
 	f := folder{&s, g}
 	return f.changeEverywhere(ctx, f.stopName(), func(folder, *gate) {})
+}
+
+// DeclareWhole says that a generation has every block that earlier ones attested, since its restore read the archive
+// after their stops. A stopped validator copies one more block before it finds its stop, and that copy shows no loss.
+func (s Site) DeclareWhole(ctx context.Context, g generation.Generation) error {
+	f := folder{&s, g}
+	return f.changeEverywhere(ctx, f.stopName(), func(_ folder, g *gate) { g.Whole = true })
+}
+
+// isWhole is false unless a store that answers has that word.
+func (r *Reader) isWhole(g generation.Generation) bool {
+	return slices.ContainsFunc(folder{r.site, g}.stores(), func(store folder) bool {
+		found, _, _ := store.getGate(r.ctx, store.stopName())
+		return found.Whole
+	})
+}
+
+// Join has Rebuild go no further than a block in the generations before a whole one, whose restore ended there.
+func (r *Reader) Join(g generation.Generation, height uint64) {
+	if r.isWhole(g) {
+		r.joined, r.joinedAt = g, height
+	}
+}
+
+func (b *rebuilding) isAtJoin() bool {
+	return generation.Compare(b.lineage[0].generation, b.joined) < 0 && b.last.GetHeight() == b.joinedAt
 }
 
 // End leaves word that no generation is to follow the present ones. It stops none of those.

@@ -55,6 +55,8 @@ type Source struct {
 	// SkipHistory leaves the old spans to the nodes' scrubbers.
 	SkipHistory   bool
 	OldValidators OldValidators
+	// joined is the generation that the operator has named, or zero.
+	joined Generation
 }
 
 // Restore gives a data directory, or one that it makes from the archive, to each node of a CometBFT ledger whose key is
@@ -86,6 +88,7 @@ func Restore(
 	if err := cmp.Or(prepareReseating(local[0], source), local[0].proceed(source.Without)); err != nil {
 		return nil, err
 	}
+	source.joined = named
 	r := &restoring{local: local, names: names, source: source, named: named}
 	done, err := r.try(ctx)
 	for errors.Is(err, errReadAgain) {
@@ -124,6 +127,8 @@ func (r *restoring) stopOthers(ctx context.Context, q inquiry, found finding, do
 	again, err := r.stopper.takeOver(ctx, r.local, known, &done.Recovered, !r.named.IsZero())
 	if again {
 		return errReadAgain
+	} else if err == nil && r.named.IsZero() {
+		err = r.stopper.declareWhole(ctx, done.Generation)
 	}
 	return err
 }

@@ -87,6 +87,11 @@ func rebuild(ctx context.Context, p *process, dir string, signed offsite.Signed,
 	} else if err != nil {
 		return nil, refuse(err, mendArchive)
 	}
+	if joined := options.joined; !joined.IsZero() && options.Order == nil {
+		reader.Join(joined, joined.Height)
+	} else if !joined.IsZero() {
+		reader.Join(joined, joined.Height-1) // Its base is the block that the order makes.
+	}
 	rebuilt, err := reader.Rebuild(filepath.Join(dir, filepath.Dir(storeLock)), signed)
 	// An order's validators have yet to take office, and it names those that it replaces.
 	if err == nil && !rebuilt.Current && options.Order == nil {

@@ -155,6 +155,14 @@ func (s *Stopper) announce(ctx context.Context, g Generation, despite bool) erro
 	return s.checkUnsettled(ctx, false)
 }
 
+// declareWhole follows a reading that has left nothing to stop.
+func (s *Stopper) declareWhole(ctx context.Context, g Generation) error {
+	if s.doubt != nil || len(s.done) == 0 {
+		return nil
+	}
+	return hint.Next(s.site.DeclareWhole(ctx, g), allowWrites)
+}
+
 // stopFor stops the generations that another takes the place of. A machine that joins one stops no later one, and
 // reads again only if the first machine's stops are not in this archive.
 func (s *Stopper) stopFor(ctx context.Context, entered Generation, joins bool) (again bool, _ error) {
