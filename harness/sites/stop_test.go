@@ -232,7 +232,7 @@ func TestCopiesThatFollowAStopHoldUpNoRecovery(t *testing.T) {
 	}
 	w.Decode(w.OK("restore", "port", "--json", "--without", "bank", "--generation", first.Generation.String()), &second)
 	if first.Height != uint64(last-1) || second.Height != first.Height {
-		t.Fatalf("the restores end at blocks %d and %d, and the late copies are of %d", first.Height, second.Height, last)
+		t.Fatalf("the restores end at %d and %d, and the late copies are of %d", first.Height, second.Height, last)
 	}
 	w.startPort()
 	w.Succeeds("proceed port --without bank")

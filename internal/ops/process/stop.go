@@ -157,10 +157,10 @@ func (s *Stopper) announce(ctx context.Context, g Generation, despite bool) erro
 
 // declareWhole follows a reading that has left nothing to stop.
 func (s *Stopper) declareWhole(ctx context.Context, g Generation) error {
-	if s.doubt != nil || len(s.done) == 0 {
-		return nil
+	if s.doubt == nil && len(s.done) > 0 {
+		return hint.Next(s.site.DeclareWhole(ctx, g), allowWrites)
 	}
-	return hint.Next(s.site.DeclareWhole(ctx, g), allowWrites)
+	return nil
 }
 
 // stopFor stops the generations that another takes the place of. A machine that joins one stops no later one, and
