@@ -96,6 +96,11 @@ func (v *vigil) begin(ctx context.Context, own *registry.Registry, heard func(bo
 	q := question{v, hindsight.Tip{Root: own.Root, Registry: own}, heard}
 	_, err := v.askOwnDisk(ctx, q.tip)
 	if err != nil {
+		heard(true)                             // It takes no work meanwhile.
+		_ = v.heedNotes(q.tip, v.allNotes(ctx)) // The siblings may have been told to go on while this node was away.
+		_, err = v.askOwnDisk(ctx, q.tip)
+	}
+	if err != nil {
 		q.judge(func() error { return fmt.Errorf("%s: %w", ownDisk, err) })
 	}
 	return q, err == nil
