@@ -50,7 +50,7 @@ func TestALedgerThatIsRestoredAfterASettlementWaitsForTheSurvivor(t *testing.T) 
 	bucket, _ := startMinIO(t)
 	w := start(t, func(port *netfile.LedgerPlan) { port.Archive, port.OffSite = bucket, true })
 	w.Eventually("call bank/echo port/echo --key first --wait 5s", "executed")
-	w.cutPower()
+	w.lose(w.portProcesses(), false) // A disk that stayed could have a block that nobody has signed, or copied.
 	file := filepath.Join(t.TempDir(), "settlement.json")
 	w.OK("admin", "peer", "suspend", "bank", "port")
 	w.OK("admin", "settlement", "draft", "bank", "port", file)
