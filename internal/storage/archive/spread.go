@@ -170,9 +170,9 @@ func (s *spread) list(ctx context.Context, prefix string, versions bool, each fu
 
 // open first finds a store that has the object, unless a listing has named one.
 func (s *spread) open(ctx context.Context, o object) (io.ReadCloser, int64, error) {
-	if o.store == 0 {
+	if wanted := o; o.store == 0 { // A slow store may still read that once another has answered.
 		found, err := ask(ctx, s, func(ctx context.Context, store *Archive) (has bool, _ error) {
-			content, _, err := store.bucket.open(ctx, o)
+			content, _, err := store.bucket.open(ctx, wanted)
 			if err == nil {
 				return true, content.Close()
 			} else if errors.Is(err, ErrMissing) {
