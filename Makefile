@@ -27,9 +27,10 @@ test: test-quick test-long test-cosmos
 test-quick: $(NODE)
 	go test ./...
 
-# The census fails if a test fails, or is in neither tier.
+# The census fails if a test fails, or is in neither tier. One package has a test that needs a build without cgo.
 test-long: $(NODE)
-	go test -json -tags long $(TIMEOUT) $(AT_ONCE) $(TIERED) | go run ./internal/testkit/tier/census
+	{ go test -json -tags long $(TIMEOUT) $(AT_ONCE) $(TIERED); CGO_ENABLED=0 go test -json ./internal/transport/wake; } \
+		| go run ./internal/testkit/tier/census
 
 test-cosmos:
 	go -C cosmos test $(TIMEOUT) $(AT_ONCE) ./...
