@@ -76,9 +76,11 @@ func (b *s3) put(ctx context.Context, name string, content []byte) error {
 	return err
 }
 
+// upload signs a checksum in place of the content. A bucket with Object Lock refuses an upload that has none. Every
+// store knows MD5, so that serves unless the options have a cheaper one.
 func (b *s3) upload(ctx context.Context, name string, content []byte, options minio.PutObjectOptions) (object, error) {
-	// A bucket with Object Lock refuses an upload that has no checksum.
-	options.DisableMultipart, options.SendContentMd5, options.ServerSideEncryption = true, true, b.encryption
+	options.DisableMultipart, options.DisableContentSha256, options.ServerSideEncryption = true, true, b.encryption
+	options.SendContentMd5 = options.UserMetadata[crcHeader] == ""
 	info, err := b.client.PutObject(ctx, b.bucket, path.Join(b.prefix, name), bytes.NewReader(content),
 		int64(len(content)), options)
 	return object{name: name, version: info.VersionID}, err

@@ -14,6 +14,9 @@ const (
 	// A store answers 409 to a conditional write that overlaps another request for its name, and decides nothing.
 	mostConflicts = 10
 	conflictPause = 20 * time.Millisecond
+	// crcHeader has the checksum of a conditional write, at a twentieth of the cost of MD5. It is the older of the two
+	// features, and Fences shows that a store takes both.
+	crcHeader = "X-Amz-Checksum-Crc32c"
 )
 
 func (b *s3) read(ctx context.Context, name string) ([]byte, Version, error) {
@@ -30,7 +33,8 @@ func (b *s3) read(ctx context.Context, name string) ([]byte, Version, error) {
 }
 
 func (b *s3) swap(ctx context.Context, name string, from Version, content []byte) error {
-	var options minio.PutObjectOptions
+	sum := minio.ChecksumCRC32C.ChecksumBytes(content).Encoded()
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{crcHeader: sum}}
 	if from == Absent {
 		options.SetMatchETagExcept("*")
 	} else {

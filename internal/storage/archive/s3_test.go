@@ -3,8 +3,10 @@ package archive
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -102,6 +104,20 @@ func TestAnUploadHasAChecksumAndOutlastsASlowDown(t *testing.T) {
 		}
 	})
 	must(t, a.bucket.put(t.Context(), "object", content))
+}
+
+func TestAConditionalUploadOfAnySizeHasASignedChecksum(t *testing.T) {
+	a := behind(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		sum := binary.BigEndian.AppendUint32(nil, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
+		if r.Header.Get(crcHeader) != base64.StdEncoding.EncodeToString(sum) || r.Header.Get("Content-Md5") != "" ||
+			!strings.Contains(r.Header.Get("Authorization"), strings.ToLower(crcHeader)) {
+			refuse(w, http.StatusBadRequest, "BadDigest")
+		}
+	})
+	for _, size := range []int{0, 1, smallUploadBytes, smallUploadBytes + 1} {
+		must(t, a.bucket.swap(t.Context(), "object", Absent, []byte(strings.Repeat("x", size))))
+	}
 }
 
 func TestATransferThatStopsHalfWayFails(t *testing.T) {

@@ -11,10 +11,16 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"tidewater.example/ferry/internal/transport/socket"
 )
 
-// mostErrorBytes is far above the size of a store's error.
-const mostErrorBytes = 64 << 10
+const (
+	// mostErrorBytes is far above the size of a store's error.
+	mostErrorBytes = 64 << 10
+	// An upload of up to smallUploadBytes leaves in one write with its headers.
+	smallUploadBytes, mostHeaderBytes = 28 << 10, 4 << 10
+)
 
 // stallLimit ends a transfer that has stopped. One that is only slow may take as long as it needs. Tests shorten it.
 var stallLimit = 20 * time.Second
@@ -27,13 +33,14 @@ func newTransport(secure bool) (http.RoundTripper, error) {
 	if err != nil {
 		return nil, err
 	}
+	plain.WriteBufferSize = smallUploadBytes + mostHeaderBytes
 	dial, limit := plain.DialContext, stallLimit
 	plain.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return watchedConn{conn, limit}, nil
+		return watchedConn{socket.Quieten(conn), limit}, nil
 	}
 	return transport{plain}, nil
 }
@@ -44,6 +51,16 @@ var errNotTheStore = errors.New("something that stands before the bucket has ans
 // a page of its own with 200 during maintenance. The library would take those for a missing object, and for an upload
 // or an empty listing.
 func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > 0 && request.ContentLength <= smallUploadBytes {
+		// Package http sends the headers ahead of any body that it does not know to be in memory.
+		body := make([]byte, request.ContentLength)
+		_, err := io.ReadFull(request.Body, body)
+		if err = errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+		request = new(*request)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+	}
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err == nil && response.StatusCode < http.StatusMultipleChoices && !isStores(request, response) {
 		return nil, errors.Join(errNotTheStore, response.Body.Close())
@@ -65,7 +82,7 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 // isStores reports whether a success can be the store's own. It answers an upload with an ETag and nothing else.
 func isStores(request *http.Request, response *http.Response) bool {
 	header := response.Header
-	if isUpload := request.Header.Get("Content-Md5") != "" && request.URL.RawQuery == ""; isUpload {
+	if isUpload := request.Method == http.MethodPut && request.URL.RawQuery == ""; isUpload {
 		_, err := io.ReadFull(response.Body, make([]byte, 1))
 		return header.Get("ETag") != "" && errors.Is(err, io.EOF)
 	}

@@ -42,6 +42,15 @@ func quieten(conn net.Conn) net.Conn {
 	return c
 }
 
+// Quieten is for a connection to a server that is not Ferry's. Unlike Tune, it holds back no write.
+func Quieten(conn net.Conn) net.Conn {
+	conn = quieten(conn)
+	if quiet, is := conn.(*quietConn); is {
+		quiet.pacer = nil
+	}
+	return conn
+}
+
 // A direction holds the arguments and results of a read or a write, so that making one allocates nothing.
 type direction struct {
 	name string
