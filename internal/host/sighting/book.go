@@ -63,6 +63,8 @@ type Config struct {
 	// for, and as it judges one. The last call counts. The host sets Registry, by which that is checked.
 	AskForDismissal func(ctx context.Context, own *registry.Registry, heard func(dismissed bool))
 	Registry        func() (*registry.Registry, error)
+	// Rounds, if set, are those of these questions. The book breaks them when the node stands still or ends.
+	Rounds *Rounds
 	// StandsAlone, if set, reports whether the ledger is fenced, so that no work need wait for that question.
 	StandsAlone func() bool
 	// AskSource is set with it. It puts that question to all of a peer's nodes, and also calls assured once a quorum of
