@@ -11,12 +11,11 @@ import (
 	"errors"
 	"fmt"
 
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/limit"
 	"tidewater.example/ferry/internal/wire/member"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 const (
@@ -146,11 +145,12 @@ func Parse(target Target, raw []byte) (*Tx, error) {
 	if r.Len() > ed25519.SignatureSize {
 		batch.Tokens = readTokens(&r, len(batch.Ops))
 	}
-	signature := r.Take(ed25519.SignatureSize)
+	signed := signature.Signed{Key: batch.Session.Signer[:], Signature: r.Take(ed25519.SignatureSize)}
 	if r.Done() != nil || len(batch.Ops) == 0 {
 		return nil, fmt.Errorf("batch: %w", codec.ErrMalformed)
 	}
-	if !voi.Verify(batch.Session.Signer[:], target.signedBytes(raw[:len(raw)-len(signature)]), signature) {
+	signed.Message = target.signedBytes(raw[:len(raw)-ed25519.SignatureSize])
+	if !signature.Ferry.VerifyOnce(signed) {
 		return nil, errors.New("batch: not signed for this ledger by its signer")
 	}
 	for i := range batch.Ops {

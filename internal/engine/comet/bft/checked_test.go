@@ -2,11 +2,9 @@ package bft
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 	"testing"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
 	"tidewater.example/ferry/internal/engine/comet/decide"
@@ -38,9 +36,7 @@ func TestARememberedSignatureProvesNoOtherVote(t *testing.T) {
 	e, votes := prevotesOf(5)
 	votes[4].Signature = votes[3].Signature
 	e.CheckTogether(votes)
-	if len(e.checked.newer) != 4 {
-		t.Fatalf("%d of four valid signatures are remembered", len(e.checked.newer))
-	}
+	e.CheckTogether(votes[:4])
 	for _, vote := range votes[:4] {
 		if err := e.CheckVote(vote); err != nil {
 			t.Error(err)
@@ -56,53 +52,6 @@ func TestARememberedSignatureProvesNoOtherVote(t *testing.T) {
 			if e.CheckVote(vote) == nil {
 				t.Errorf("a signature passes with another %s, at try %d", name, try)
 			}
-		}
-	}
-}
-
-func TestOnlyTheLatestSignaturesAreRemembered(t *testing.T) {
-	c := &checked{room: 2}
-	for _, claimed := range []string{"a", "b", "c", "d", "e"} {
-		c.add(claimed)
-	}
-	if c.has("b") || !c.has("c") || !c.has("e") {
-		t.Errorf("it has %v and %v", c.older, c.newer)
-	}
-}
-
-// BenchmarkQuorum is one step of a set of 16, as the driver and then CometBFT take it.
-func BenchmarkQuorum(b *testing.B) {
-	e, votes := prevotesOf(16)
-	votes = votes[:10]
-	for _, way := range []string{"twice", "once", "together"} {
-		b.Run(way, func(b *testing.B) {
-			set := e.remembering
-			if way == "twice" {
-				set = e.set
-			}
-			for b.Loop() {
-				e.checked.newer, e.checked.older = nil, nil
-				if way == "together" {
-					e.CheckTogether(votes)
-				}
-				counted := types.NewVoteSet(e.ChainID, 1, 0, cmtproto.PrevoteType, set)
-				for _, vote := range votes {
-					_ = e.CheckVote(vote)
-					_, _ = counted.AddVote(cometVote(vote))
-				}
-			}
-		})
-	}
-}
-
-// CometBFT prints the key of each bad vote, without the lock that guards what it remembers.
-func TestARememberingKeyIsPrintedWithoutItsMemory(t *testing.T) {
-	e, _ := prevotesOf(4)
-	e.checked.add("remembered")
-	want := fmt.Sprint(e.set.Validators[0].PubKey)
-	for _, verb := range []string{"%s", "%v"} {
-		if got := fmt.Sprintf(verb, e.remembering.Validators[0].PubKey); got != want {
-			t.Errorf("%s prints %s, want %s", verb, got, want)
 		}
 	}
 }

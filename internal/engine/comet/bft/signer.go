@@ -17,6 +17,7 @@ import (
 
 	"tidewater.example/ferry/internal/engine/comet/decide"
 	"tidewater.example/ferry/internal/engine/watermark"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 // errWithheld refuses a signature that might contradict an earlier one.
@@ -128,9 +129,7 @@ func (s *Signer) signVote(vote *cmtproto.Vote) (decide.Vote, error) {
 		return decide.Vote{}, err
 	}
 	vote.Timestamp = voteTime(vote.Height)
-	signed := types.VoteSignBytes(s.epoch.ChainID, vote)
-	vote.Signature = ed25519.Sign(s.key, signed)
-	s.epoch.checked.add(claim(cmted25519.PrivKey(s.key).PubKey(), signed, vote.Signature))
+	vote.Signature = signature.ZIP215.Sign(s.key, types.VoteSignBytes(s.epoch.ChainID, vote))
 	return voteFrom(vote)
 }
 
@@ -187,7 +186,7 @@ func (v voter) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	digest := sha256.Sum256(signed)
 	err := v.signer.last.record(at, digest[:], nil)
 	if err == nil {
-		proposal.Signature = ed25519.Sign(v.signer.key, signed)
+		proposal.Signature = signature.ZIP215.Sign(v.signer.key, signed)
 	}
 	return v.report(err)
 }

@@ -15,11 +15,10 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
+	"tidewater.example/ferry/internal/wire/signature"
 )
 
 // Kind is the route.TrustRoot.Kind that this package verifies.
@@ -68,14 +67,15 @@ func (h Header) signedBytes(root []byte) []byte {
 // Sign returns one validator's signature. The caller owes R11: the block is final and durable, and no
 // other was signed at its height.
 func (h Header) Sign(root route.TrustRoot, key ed25519.PrivateKey) []byte {
-	return ed25519.Sign(key, h.signedBytes(root.Data))
+	return signature.Ferry.Sign(key, h.signedBytes(root.Data))
 }
 
 // Signed reports whether a signature is that of the validator at a position in the root.
-func (h Header) Signed(root route.TrustRoot, position int, signature []byte) bool {
+func (h Header) Signed(root route.TrustRoot, position int, untrusted []byte) bool {
 	validators := Validators(root.Data)
-	return position < len(validators) &&
-		expandedKeys.Verify(voi.PublicKey(validators[position]), h.signedBytes(root.Data), signature)
+	return position < len(validators) && signature.Ferry.Verify(signature.Signed{
+		Key: validators[position], Message: h.signedBytes(root.Data), Signature: untrusted,
+	})
 }
 
 // Join makes an attestation from just enough of the signatures, which are by position. It returns nil if
@@ -114,9 +114,6 @@ func Attest(root route.TrustRoot, keys []ed25519.PrivateKey, header Header) ([]b
 		Threshold(len(validators))-len(signatures))
 }
 
-// expandedKeys keeps the tables that a check needs of each recent key, 1.6 KiB apiece. It changes no answer.
-var expandedKeys = cache.NewVerifier(cache.NewLRUCache(8192))
-
 // Verifier implements route.Verifier.
 type Verifier struct{}
 
@@ -142,11 +139,8 @@ func (Verifier) CheckRoot(root []byte) error {
 
 // Verify needs exactly Threshold signatures, by validators in ascending order, all of them valid.
 func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
-	// A batch takes half the time. Its equation is cofactored, so the random weights that it draws
-	// change the answer with a chance of 2^-128, and all validators agree on it.
-	batch := voi.NewBatchVerifierWithCapacity(signaturesOf(trustedRoot))
-	claimed, err := addSignatures(batch, trustedRoot, untrustedAttestation)
-	if err == nil && !batch.VerifyBatchOnly(nil) {
+	claimed, signed, err := signaturesOf(trustedRoot, untrustedAttestation)
+	if err == nil && !signature.Ferry.VerifyAll(signed) {
 		return route.Attested{}, fmt.Errorf("a signature on block %d is not its validator's", claimed.Height)
 	}
 	return claimed, err
@@ -154,47 +148,40 @@ func (Verifier) Verify(trustedRoot, untrustedAttestation []byte) (route.Attested
 
 // VerifyAll implements route.BatchVerifier, with the same equation as Verify.
 func (Verifier) VerifyAll(untrusted []route.Credential) []route.Attested {
-	signatures := 0
-	for _, c := range untrusted {
-		signatures += signaturesOf(c.Root.Data)
-	}
-	batch, claimed := voi.NewBatchVerifierWithCapacity(signatures), make([]route.Attested, len(untrusted))
+	var all []signature.Signed
+	claimed := make([]route.Attested, len(untrusted))
 	for i, c := range untrusted {
-		var err error
-		if claimed[i], err = addSignatures(batch, c.Root.Data, c.Attestation); err != nil {
+		attested, signed, err := signaturesOf(c.Root.Data, c.Attestation)
+		if err != nil {
 			return nil
 		}
+		claimed[i], all = attested, append(all, signed...)
 	}
-	if !batch.VerifyBatchOnly(nil) {
+	if len(all) == 0 || !signature.Ferry.VerifyAll(all) {
 		return nil
 	}
 	return claimed
 }
 
-func signaturesOf(root []byte) int { return Threshold(len(root) / ed25519.PublicKeySize) }
-
-// addSignatures returns what an attestation proves if the batch holds.
-func addSignatures(batch *voi.BatchVerifier, trustedRoot, untrustedAttestation []byte) (route.Attested, error) {
+// signaturesOf also returns what an attestation proves if they are valid.
+func signaturesOf(trustedRoot, untrustedAttestation []byte) (route.Attested, []signature.Signed, error) {
 	validators := Validators(trustedRoot)
 	r := codec.NewReader(untrustedAttestation)
 	header := Header{Height: r.Uint(), TimeMs: r.Int(), Commitment: r.Hash()}
-
-	type vote struct{ key, signature []byte }
-	votes := make([]vote, Threshold(len(validators)))
+	message, signed := header.signedBytes(trustedRoot), make([]signature.Signed, Threshold(len(validators)))
 	var lowest uint64
-	for i := range votes {
+	for i := range signed {
 		position := r.Uint()
 		if position < lowest || position >= uint64(len(validators)) {
-			return route.Attested{}, errors.New("too few signers, or one that is repeated or unknown")
+			return route.Attested{}, nil, errors.New("too few signers, or one that is repeated or unknown")
 		}
-		votes[i], lowest = vote{validators[position], r.Take(ed25519.SignatureSize)}, position+1
+		signed[i] = signature.Signed{
+			Key: validators[position], Message: message, Signature: r.Take(ed25519.SignatureSize),
+		}
+		lowest = position + 1
 	}
 	if err := r.Done(); err != nil {
-		return route.Attested{}, fmt.Errorf("attestation: %w", err)
+		return route.Attested{}, nil, fmt.Errorf("attestation: %w", err)
 	}
-	signed := header.signedBytes(trustedRoot)
-	for _, vote := range votes {
-		expandedKeys.Add(batch, vote.key, signed, vote.signature)
-	}
-	return route.Attested{Height: header.Height, TimeMs: header.TimeMs, Commitment: header.Commitment}, nil
+	return route.Attested{Height: header.Height, TimeMs: header.TimeMs, Commitment: header.Commitment}, signed, nil
 }
