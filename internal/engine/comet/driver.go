@@ -49,6 +49,20 @@ func (n *node) drive() (err error) {
 		case <-n.ctx.Done():
 			return n.disk.flush()
 		}
+		if err == nil {
+			err = n.takeWaiting(outputs)
+		}
+	}
+	return err
+}
+
+// takeWaiting takes what else has come by now, so that one turn serves it all.
+func (n *node) takeWaiting(outputs <-chan any) (err error) {
+	for waiting := len(outputs); waiting > 0 && err == nil; waiting-- {
+		err = n.hearMachine(<-outputs)
+	}
+	for waiting := len(n.events); waiting > 0 && err == nil; waiting-- {
+		err = (<-n.events)()
 	}
 	return err
 }
