@@ -82,7 +82,8 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 // isStores reports whether a success can be the store's own. It answers an upload with an ETag and nothing else.
 func isStores(request *http.Request, response *http.Response) bool {
 	header := response.Header
-	if isUpload := request.Method == http.MethodPut && request.URL.RawQuery == ""; isUpload {
+	hasChecksum := request.Header.Get("Content-Md5") != "" || request.Header.Get(crcHeader) != ""
+	if isUpload := hasChecksum && request.URL.RawQuery == ""; isUpload {
 		_, err := io.ReadFull(response.Body, make([]byte, 1))
 		return header.Get("ETag") != "" && errors.Is(err, io.EOF)
 	}
