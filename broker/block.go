@@ -144,6 +144,8 @@ type Block struct {
 	lastService *service
 	handler     handlerContext
 	intake      intake
+	// decodings is nil until the block has foreseen a call that has a Decode.
+	decodings *Decodings
 }
 
 // Begin starts a block on a store that has had Genesis.
@@ -277,6 +279,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 // nothing to do writes nothing and makes no statement. The Block is then spent.
 func (b *Block) End() Output {
 	b.workQueued()
+	b.decodings.close()
 	b.dismissUnheard()
 	b.finishEffects()
 	if b.env.AfterHandlers != nil {

@@ -44,6 +44,7 @@ type Broker struct {
 	config  Config
 	build   registry.Build
 	watcher Watcher
+	helpers Helpers
 
 	mu sync.Mutex
 	// decoded remembers a few registries by their hashes. The next one shares what it can with the latest.
@@ -111,6 +112,8 @@ type settings struct {
 	grants   grants
 	// closed says why no new call is saved to a peer.
 	closed map[string]string
+	// decodes says that some service has a Decode.
+	decodes bool
 }
 
 // mended reports whether the ledger is past the faults of rules 5.
@@ -150,6 +153,7 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 	for i, registered := range decoded.Services {
 		handlers := b.handlers(registered.Contract, s.versions)
 		s.services[registered.Name] = &service{&decoded.Services[i], handlers, i}
+		s.decodes = s.decodes || handlers.Decode != nil
 	}
 	for _, gateway := range decoded.Gateways {
 		s.gateways[gateway.Key] = true

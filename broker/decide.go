@@ -123,7 +123,7 @@ func (b *Block) rule(p *pair, call *route.Message, service *service, m *remark) 
 	case service.handlers.Execute == nil:
 		return ruling{reason: contract.Refused, result: []byte(codeNoHandler)}
 	}
-	return b.execute(p, call, "Execute", service.handlers.Execute)
+	return b.execute(p, call, "Execute", b.executor(p, call, service))
 }
 
 // execute runs the handler that decides a call.

@@ -34,8 +34,10 @@ func (b *Block) step(p *pair) bool {
 // allowance wait for the next block, and those that had no turn in this one go first.
 func (b *Block) workReady(turnBytes int) {
 	var putOff []*pair
+	foresee := b.foresight()
 	// A try that ends in a hold takes no step, so tries have a bound of their own.
 	b.agenda.ready = b.inTurn(b.agenda.ready, 2*b.env.Steps, turnBytes, func(r *peerRoutes) bool {
+		foresee(r)
 		p, before := b.nextReady(&r.ready), b.markFill()
 		for r.ready.len() > 0 && b.agenda.pairsOver.sitsOut(p) {
 			b.pushReady(p)

@@ -22,6 +22,11 @@ type Contract struct {
 	// ErrNotReady holds the pair and asks again in a later block. Any other error rolls the call
 	// back, and its text goes to the caller. Without it every call is refused.
 	Execute func(Context, Call) (result []byte, err error)
+	// Decode is the part of Execute that needs no state, such as parsing and checking. Execute finds its value in
+	// Call.Decoded, and its error or panic counts as that of Execute, which then does not run. A node may run it ahead
+	// of the call's turn, on any core, more than once, and for a call that is never executed. So it must depend on its
+	// payload alone, and be safe for concurrent use. The payload is its own copy, which the value may point into.
+	Decode func(payload []byte) (decoded any, err error)
 	// Callback runs on the source for an executed call. Outcomes come in index order. After an
 	// error the pair's outcomes wait, and the handler is retried until it succeeds or is waived.
 	Callback func(Context, Outcome) error
@@ -147,7 +152,9 @@ type Call struct {
 	// Key is known on the source only. The call's Outcome carries it again.
 	Key string
 	// Payload is a copy, valid until the handler returns.
-	Payload  []byte
+	Payload []byte
+	// Decoded is, in Execute, what Contract.Decode made of the payload. No other run is given the same value.
+	Decoded  any
 	Deadline time.Time
 	// Waited is, in Execute, the block time since the call was first answered with ErrNotReady.
 	Waited time.Duration

@@ -4,7 +4,8 @@
 // test makes calls, moves the clock and lets the network run, so every run is the same.
 //
 // Each run of a handler is repeated on the same state, to no effect. The test fails if a repeat does anything
-// else, as when the handler ranges over a map.
+// else, as when the handler ranges over a map. A Decode runs once ahead of its block's calls, and for each repeat
+// twice at once, so run such tests with -race too.
 package contracttest
 
 import (
@@ -46,7 +47,11 @@ func New(t testing.TB, services map[string]contract.Contract) *Network {
 		newest.Version, newest.Previous = 0, nil
 		specs[len(specs)-1].Services[address.Service] = repeated(t, name, newest)
 	}
-	return &Network{t: t, ledgers: brokertest.New(t, brokertest.Terms(), specs...), cut: map[*brokertest.Ledger]bool{}}
+	ledgers := brokertest.New(t, brokertest.Terms(), specs...)
+	for _, ledger := range ledgers {
+		ledger.Broker.Enlist(brokertest.Eager{})
+	}
+	return &Network{t: t, ledgers: ledgers, cut: map[*brokertest.Ledger]bool{}}
 }
 
 func parse(t testing.TB, name string) contract.Address {

@@ -25,7 +25,9 @@ func repeated(t testing.TB, service string, c contract.Contract) contract.Contra
 	calling("Prepare", &c.Prepare)
 	calling("Commit", &c.Commit)
 	calling("Abort", &c.Abort)
-	if execute := c.Execute; execute != nil {
+	if c.Decode != nil && c.Execute != nil {
+		c.Decode, c.Execute = checkedDecoding(&repeater{t: t, handler: "Decode or Execute of " + service}, c)
+	} else if execute := c.Execute; execute != nil {
 		r := &repeater{t: t, handler: "Execute of " + service}
 		c.Execute = func(ctx contract.Context, call contract.Call) ([]byte, error) {
 			return r.run(ctx, &call.Payload, func(ctx contract.Context) ([]byte, error) { return execute(ctx, call) })

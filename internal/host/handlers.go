@@ -35,6 +35,7 @@ func (h *Host) watchHandlers() (err error) {
 		},
 	})
 	config.Broker.Watch(h.handlers)
+	config.Broker.Enlist(h.handlers)
 	return err
 }
 

@@ -39,6 +39,8 @@ func (h *Watcher) recallSuspects() {
 	case h.process.Crash == "":
 		h.reprieved = slices.Clone(h.suspects)
 		h.acquit(func(broker.Suspect) bool { return true })
+	case strings.Contains(h.process.Crash, helperFrame): // The run that was noted, if any, may be another call's.
+		h.waryUntil = waryFor
 	case !strings.Contains(h.process.Crash, BlockFrame):
 	case len(noted) != 1:
 		h.waryUntil = waryFor

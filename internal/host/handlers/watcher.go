@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/broker"
@@ -61,6 +62,9 @@ type Watcher struct {
 	// noted says that a file names the run in hand, as it does every run until waryUntil.
 	noted     bool
 	waryUntil time.Duration
+
+	// helping counts the goroutines that run Decode handlers ahead of their turn.
+	helping atomic.Int32
 
 	watchdog    *time.Timer
 	panicLogged time.Time
