@@ -160,7 +160,7 @@ func (c *checker) network() {
 		within(c, path+"count", group.Count, 1, mostLedgers)
 		within(c, path+"block_ms", group.BlockMS, 10, 600_000)
 		if group.OwnPace = !c.file.Has(path + "block_ms"); group.OwnPace {
-			group.BlockMS = netfile.NewBlockMS
+			group.BlockMS = netfile.NewBlockMS(group.Engine)
 		}
 		within(c, path+"jitter_ms", group.JitterMS, 0, group.BlockMS)
 		within(c, path+"finality_ms", group.FinalityMS, 0, 3_600_000)

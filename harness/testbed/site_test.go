@@ -76,7 +76,7 @@ hot = [ { name = "gate", from = "port/0", to = "port/1", rps_each = 1, app = { w
 		if want := "ab"[site]; p.Host[0] != want || bucket.Host[0] != want || bucket.Port() != "7000" {
 			t.Errorf("%s is on %s, and its bucket at %s", p.Name, p.Host, bucket.Host)
 		}
-		if !p.Ledger.OffSite || p.Ledger.PhaseMS != nil || p.Ledger.BlockMS != netfile.NewBlockMS {
+		if !p.Ledger.OffSite || p.Ledger.PhaseMS != nil || p.Ledger.BlockMS != netfile.NewBlockMS(netfile.Comet) {
 			t.Errorf("%s does not run as a new member's does: %+v", p.Name, p.Ledger)
 		}
 		if place := fmt.Sprint(p.Ledger.Name, p.Role, p.Host); p.Role != RoleWorker {

@@ -18,8 +18,14 @@ import (
 // AppToken names the token that Generate makes for each ledger.
 const AppToken = "app"
 
-// NewBlockMS is the pace that a new ledger gets unless its member chooses another.
-const NewBlockMS = 500
+// NewBlockMS is the pace that a new ledger of an engine gets unless its member chooses another. Only on CometBFT is
+// that a budget, which costs nothing until calls use it. See journal/pace.md.
+func NewBlockMS(engine string) int {
+	if engine == Comet {
+		return 250
+	}
+	return 500
+}
 
 // Plan is what Generate makes a network from.
 type Plan struct {

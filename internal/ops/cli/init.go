@@ -46,7 +46,9 @@ func (f *planFlags) register(cmd *cobra.Command, relays int) {
 		"`setting=value` that tells an added engine how to reach its chain")
 	flags.IntVar(&f.ledger.ValidatorCount, "validators", 4, "validators of each ledger")
 	flags.IntVar(&f.ledger.GatewayCount, "gateways", 1, "gateways of each ledger")
-	flags.IntVar(&f.ledger.BlockMS, "block-ms", netfile.NewBlockMS, "the time between blocks")
+	flags.IntVar(&f.ledger.BlockMS, "block-ms", 0, fmt.Sprintf(
+		"the time between a busy ledger's blocks (default %d for comet, and else %d)",
+		netfile.NewBlockMS(netfile.Comet), netfile.NewBlockMS(netfile.Sim)))
 	flags.IntVar(&f.ledger.FinalityMS, "finality-ms", 100, "the time until a simulated block is final")
 	flags.StringVar(&f.ledger.Archive, "archive", "",
 		"the `bucket` or directory that keeps each ledger's history, and from which it can be restored; "+
@@ -65,7 +67,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	if plan.Relays < 0 || plan.Relays > maxGenerated || len(ledgers) > maxGenerated {
 		return plan, usageError{fmt.Errorf("want 0 to %d relays, and at most as many ledgers", maxGenerated)}
 	}
-	if min(f.ledger.ValidatorCount, f.ledger.GatewayCount, f.ledger.BlockMS) < 1 {
+	if min(f.ledger.ValidatorCount, f.ledger.GatewayCount) < 1 || f.given("block-ms") && f.ledger.BlockMS < 1 {
 		return plan, usageError{errors.New("--validators, --gateways and --block-ms must be at least 1")}
 	}
 	// Replicas outlive a disk only on other machines. On loopback they would all share one.
@@ -76,6 +78,7 @@ func (a *app) buildPlan(f *planFlags, ledgers, callers []string) (netfile.Plan, 
 	for _, name := range ledgers {
 		ledger := f.ledger
 		ledger.Name, ledger.Engine = name, cmp.Or(ledger.Engine, usualEngine)
+		ledger.BlockMS = cmp.Or(ledger.BlockMS, netfile.NewBlockMS(ledger.Engine))
 		if !f.given("off-site") {
 			ledger.OffSite = ledger.Archive != "" && ledger.Engine == netfile.Comet
 		}

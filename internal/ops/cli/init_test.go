@@ -53,3 +53,14 @@ func TestAFieldInAnotherCaseIsUnknown(t *testing.T) {
 		o.Expect("validate", 1, c[2])
 	}
 }
+
+func TestANewLedgersPaceFollowsItsEngineUnlessItIsGiven(t *testing.T) {
+	t.Parallel()
+	for flags, want := range map[string]int{"--engine comet": 250, "": 500, "--engine comet --block-ms 1000": 1000} {
+		o := testnet.New(t)
+		o.OK(strings.Fields("init --base-port 7000 " + flags)...)
+		if got := o.Network().Ledger("port").BlockMS; got != want {
+			t.Errorf("init %s writes block_ms %d, want %d", flags, got, want)
+		}
+	}
+}
