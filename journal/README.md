@@ -21,6 +21,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [versions](versions.md): the rules' version in ledger state.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
+- [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
 - [resting](resting.md): how the other services go on meanwhile.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.

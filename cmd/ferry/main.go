@@ -18,6 +18,7 @@ import (
 func main() {
 	contracts := trade.Contracts()
 	contracts[app.Name], contracts[deal.Name] = app.Contract(), deal.Contract()
+	contracts[app.PaymentsName] = app.Payments()
 	node.Run(node.Options{
 		Contracts: contracts, Commands: []*cobra.Command{demo.Command(), bench.Command(), check.Command()},
 	})

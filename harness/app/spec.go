@@ -55,6 +55,8 @@ const (
 	Panic
 	// Defer is for a long call, which Execute leaves pending. A timer then does the rest, or refuses it.
 	Defer
+	// Pay gives the call a pacs.008 in place of noise, which the contract PaymentsName reads. A key does not show it.
+	Pay
 )
 
 // StallForever is the Spec.StallMs of a call that is never ready.
@@ -90,6 +92,9 @@ func AppendPayload(dst []byte, id ID, spec Spec) []byte {
 	if spec.ExecuteUs > 0 {
 		dst[start] |= slowBit
 		dst = binary.AppendUvarint(dst, uint64(spec.ExecuteUs))
+	}
+	if spec.Behaviour&Pay != 0 {
+		return appendPayment(dst, id)
 	}
 	return appendNoise(dst, uint64(id), int(spec.PayloadBytes)-(len(dst)-start))
 }

@@ -132,6 +132,9 @@ func spec(call scenario.Call) app.Spec {
 	if call.Behaviour&scenario.Defer != 0 {
 		spec.Behaviour |= app.Defer
 	}
+	if call.Behaviour&scenario.Pay != 0 {
+		spec.Behaviour |= app.Pay
+	}
 	return spec
 }
 

@@ -27,6 +27,7 @@ var engines = []string{"sim", "comet"}
 func TestMain(m *testing.M) {
 	testnet.Main(m, map[string]contract.Contract{
 		"unruly": {Send: lock, Execute: execute, Callback: pay, Query: query},
+		"reader": {Send: sendMany, Decode: decode, Execute: executeDecoded},
 	})
 }
 

@@ -19,6 +19,7 @@ const (
 	CallbackFails
 	SendTwice
 	Defer
+	Pay
 )
 
 // StallForever is the StallMS of a call that is never ready.
@@ -255,6 +256,9 @@ func (p *Plan) draw(random *rand.Rand, s *stream, at float64) Call {
 		call.StallMS = drawStall(random, traffic.App.Stalls)
 	}
 	call.ExecuteUS = uint32(traffic.App.ExecuteUS)
+	if traffic.App.Payments {
+		call.Behaviour = Pay
+	}
 	call.TimeoutMS = p.drawTimeout(random, traffic.Timeouts, p.Pairs[call.Pair])
 	for bit, share := range [...]float64{
 		traffic.App.Refuse, traffic.App.FollowOn, traffic.App.CallbackFails, p.Clients.DuplicateShare,

@@ -335,6 +335,9 @@ func (c *checker) traffic(path string, t Traffic) {
 	if t.App.Worker && t.App.FollowOn > 0 {
 		c.fail(path+"worker", "does not go with follow_on, which only a contract can do")
 	}
+	if t.App.Worker && t.App.Payments {
+		c.fail(path+"worker", "does not go with payments, which only a contract parses")
+	}
 	c.span(path+"wait_ms", t.App.WaitMS, mostWaitMS)
 	within(c, path+"copies", t.App.Copies, 1, mostCopies)
 	for _, field := range []string{"wait_ms", "copies"} {

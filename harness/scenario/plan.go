@@ -28,6 +28,8 @@ type Service struct {
 	// WaitMS and Copies are those of its worker.
 	WaitMS Range
 	Copies int
+	// Payments means that its contract parses each call.
+	Payments bool
 }
 
 // Flow is the pairs of one class or hot entry: Plan.Pairs[First : First+Count], in rank order.
@@ -84,8 +86,9 @@ func (p *Plan) deal(flow Flow, prefix string, least int) Flow {
 	add := func(prefix string, worker bool) (first int) {
 		app := flow.Traffic.App
 		for i := range services {
-			p.Services = append(p.Services,
-				Service{prefix + strconv.Itoa(i), app.StallLimitS, worker, app.WaitMS, max(app.Copies, 1)})
+			p.Services = append(p.Services, Service{
+				prefix + strconv.Itoa(i), app.StallLimitS, worker, app.WaitMS, max(app.Copies, 1), app.Payments,
+			})
 		}
 		return len(p.Services) - services
 	}

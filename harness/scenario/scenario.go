@@ -161,6 +161,8 @@ type App struct {
 	StallLimitS   float64 `toml:"stall_limit_s"`
 	ExecuteUS     int     `toml:"execute_us"`
 	Worker        bool    `toml:"worker"`
+	// Payments makes each payload a pacs.008, which a contract parses.
+	Payments bool `toml:"payments"`
 	// WaitMS is how long a worker waits in each Vote and each Commit, as for a database.
 	WaitMS Range `toml:"wait_ms"`
 	// Copies is how many processes serve each of a worker's services. It is 1 if unset.

@@ -35,6 +35,8 @@ func Generate(
 		contract := app.Name
 		if service.Worker {
 			contract = broker.Worker
+		} else if service.Payments {
+			contract = app.PaymentsName
 		}
 		services = append(services, netfile.Service{
 			Name: service.Name, Contract: contract, Callers: []string{"*"},

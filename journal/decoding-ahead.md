@@ -1,0 +1,31 @@
+# Decoding ahead
+
+## The problem
+
+A block runs its handlers one at a time, and those that average over 50 µs share half of each interval. Go's `encoding/xml` takes about 100 µs to read one
+pacs.008. So a hub whose contract reads its payments stopped near 4,600 calls/s on any number of cores, and used two thirds of one.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Shard a ledger | Keys, deals, proofs and restores would all have to span the shards. |
+| Run services side by side | A hub has one busy service. |
+| Run `Execute` speculatively, and redo it on a conflict | A hub's calls all touch a few accounts, and each redo would parse again. |
+| A handler with no state, `Decode`, which runs ahead | Chosen. It needs no rules version, since a block's result is that of running it as the first lines of `Execute`. |
+
+## The design
+
+**The block never waits for a helper.** At a call's turn it takes the value if that is ready, and otherwise runs `Decode` itself. To wait would have saved
+a second run now and then. But a hang would then be on a goroutine that the watchdog does not time, and a helper that the kernel has paused would pause the block.
+A panic on a helper is dropped, and comes again at the call's turn, where its stack is logged. Helpers pass over the six calls that are next, so the block's own core decodes
+those, and little is done twice.
+
+**A stack overflow on a helper ends the process with no call's name.** The crash's stack shows that it was a helper. The next process then runs nothing ahead for a minute,
+and names each run before it starts, as it does after any crash that it cannot place. So such a call costs one restart more than it would in `Execute`. Nothing runs ahead
+while a service rests, or in a block that has an order to skip.
+
+**The block guesses its next 512 turns,** by going round routes and pairs as its scheduler does, and guesses again half way. To decode each delivery as it arrives would
+have been simpler. But once a backlog forms, calls come from the store, and a hub would have fallen back to one core just when it needed four.
+
+What is left: a `Decode` that never returns, for a call whose turn never comes, keeps one helper's core until the node restarts.
