@@ -72,7 +72,7 @@ func (b *Block) register(change registry.Change, field string) error {
 	if service := change.SetService; service != nil && !b.settings.HasContract(service.Contract) {
 		return fmt.Errorf("no contract %.80q is in force", service.Contract)
 	}
-	if relay := change.SetRelay; relay != nil && b.settings.mended() {
+	if relay := change.SetRelay; relay != nil {
 		if err := b.settings.CheckListed(*relay); err != nil {
 			return err
 		}
@@ -156,7 +156,7 @@ func (b *Block) rotate(root route.TrustRoot) error {
 }
 
 func (b *Block) waive(w *registry.Waiver) error {
-	if b.settings.mended() && w.Peer == b.broker.config.Ledger && w.From == w.To && !w.Leg {
+	if w.Peer == b.broker.config.Ledger && w.From == w.To && !w.Leg {
 		return b.waiveTimer(w.From, w.Index)
 	}
 	r := b.routesWith(w.Peer)

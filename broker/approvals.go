@@ -53,7 +53,7 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 	change.Approves = 0
 	entry, waiting := registry.LogEntry{Change: change.Encode()}, b.proposals()
 	at, ledger := findProposal(waiting, change), b.broker.config.Ledger
-	if draft, own := change.Draft(ledger); at < 0 && own && b.settings.mended() && change.SetMember.Verify() == nil {
+	if draft, own := change.Draft(ledger); at < 0 && own && change.SetMember.Verify() == nil {
 		at = findProposal(waiting, draft)
 	}
 	if named != 0 && (at < 0 || waiting[at].number != named) {
@@ -67,7 +67,7 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 			func(old registry.Signature) bool { return old.Key == signer.Key })
 		entry.Signatures = append(entry.Signatures, b.signatures(signer)...)
 	}
-	if _, enough := b.settings.Approvers(entry.SignedBy); !enough || b.settings.mended() && change.IsDraft(ledger) {
+	if _, enough := b.settings.Approvers(entry.SignedBy); !enough || change.IsDraft(ledger) {
 		return b.await(&entry, waiting, signer.Key)
 	}
 	entry.Change = change.Encode()
@@ -82,7 +82,7 @@ func (b *Block) sign(signer registry.NamedKey, change registry.Change, field str
 		entry.Standing = registry.Made
 		b.writeLog(&entry)
 	}
-	if b.settings.mended() && !result.Code.Refusal() {
+	if !result.Code.Refusal() {
 		b.overtake(change)
 	}
 	return result

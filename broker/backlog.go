@@ -133,7 +133,7 @@ func (b *Block) takeBacklog(r *peerRoutes, taken []arrival) {
 			continue
 		}
 		(*heard)[0].receipts++
-		if taken[i].reason == contract.Pending && b.settings.mended() {
+		if taken[i].reason == contract.Pending {
 			(*heard)[0].deferred = true
 		}
 		if q := heard.of(taken[i].pair.name.To); q != nil {

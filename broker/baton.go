@@ -16,7 +16,7 @@ type workerRecord struct {
 	swampedMs int64
 	books     books
 	roll      roll
-	// gone names the last lone shift that has left. It is zero while there is a crew, and under rules 5.
+	// gone names the last lone shift that has left. It is zero while there is a crew.
 	gone uint32
 
 	// The rest lasts for one block. A dirty record is written with one of its pairs.
@@ -89,7 +89,7 @@ func (w *workerRecord) hasLeft(name uint32) bool { return name != 0 && name == w
 // changeCrew takes a Join or a Leave. Only the lots that change hands lose their votes (W5).
 func (b *Block) changeCrew(w *workerRecord, op *txn.Op) event.Result {
 	switch name := txn.NameOf(op.Round); {
-	case op.Kind == txn.Leave && op.Index == 0 && len(w.Crew) == 0 && b.settings.mended():
+	case op.Kind == txn.Leave && op.Index == 0 && len(w.Crew) == 0:
 		w.gone = name
 	case w.InCrew(name) == (op.Kind == txn.Join):
 		return event.Result{Code: event.Done}

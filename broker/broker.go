@@ -113,9 +113,6 @@ type settings struct {
 	closed map[string]string
 }
 
-// mended reports whether the ledger is past the faults of rules 5.
-func (s *settings) mended() bool { return s.versions.Rules >= registry.MendedRules }
-
 type service struct {
 	*registry.Service
 	handlers contract.Contract

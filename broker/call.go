@@ -15,7 +15,7 @@ type callRecord struct {
 	size, savedHeight     uint64
 	savedMs, deadlineMs   int64
 	cancelSent, long, leg bool
-	// placed says that a long call was given a place, as none is under rules 5.
+	// placed says that a long call was given a place, as none was under rules 5.
 	placed bool
 	// ahead counts the pair's calls that had no receipt when this one was saved.
 	ahead uint64

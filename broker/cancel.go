@@ -29,8 +29,7 @@ func (b *Block) outboxOfCancel(p *pair, index uint64) *pair {
 
 // sealCancelOf follows the sealing of a message from an outbox.
 func (b *Block) sealCancelOf(o *outgoing) {
-	if o.message.Kind == route.Call && b.settings.mended() &&
-		b.remark(o.pair, o.message.Index).doom == contract.Cancelled {
+	if o.message.Kind == route.Call && b.remark(o.pair, o.message.Index).doom == contract.Cancelled {
 		b.emitCancel(o.pair, o.message.Index)
 	}
 }

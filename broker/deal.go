@@ -143,9 +143,7 @@ func (b *Block) meetDeadline(id route.Hash) {
 }
 
 // isTooLateFor reports whether a deal's deadline has passed, though its appointment may have yet to be kept.
-func (b *Block) isTooLateFor(m *route.Manifest) bool {
-	return b.settings.mended() && b.clockMs > m.DeadlineMs
-}
+func (b *Block) isTooLateFor(m *route.Manifest) bool { return b.clockMs > m.DeadlineMs }
 
 // takePrepared counts a leg's vote, and has them all commit once it is the last (D3).
 func (b *Block) takePrepared(r *peerRoutes, id route.Hash) {

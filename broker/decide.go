@@ -35,7 +35,7 @@ func (b *Block) decide(p *pair) bool {
 	call, _ := b.head(p)
 	m, service := b.remark(p, call.Index), b.service(p.name.To)
 	ruled := b.rule(p, &call, service, &m)
-	if ruled.hold == ferryv1.Hold_HOLD_WORKER && b.settings.mended() {
+	if ruled.hold == ferryv1.Hold_HOLD_WORKER {
 		b.followHolder(p)
 	}
 	if ruled.hold != ferryv1.Hold_HOLD_UNSPECIFIED {
@@ -59,7 +59,7 @@ func (b *Block) decide(p *pair) bool {
 			verdict.Payload = ruled.leg.Payload
 		}
 		b.produced += len(verdict.Payload)
-		if ruled.reason == contract.Executed && b.settings.mended() {
+		if ruled.reason == contract.Executed {
 			b.longs.Add(b.events.Verdicts, call.Long)
 		}
 	}

@@ -90,7 +90,7 @@ func (b *Block) setDeferred(p *pair, index uint64, d *deferred) {
 // abandonAt writes the record with a new appointment.
 func (b *Block) abandonAt(p *pair, index uint64, d *deferred, dueMs int64) {
 	item := append(codec.AppendUints(nil, abandonAppointment, index), p.id...)
-	d.apart = b.settings.mended()
+	d.apart = true
 	d.appointment = b.appoint(b.calendarOf(d.calendar(p)), dueMs, item)
 	b.setDeferred(p, index, d)
 }
@@ -110,7 +110,7 @@ func (b *Block) mayDefer(p *pair, call *route.Message) bool {
 func (b *Block) keepDeferred(p *pair, call *route.Message, ruled *ruling) (deal []byte) {
 	// No honest source's deadline is as far off as a timer may be.
 	d := deferred{deadlineMs: min(call.DeadlineMs, b.clockMs+longestDelayMs)}
-	if service := b.service(p.name.To); b.settings.mended() && !service.isWorker() {
+	if service := b.service(p.name.To); !service.isWorker() {
 		d.spared = service.spares(call.Leg)
 	}
 	p.overfilled = nil // It is within its quota again, or the call would not be pending.
@@ -138,7 +138,7 @@ func (b *Block) noteForWorker(p *pair) {
 func (b *Block) cancelDeferred(p *pair, index uint64) {
 	if d, found := b.deferred(p, index); d.isLeg() {
 		b.takeAbort(b.leg(d.deal))
-	} else if found && !d.cancelled && (!d.overdue || !b.settings.mended()) {
+	} else if found && !d.cancelled && !d.overdue {
 		b.dropAppointment(p, &d)
 		d.cancelled, d.cancelDue = true, true
 		b.abandonAt(p, index, &d, b.nowMs-b.nowMs%1000)
@@ -163,9 +163,9 @@ func (b *Block) abandon(index uint64, p *pair) {
 	case !open: // The handler has completed it.
 	case failed == nil:
 		b.endDeferred(&ending{pair: p, index: index, reason: b.whyAbandoned(&d)})
-	case b.settings.mended() && failed == skipped: // It would hang again at the deadline.
+	case failed == skipped: // It would hang again at the deadline.
 		b.markOverdue(p, index, &d)
-	case b.settings.mended() && (failed.notReady || failed.panicked): // Neither is a refusal.
+	case failed.notReady || failed.panicked: // Neither is a refusal.
 		if d.cancelDue = cancelDue; expired {
 			b.markOverdue(p, index, &d)
 		}
@@ -253,7 +253,7 @@ func (b *Block) takeCompletion(e *ending, queued bool) {
 	l := b.legAt(e.pair, e.index)
 	if l == nil || e.reason != contract.Executed {
 		before := b.produced
-		if b.endDeferred(e); !queued && b.settings.mended() {
+		if b.endDeferred(e); !queued {
 			b.produced, b.sendsWrote = before, b.sendsWrote+b.produced-before
 		}
 		return
@@ -306,7 +306,7 @@ func (b *Block) complete(op *txn.Op) event.Result {
 	if refusal := b.mayEnd(e); refusal.Code.Refusal() {
 		return refusal
 	}
-	if b.settings.mended() && b.sendsWrote >= b.env.Bytes {
+	if b.sendsWrote >= b.env.Bytes {
 		return event.Result{Code: event.Full, RetryAfter: b.retryAfter(), Detail: "this block is full"}
 	}
 	b.takeCompletion(e, false)

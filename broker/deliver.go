@@ -239,9 +239,6 @@ func (b *Block) vetRotation(r *peerRoutes, encoded []byte, last bool) error {
 	if root.Kind != r.peer.Root.Kind {
 		return errors.New("a rotation changes the kind of trust root")
 	}
-	if !b.settings.mended() {
-		return b.broker.config.Verifier.CheckRoot(root)
-	}
 	b.intake.rotation, b.intake.rotationBytes = &root, b.intake.rotationBytes+uint64(len(encoded))
 	return nil
 }
@@ -319,7 +316,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 			m.condemn(contract.Cancelled, p)
 			b.setRemark(p, message.index, m)
 		} else {
-			r.tookEnding = r.tookEnding || b.settings.mended() && b.isDeferred(p, message.index)
+			r.tookEnding = r.tookEnding || b.isDeferred(p, message.index)
 			b.cancelDeferred(p, message.index)
 		}
 		return
@@ -333,9 +330,7 @@ func (b *Block) take(r *peerRoutes, position uint32) {
 		return
 	case route.Call:
 		// A leg whose deadline is cut short no longer matches its manifest, and fails (D2).
-		if b.settings.mended() {
-			message.deadlineMs = min(message.deadlineMs, b.clockMs+farthestDeadline.Milliseconds())
-		}
+		message.deadlineMs = min(message.deadlineMs, b.clockMs+farthestDeadline.Milliseconds())
 		for _, window := range [2]*usage{&p.usage, &r.inbound} {
 			window.calls, window.bytes = window.calls+1, window.bytes+size
 		}

@@ -11,7 +11,7 @@ var missing = &failure{text: codeMissingHandler, notReady: true}
 // lacking is the result of a run that is owed to a handler which the service does not have. spared says that the call
 // was deferred without that handler, and left it nothing to do. A worker gets a verdict in place of the run.
 func (b *Block) lacking(s *service, spared bool) *failure {
-	if !b.settings.mended() || spared || s != nil && s.Contract == Echo || s.isWorker() {
+	if spared || s != nil && s.Contract == Echo || s.isWorker() {
 		return nil
 	}
 	return missing
@@ -31,7 +31,7 @@ func (s *service) spares(leg bool) spared {
 // that is deferred may get those later.
 func (h *handlerContext) wouldStrand(call *route.Message) bool {
 	b := h.block
-	if !call.Leg && !h.defers || !b.settings.mended() || b.service(h.service).spares(call.Leg) == (spared{}) {
+	if !call.Leg && !h.defers || b.service(h.service).spares(call.Leg) == (spared{}) {
 		return false
 	}
 	return len(h.writes)+len(h.sends) > 0 || call.Leg && h.defers || b.env.RanOutside != nil && b.env.RanOutside()
@@ -43,7 +43,7 @@ func (b *Block) waiveDuty(p *pair, index uint64) bool {
 	if d.isLeg() {
 		return b.waiveLeg(b.leg(d.deal))
 	}
-	if !d.overdue || !b.settings.mended() {
+	if !d.overdue {
 		return false
 	}
 	b.endDeferred(&ending{pair: p, index: index, reason: b.whyAbandoned(&d), waived: true})

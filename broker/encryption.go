@@ -118,7 +118,7 @@ func (b *Block) takeKey(tx *txn.Tx) error {
 
 // checkKey follows no rotation to another kind of root, since validators' builds may differ in their verifiers.
 func (s *state) checkKey(receiver route.Receiver, untrusted *route.Announcement) (route.HeldKey, error) {
-	if err := untrusted.CheckKind(receiver.Root.Kind); err != nil && s.settings.mended() {
+	if err := untrusted.CheckKind(receiver.Root.Kind); err != nil {
 		return route.HeldKey{}, err
 	}
 	return receiver.CheckKey(s.broker.config.Verifier, untrusted)

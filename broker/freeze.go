@@ -31,9 +31,7 @@ func (b *Block) thaw(peer string) error {
 	}
 	r.frozen, r.dirty = "", true
 	b.noteMoved(r.peer.Name)
-	if b.settings.mended() {
-		b.wakeWaitlist(r)
-	}
+	b.wakeWaitlist(r)
 	b.notice(event.Thawed, peer, "")
 	return nil
 }
@@ -67,15 +65,12 @@ func (b *Block) setPardon(r *peerRoutes, p pardon) {
 
 // noteLead keeps how far a frozen peer's clock was ahead. Its admin may be unable to read this block by the thaw.
 func (b *Block) noteLead(r *peerRoutes, attestedMs int64) {
-	if leadMs := uint64(max(0, attestedMs-b.nowMs)); b.settings.mended() && leadMs != b.leadMs(r) {
+	if leadMs := uint64(max(0, attestedMs-b.nowMs)); leadMs != b.leadMs(r) {
 		b.set(b.keys.plain(tagEvidence, r.id), codec.AppendUints(b.value[:0], leadMs))
 	}
 }
 
 func (b *Block) leadMs(r *peerRoutes) uint64 {
-	if !b.settings.mended() {
-		return 0
-	}
 	stored := codec.NewReader(b.store.Get(b.keys.plain(tagEvidence, r.id)))
 	return stored.Uint()
 }

@@ -180,9 +180,7 @@ func (h *handlerContext) commit() {
 	}
 	logged := len(b.events.Logs) - h.logsFrom
 	if size := logged + max(0, h.written-logged)/writeParts; !h.queued {
-		if b.sendsWrote += size; b.settings.mended() {
-			b.sendsWrote += h.sentBytes
-		}
+		b.sendsWrote += size + h.sentBytes
 	} else {
 		b.produced += size
 	}
@@ -274,7 +272,7 @@ func (h *handlerContext) Set(key string, value []byte) {
 func (h *handlerContext) Delete(key string) { h.Set(key, nil) }
 
 func (h *handlerContext) Log(data []byte) {
-	if len(data) > maxOneLogBytes && h.block.settings.mended() {
+	if len(data) > maxOneLogBytes {
 		panic(codeWritesTooLarge)
 	}
 	h.charge(len(data))
@@ -304,7 +302,7 @@ func (h *handlerContext) Send(request contract.Request) (contract.Call, error) {
 		op.SetLegs(request.Legs)
 	}
 	b := h.block
-	if op.PayloadBytes() > limit.PayloadBytes || !b.settings.mended() && len(op.Body) > limit.PayloadBytes {
+	if op.PayloadBytes() > limit.PayloadBytes {
 		return contract.Call{}, errors.New(codePayloadTooLarge)
 	}
 	if op.Validate() != nil {

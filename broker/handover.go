@@ -14,7 +14,7 @@ func (b *Block) handOver(p *pair, name uint32, index uint64, sinceMs int64) {
 	if index <= p.done || index > p.received {
 		return
 	}
-	if b.settings.mended() && (!p.handedOver() || name != p.custody.givenTo && b.renew(p, sinceMs)) {
+	if !p.handedOver() || name != p.custody.givenTo && b.renew(p, sinceMs) {
 		p.custody.givenTo = name
 	}
 	if index <= p.handed {
@@ -38,10 +38,7 @@ func (b *Block) awaitedSinceMs(p *pair) int64 {
 		return max(p.heldSinceMs, p.custody.renewedMs, p.handedMs)
 	}
 	sinceMs := max(p.heldSinceMs, p.custody.renewedMs, b.worker(p.name.To).attendedMs)
-	if b.settings.mended() {
-		sinceMs += b.env.Finality.Milliseconds() // No worker is offered a call before that.
-	}
-	return sinceMs
+	return sinceMs + b.env.Finality.Milliseconds() // No worker is offered a call before that.
 }
 
 func (b *Block) attend(w *workerRecord) {
@@ -55,7 +52,7 @@ func (b *Block) attend(w *workerRecord) {
 func (b *Block) takeSign(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	holds := w.holder(p).Name() == txn.NameOf(op.Round)
 	// A standby may bid only on the pair that a lone holder's sign names, so one with no call would shut it out.
-	if holds && (p.done < p.received || len(w.Crew) > 0 || !b.settings.mended()) {
+	if holds && (p.done < p.received || len(w.Crew) > 0) {
 		b.showSign(p, op.Round)
 	}
 	// The last word of a shift that has left may come after the next one's first.

@@ -23,7 +23,7 @@ type insistence struct {
 // runOwed is run for such a handler of a pair.
 func (h *handlerContext) runOwed(p *pair, handler func() error) *failure {
 	failed := h.run(handler)
-	if failed == nil || !h.balked || !h.block.settings.mended() {
+	if failed == nil || !h.balked {
 		return failed
 	}
 	if h.block.env.Proposal.DiskLow { // It can insist once there is room, so this failure is not its last word.

@@ -26,10 +26,7 @@ func (s *settings) features() route.Features {
 	if s.versions.Rules >= txn.DealTermsRules {
 		return firstFeatures | route.ReadsFullLegs | route.ReadsDealTerms
 	}
-	if s.mended() {
-		return firstFeatures | route.ReadsFullLegs
-	}
-	return firstFeatures
+	return firstFeatures | route.ReadsFullLegs
 }
 
 // acquaintance is what two peers have told each other.
@@ -78,9 +75,6 @@ func (b *Block) introduceToAll(before route.Features) {
 
 // noteReopened has End look at each route that was closed and no longer is.
 func (b *Block) noteReopened(closed map[string]string) {
-	if !b.settings.mended() {
-		return
-	}
 	for _, name := range slices.Sorted(maps.Keys(closed)) {
 		if b.settings.closed[name] == "" {
 			b.routesWith(name).dirty = true

@@ -128,7 +128,7 @@ var noAfter = txn.DigestAfter("")
 // unmetAfter says why a call on this pair may not follow the one that it names, or returns "" (R7).
 func (b *Block) unmetAfter(op *txn.Op, p *pair) string {
 	unused, after, unless := txn.CutUnless(op.After)
-	switch unless = unless && b.settings.mended(); {
+	switch {
 	case !unless:
 		after = op.After
 	case b.keyed(new(idOf(op.Service, unused)), op.Service, unused) != (keyed{}):

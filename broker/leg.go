@@ -194,7 +194,7 @@ func (b *Block) consent(l *leg) {
 
 // tryVote has a willing leg vote, if it can speak to the source and all the others.
 func (b *Block) tryVote(l *leg) {
-	strangers := b.settings.mended() && !b.knows(b.routesWith(l.Source.Ledger), route.ReadsDeals)
+	strangers := !b.knows(b.routesWith(l.Source.Ledger), route.ReadsDeals)
 	for i, other := range l.Legs {
 		strangers = i != l.own && !b.knows(b.routesWith(other.To.Ledger), l.Needs()) || strangers
 	}
@@ -245,7 +245,7 @@ func (b *Block) wakeLeg(p *pair, index uint64, d *deferred) {
 	switch {
 	case !l.open():
 		if failed := b.finishLeg(p, index, l, d.spared); failed == nil || failed == skipped {
-			b.endDeferred(&ending{p, index, l.verdict, l.explanation(), failed == skipped && b.settings.mended()})
+			b.endDeferred(&ending{p, index, l.verdict, l.explanation(), failed == skipped})
 			// Two take one turn, so these may have half of a block. With less, a full ledger would prepare more legs
 			// than it ends.
 			b.schedule().legsEnded++

@@ -15,8 +15,8 @@ import (
 const (
 	// One callee may have as many as the route's window has calls, and all of them so many times that.
 	routeLongWindows = 2
-	// A peer that has not named the feature is greeted at most once in askEvery. Rules 5 tell its callers to try
-	// again only for askPatience after that, though it may just be out of reach.
+	// A peer that has not named the feature is greeted at most once in askEvery. Its callers are told to try again
+	// for askPatience after that, and for as long as it has named no feature at all.
 	askEvery    = time.Minute
 	askPatience = 15 * time.Second
 
@@ -94,14 +94,10 @@ func (h *handlerContext) refuseLong(p *pair, op *txn.Op) (refusal event.Result) 
 	if !b.knows(r, needs) {
 		return b.refuseStranger(r, kind, rules)
 	}
-	whyFull := h.fullOfOpenCalls
-	if b.settings.mended() {
-		if whole, _ := h.outgrowsLong(p, op); whole {
-			return event.Result{Code: event.TooLarge, Detail: codeTooManySends}
-		}
-		whyFull = h.fullLongWindow
+	if whole, _ := h.outgrowsLong(p, op); whole {
+		return event.Result{Code: event.TooLarge, Detail: codeTooManySends}
 	}
-	if why := whyFull(p, op); why != "" {
+	if why := h.fullLongWindow(p, op); why != "" {
 		refusal = b.refuseAsFull(why)
 	}
 	return refusal
@@ -115,7 +111,7 @@ func (b *Block) knows(r *peerRoutes, feature route.Features) bool {
 		b.editLongTally(r.id, func(t *longTally) { t.askedMs = b.nowMs })
 	}
 	// A rotation or a suspension may have put the last greeting off.
-	r.dirty = r.dirty || b.settings.mended() && b.owesGreeting(r)
+	r.dirty = r.dirty || b.owesGreeting(r)
 	return r.told.reads.Has(feature)
 }
 
@@ -127,7 +123,7 @@ func (b *Block) refuseStranger(r *peerRoutes, kind string, rules int) event.Resu
 	}
 	refusal := refuse(event.Unsupported, "%s has not said that it takes %s: it is out of reach, or needs rules %d",
 		r.peer.Name, kind, rules)
-	if b.settings.mended() && r.told.reads == 0 {
+	if r.told.reads == 0 {
 		refusal.RetryAfter = b.retryAfter()
 	}
 	return refusal

@@ -31,9 +31,8 @@ func keptBytes(call *route.Message) uint64 {
 }
 
 func (b *Block) openLong(p *pair, call *route.Message, record *callRecord) {
-	if record.placed = b.settings.mended(); record.placed {
-		b.set(b.keys.numbered(tagLongPlace, p.id, call.Index), codec.AppendUints(b.value[:0], keptBytes(call)))
-	}
+	record.placed = true
+	b.set(b.keys.numbered(tagLongPlace, p.id, call.Index), codec.AppendUints(b.value[:0], keptBytes(call)))
 	for _, owner := range p.longOwners() {
 		b.editLongTally(owner, func(t *longTally) {
 			if t.open++; record.placed {
@@ -56,9 +55,6 @@ func (b *Block) closeLong(p *pair, placed bool) {
 
 // freeLongPlace does nothing for a call that has none.
 func (b *Block) freeLongPlace(p *pair, index uint64) {
-	if !b.settings.mended() {
-		return
-	}
 	key := b.keys.numbered(tagLongPlace, p.id, index)
 	stored := codec.NewReader(b.store.Get(key))
 	if stored.Len() == 0 {
@@ -132,13 +128,3 @@ func (h *handlerContext) reservedLong(p *pair) (reserved [2]usage) {
 	return reserved
 }
 
-// fullOfOpenCalls takes its place under rules 5, where a call counts until its outcome, and all of a run's as long.
-func (h *handlerContext) fullOfOpenCalls(p *pair, _ *txn.Op) string {
-	b, r := h.block, p.routes
-	most, unsaved := r.peer.Send.RouteCalls, uint64(len(h.sends))
-	if b.longTally(p.calleeID()).open+unsaved < most && b.longTally(r.id).open+unsaved < routeLongWindows*most {
-		return ""
-	}
-	return fmt.Sprintf("%s/%s is at its limit of %d open long calls, or the route at %d", r.peer.Name, p.name.To, most,
-		routeLongWindows*most)
-}

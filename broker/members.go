@@ -16,9 +16,6 @@ func (b *Block) takeRecord(record *member.Record) error {
 		return err
 	}
 	change := registry.Change{SetMember: record}
-	if !b.settings.mended() {
-		return b.register(change, "record")
-	}
 	key := peerKey(nil, tagRecordRation, record.Name)
 	stored := codec.NewReader(b.store.Get(key))
 	wholeAt, left := member.Ration(time.UnixMilli(stored.Int()), time.UnixMilli(b.nowMs))

@@ -249,7 +249,7 @@ func (b *Block) finish(p *pair, reason contract.Reason, hasRemark bool) {
 
 // countLateRollback follows the end of a call that was pending (R1).
 func (b *Block) countLateRollback(p *pair, index uint64, reason contract.Reason) {
-	if reason != contract.Executed && b.settings.mended() {
+	if reason != contract.Executed {
 		p.rollback = max(p.rollback, index)
 		b.touch(p)
 	}

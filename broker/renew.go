@@ -13,7 +13,7 @@ import (
 // maxRenewals lets a call stall that crashes each copy in turn.
 const maxRenewals = 3
 
-// custody says who has a pair's first call. It is zero under rules 5.
+// custody says who has a pair's first call.
 type custody struct {
 	// givenTo names the shift to which the call is handed over, and holder the one that last served the pair.
 	givenTo, holder uint32
@@ -82,7 +82,7 @@ func (b *Block) followHolder(p *pair) {
 // Gateways offer such a pair to no new shift. Short waits use up no renewal.
 func (b *Block) renewForAck(p *pair) bool {
 	service := b.service(p.name.To)
-	if !b.settings.mended() || p.hold != ferryv1.Hold_HOLD_WORKER || p.custody.renewals == maxRenewals ||
+	if p.hold != ferryv1.Hold_HOLD_WORKER || p.custody.renewals == maxRenewals ||
 		service == nil || b.waited(p) < service.StallLimit()/2 {
 		return false
 	}

@@ -8,7 +8,7 @@ import (
 // Reseat does what an admin's rotation does. It is for an engine that has checked the admins' word itself, since its
 // validators can no longer decide a block.
 func (b *Block) Reseat(root route.TrustRoot, signedBy func(registry.Key) bool) error {
-	if err := b.rotate(root); err != nil || !b.settings.mended() {
+	if err := b.rotate(root); err != nil {
 		return err
 	}
 	change := registry.Change{Rotate: &root}

@@ -27,7 +27,7 @@ func (b *Block) retriesLead() bool { return b.agenda.held > 0 && b.quarter() == 
 
 // appointmentsLead picks the blocks in which those of limited services go before their pairs. With under half, a slow
 // service would prepare more legs than it ends.
-func (b *Block) appointmentsLead() bool { return !b.settings.mended() || b.quarter() >= 2 }
+func (b *Block) appointmentsLead() bool { return b.quarter() >= 2 }
 
 // workQueued does all the queued work that fits. The appointments and held pairs of a limited service get what its
 // other pairs leave, unless they lead.

@@ -32,7 +32,7 @@ func (b *Block) noteUnstored(p *pair, head *route.Message) {
 
 // offeredRoom is the load that a peer may have at one callee, or zero for any.
 func (b *Block) offeredRoom() uint64 {
-	if b.env.Proposal.DiskLow && b.settings.mended() {
+	if b.env.Proposal.DiskLow {
 		return leastFlight
 	}
 	allowance, stored := inboxBlocks*uint64(b.env.Bytes), b.agenda.stored

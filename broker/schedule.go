@@ -118,7 +118,7 @@ func (b *Block) appoint(c *calendar, dueMs int64, item []byte) slot {
 	list := b.appointments(c, second)
 	if list.left == 0 && !list.tidy {
 		b.pushSecond(c, second)
-		list.tidy = b.settings.mended()
+		list.tidy = true
 	}
 	b.store.Set(b.calendarKey(tagAppointment, c, second, list.end), item)
 	b.setAppointments(c, second, appointments{list.next, list.end + 1, list.left + 1, list.tidy})
@@ -159,9 +159,7 @@ func (b *Block) takeDue(c *calendar) (item []byte) {
 
 // dropSecond takes a calendar's first second off it, which has nothing left.
 func (b *Block) dropSecond(c *calendar) {
-	if b.settings.mended() {
-		b.setAppointments(c, c.first, appointments{})
-	}
+	b.setAppointments(c, c.first, appointments{})
 	b.popSecond(c)
 }
 

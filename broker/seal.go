@@ -92,9 +92,7 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 	ownBytes, drains := d.size, r.drainsOutboxes()
 	b.takeBack(r, b.putInOutbox)
 	maxMessages, maxBytes := b.intakeOf(r, left)
-	if b.settings.mended() {
-		maxBytes = min(maxBytes, ownBytes+b.outboxes.part())
-	}
+	maxBytes = min(maxBytes, ownBytes+b.outboxes.part())
 	for d.messages < maxMessages && d.size < maxBytes {
 		p := b.nextUnsealed(r, d.load)
 		if p == nil {
@@ -121,7 +119,7 @@ func (b *Block) admitToRoute(r *peerRoutes, left time.Duration) {
 
 func (b *Block) putInOutbox(o *outgoing) {
 	p := o.pair
-	if o.message.Kind == route.Cancel && b.settings.mended() {
+	if o.message.Kind == route.Cancel {
 		if p = b.outboxOfCancel(p, o.message.Index); p == nil {
 			return
 		}

@@ -39,7 +39,7 @@ func (b *Block) takeSettlement(s *registry.Settlement, field string) error {
 	if err := b.vetSettlement(r, s); err != nil {
 		return err
 	}
-	if more := b.settings.mended() && s.IsPreface(); !r.gone() && !more {
+	if !r.gone() && !s.IsPreface() {
 		b.closeRoutes(r, field)
 	}
 	for _, id := range s.Committed {
@@ -132,9 +132,7 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 		b.store.Set(b.keys.numbered(tagAgreed, p.id, index), []byte{1})
 	} else if d := b.deal(c.deal); d.committing && !d.ended && !b.isNews(d, p, outcome) {
 		committing, message.reason, message.body = d, contract.Pending, nil
-		if b.settings.mended() {
-			b.noteSigned(p, index, outcome.Reason)
-		}
+		b.noteSigned(p, index, outcome.Reason)
 	} else if !d.committing && message.reason == contract.Executed {
 		message.reason, message.body = contract.Failed, nil
 	}
@@ -150,7 +148,7 @@ func (b *Block) agree(p *pair, index uint64, outcome *registry.Agreed) {
 // isNews reports whether a settlement has a leg's attested ending, which the source has yet to take.
 func (b *Block) isNews(d *deal, p *pair, outcome *registry.Agreed) bool {
 	heard := (d.Committed | d.RolledBack).Has(d.Find(p.routes.peer.Name))
-	return outcome.Attested && (!heard || !b.settings.mended())
+	return outcome.Attested && !heard
 }
 
 // placeForReceipt gives a waitlisted call the place that its receipt frees.
@@ -190,7 +188,7 @@ func (s *state) agreedKey(p *pair, index uint64) []byte {
 // settlement has named it, which may be in a later part than that which closed its routes.
 func (b *Block) witnessesOf(d *deal) (count int) {
 	for i, leg := range d.Legs {
-		unnamed := b.settings.mended() && b.signedNote(d, i) == ""
+		unnamed := b.signedNote(d, i) == ""
 		if unnamed || (d.Committed | d.RolledBack).Has(i) || !b.routesWith(leg.To.Ledger).gone() {
 			count++
 		}
@@ -203,7 +201,7 @@ func (b *Block) witnessesOf(d *deal) (count int) {
 func (b *Block) convince(d *deal, alike route.LegSet) bool {
 	var remaining route.LegSet
 	for i, leg := range d.Legs {
-		if b.settings.mended() && !b.routesWith(leg.To.Ledger).gone() {
+		if !b.routesWith(leg.To.Ledger).gone() {
 			remaining.Add(i)
 		}
 	}
@@ -241,7 +239,7 @@ func (b *Block) noteSigned(p *pair, index uint64, reason contract.Reason) {
 // signedNote returns what settlements have said of a leg, if anything.
 func (b *Block) signedNote(d *deal, position int) string {
 	leg := d.Legs[position]
-	if !b.settings.mended() || !b.routesWith(leg.To.Ledger).gone() {
+	if !b.routesWith(leg.To.Ledger).gone() {
 		return ""
 	}
 	return string(b.store.Get(b.agreedKey(b.legPair(d, position), leg.Index)))

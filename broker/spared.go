@@ -19,7 +19,7 @@ func (r Run) Suspect() Suspect { return Suspect{r.Order(), r.DeadlineMs} }
 // Spares reports whether no run can have a suspect's name any more, once a block's clock has shown a time.
 func (v *View) Spares(suspect Suspect, clockMs int64) bool {
 	call := suspect.Call
-	if call.TakesMark() && call.Key == "" && v.settings.mended() {
+	if call.TakesMark() && call.Key == "" {
 		return true
 	}
 	if call.Handler == "Send" || call.Handler == "Propose" {

@@ -20,10 +20,8 @@ func (s *state) stall() *stallClock {
 	if s.stalls != nil {
 		return s.stalls
 	}
-	if s.stalls = new(stallClock); s.settings.mended() {
-		r := codec.NewReader(s.reader.Get(stallKey))
-		*s.stalls = stallClock{r.Int(), r.Int(), r.Int()}
-	}
+	r := codec.NewReader(s.reader.Get(stallKey))
+	s.stalls = &stallClock{r.Int(), r.Int(), r.Int()}
 	return s.stalls
 }
 
@@ -42,7 +40,6 @@ func (b *Block) advanceStallClock() {
 
 func (b *Block) saveStallClock() {
 	switch c := b.stall(); {
-	case !b.settings.mended():
 	case b.agenda.backlog > 0:
 		b.set(stallKey, codec.AppendUints(b.value[:0], uint64(c.nowMs), uint64(c.lostMs), uint64(c.resumedMs)))
 	case b.store.Get(stallKey) != nil:

@@ -71,34 +71,16 @@ type peerRoutes struct {
 // asking for its rules, and would overlook words that wait in the outboxes. It fails on this byte.
 const mendedRoute = 6
 
-func (r *peerRoutes) append(out []byte, whole bool) []byte {
+func (r *peerRoutes) append(out []byte) []byte {
 	out = r.inbound.append(r.outbound.append(r.cursor.Append(r.acked.Append(r.head.Append(out)))))
 	out = r.unsealed.calls.append(r.held.append(r.ready.calls.append(out)))
 	out = codec.AppendUints(out, r.owedMessages, r.owedBytes,
 		r.unsealedMessages, r.undecided, r.saved, r.settled, r.decided, r.frozenFrom, r.sealedCalls, r.ackedCalls,
 		uint64(r.receivedMs))
 	out = r.lag.append(codec.AppendUints(codec.AppendBytes(out, r.frozen), uint64(r.paidUntilUs)))
-	// Rules 5 leave out each part while it and all that follow are zero, and go by a waitlist's gain alone.
-	hasFlight := whole || r.flight != flight{} ||
-		r.ready.answers.len()+r.unsealed.answers.len()+r.unsealed.parked.len() > 0
-	hasTold := hasFlight || r.told != acquaintance{}
-	hasKnown := hasTold || r.known != windowSizes{}
-	if hasKnown || r.waitlist.gain != (gain{}) || r.lag.overstay != (wait{}) || r.lag.survey.overstay != (wait{}) {
-		out = r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))
-	}
-	if hasKnown {
-		out = r.known.append(out)
-	}
-	if hasTold {
-		out = r.told.append(out)
-	}
-	if hasFlight {
-		out = r.unsealed.parked.append(r.unsealed.answers.append(r.ready.answers.append(r.flight.append(out))))
-	}
-	if whole {
-		out = append(out, mendedRoute)
-	}
-	return out
+	out = r.told.append(r.known.append(r.lag.survey.overstay.append(r.lag.overstay.append(r.waitlist.append(out)))))
+	out = r.unsealed.parked.append(r.unsealed.answers.append(r.ready.answers.append(r.flight.append(out))))
+	return append(out, mendedRoute)
 }
 
 func (b *Block) saveRoutes(r *peerRoutes) {
@@ -109,7 +91,7 @@ func (b *Block) saveRoutes(r *peerRoutes) {
 	b.saveQueue(&r.unsealed.answers)
 	b.saveQueue(&r.unsealed.parked)
 	b.saveQueue(&r.waitlist.pairs)
-	b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0], b.settings.mended()))
+	b.set(b.keys.plain(tagRoute, r.id), r.append(b.value[:0]))
 }
 
 // unanswered counts the saved calls whose receipts have not arrived.

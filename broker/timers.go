@@ -65,7 +65,7 @@ func (b *Block) fire(c *calendar, t *timer) {
 	case failed.notReady && failed != missing:
 		b.setTimer(c.name, t, t.dueMs)
 	// A call that has ended is never pending again, so a timer that was to complete it has nothing left to do.
-	case b.settings.mended() && !failed.notPending:
+	case !failed.notPending:
 		b.retryTimer(c.name, t, failed)
 	}
 }

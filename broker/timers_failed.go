@@ -28,9 +28,6 @@ func (k *keys) failedTimer(service string, number uint64) []byte {
 }
 
 func (s *state) failedTimers(service string) (all failedTimers) {
-	if !s.settings.mended() {
-		return all
-	}
 	if stored := s.reader.Get(s.keys.failedTimers(service)); stored != nil {
 		r := codec.NewReader(stored)
 		all = failedTimers{r.Uint(), r.Uint(), r.Text()}

@@ -84,7 +84,7 @@ func (p *pair) withinQuota(size uint64, shown gain) bool {
 // waitsForList reports whether a call lacks room because of waitlisted ones. Pending calls may fill a long window
 // alone, and those wait for no handler here.
 func (b *Block) waitsForList(t *target) bool {
-	if !t.refusedAsLong || !b.settings.mended() {
+	if !t.refusedAsLong {
 		return true
 	}
 	b.readShares(t.pair)
@@ -140,9 +140,7 @@ func (b *Block) placeWaitlisted() {
 	for _, r := range b.agenda.sealing {
 		w := &r.waitlist
 		maxTurns, maxBytes := b.intakeOf(r, b.env.Interval)
-		if b.settings.mended() {
-			maxBytes = min(maxBytes, lists.part())
-		}
+		maxBytes = min(maxBytes, lists.part())
 		var refused uint64
 		for ; refused < w.pairs.len() && w.tried < maxTurns && w.placedBytes < maxBytes; w.tried++ {
 			p := b.pairByID(b.pop(&w.pairs))

@@ -28,13 +28,10 @@ type Run struct {
 }
 
 // mark tells a timer or a saved call from any other that gets its number once its block is lost (R23). It is zero
-// under rules 5, and for a call whose index is final on another ledger.
+// for a call whose index is final on another ledger.
 type mark [skip.MarkBytes]byte
 
 func (b *Block) markOf(ms int64, key string, content route.Hash) mark {
-	if !b.settings.mended() {
-		return mark{}
-	}
 	var room [128]byte
 	sum := sha256.Sum256(append(codec.AppendUints(append(room[:0], content[:]...), uint64(ms)), key...))
 	return mark(sum[:])

@@ -16,8 +16,8 @@ const (
 func wordsPair(source string) route.Pair { return route.Pair{From: source, Lane: 1} }
 
 func (b *Block) outboxOfWords(r *peerRoutes, source string) *pair {
-	// Rules 5 have one for all, and no word may overtake those that they have left in it.
-	if shared := b.pair(r, false, route.Pair{}); !b.settings.mended() || shared.outbox.len() > 0 {
+	// Rules 5 had one for all, and no word may overtake those that they left in it.
+	if shared := b.pair(r, false, route.Pair{}); shared.outbox.len() > 0 {
 		return shared
 	}
 	if source != b.broker.config.Ledger && b.settings.peers[source] == nil {
@@ -36,9 +36,6 @@ func (s *state) wordsPairs() []route.Pair {
 }
 
 func (b *Block) mayAsk(r *peerRoutes, question *route.DealWord) bool {
-	if !b.settings.mended() {
-		return !r.owesResults()
-	}
 	waiting := b.outboxOfWords(r, question.Manifest.Source.Ledger).outbox.len() * uint64(len(question.Encode()))
 	window := r.peer.Accept.RouteBytes
 	return waiting <= window/askedParts && r.inbound.resultBytes <= window/unackedParts

@@ -47,7 +47,7 @@ func overtakenApproval(w *world) {
 	unrelated := w.propose("admin", registry.Change{SetMember: recordOfB(1, member.Active)})
 	fresh := w.propose("admin", registry.Change{SetMember: signedRecord("a", "fresh", 1, member.Appendix{})})
 	w.is(fresh(), registry.Made)
-	w.mends(stale(), registry.Made, registry.Lapsed)
+	w.is(stale(), registry.Lapsed)
 	w.is(unrelated(), registry.Made)
 }
 
@@ -57,7 +57,7 @@ func keyThatIsPutBack(w *world) {
 	for _, label := range []string{"spare", "third"} {
 		w.is(w.propose("admin", keyOfAdmin("third", label))(), registry.Made)
 	}
-	w.mends(approve(), registry.Made, registry.Waiting)
+	w.is(approve(), registry.Waiting)
 }
 
 func raiseBeforeASuspension(w *world) {
@@ -71,8 +71,8 @@ func raiseBeforeASuspension(w *world) {
 	raised.Accept.IntakeMessages++
 	w.change(w.b, registry.Change{SetPeer: &raised})
 	w.carry(2)
-	w.mends(approve(), registry.Refused, registry.Made)
-	w.mends(w.a.View().Registry().Peer("b").Suspended, false, true)
+	w.is(approve(), registry.Made)
+	w.is(w.a.View().Registry().Peer("b").Suspended, true)
 	w.is(w.a.View().Registry().Peer("b").Send, raised.Accept)
 }
 
@@ -82,7 +82,7 @@ func relayThatItsRecordLacks(w *world) {
 	w.requireTwoAdmins()
 	approve := w.propose("admin", registry.Change{SetRelay: &registry.Node{Name: "b.one", Key: first.Relays[0].Key}})
 	w.step(w.a, recordOfB(2, member.Active).Encode())
-	w.mends(approve(), registry.Made, registry.Refused)
+	w.is(approve(), registry.Refused)
 }
 
 func withdrawalThatComesLate(w *world) {
@@ -101,8 +101,8 @@ func withdrawalThatComesLate(w *world) {
 	}
 	w.is(admittedAfter("b", 2, member.Appendix{Endorsements: endorsed}), false)
 	afterWithdrawal := member.Appendix{Endorsements: endorsed, Seen: map[string]uint64{"b": 3}}
-	w.mends(admittedAfter("c", 2, afterWithdrawal), true, false)
-	w.mends(admittedAfter("b", 3, member.Appendix{}), true, false)
+	w.is(admittedAfter("c", 2, afterWithdrawal), false)
+	w.is(admittedAfter("b", 3, member.Appendix{}), false)
 	w.is(admittedAfter("b", 4, member.Appendix{Endorsements: endorsed}), true)
 }
 
@@ -114,8 +114,8 @@ func reseatInTheLog(w *world) {
 	w.a.Begun = func(block *broker.Block) { w.is(block.Reseat(root, notThird), nil) }
 	w.step(w.a)
 	_, last := w.a.View().AdminLog(1, 0)
-	w.mends(new(w.logEntry(last)).Signers(), "[admin]", "[admin second]")
-	w.mends(w.logEntry(4).Standing, registry.Waiting, registry.Lapsed)
+	w.is(new(w.logEntry(last)).Signers(), "[admin second]")
+	w.is(w.logEntry(4).Standing, registry.Lapsed)
 }
 
 func floodOfRecords(w *world) {
@@ -125,5 +125,5 @@ func floodOfRecords(w *world) {
 		records = append(records, recordOfB(2+number, member.Active).Encode())
 	}
 	w.step(w.a, records...)
-	w.mends(w.a.View().Registry().Member("b").Number, 41, 33)
+	w.is(w.a.View().Registry().Member("b").Number, 33)
 }

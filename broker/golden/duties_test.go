@@ -58,8 +58,8 @@ func effectsWithNoHandler(w *world) {
 		s.do(s.a, s.long("b/app", 3*time.Second), s.deal("", time.Minute, "b/app", "c/echo"))
 		s.rounds(7)
 		s.is(len(s.a.Outcomes()), 2)
-		s.mends([]int{s.ran(s.b, "Execute"), s.ran(s.b, "Prepare")}, []int{1, 1}, []int{0, 0})
-		s.mends(string(s.a.Outcomes()[0].Result), "", "missing_handler")
+		s.is([]int{s.ran(s.b, "Execute"), s.ran(s.b, "Prepare")}, []int{0, 0})
+		s.is(string(s.a.Outcomes()[0].Result), "missing_handler")
 	}
 }
 
@@ -83,11 +83,11 @@ func contractIsAway(w *world) {
 	s.do(s.b, s.op(txn.Invoke, ""))
 	install(s.b, contract.Contract{})
 	s.rounds(6)
-	s.mends([]any{routeOf(s.b, s.a).Overdue, len(s.b.View().Reports())}, []int{0, 0}, []int{3, 1})
+	s.is([]any{routeOf(s.b, s.a).Overdue, len(s.b.View().Reports())}, []int{3, 1})
 	install(s.b, clerk())
 	s.rounds(4)
 	for _, handler := range []string{"Commit", "Abort", "Abandon", "Timer"} {
-		s.mends(s.ran(s.b, handler), 0, 1)
+		s.is(s.ran(s.b, handler), 1)
 	}
 	s.is([]any{routeOf(s.b, s.a).Deferred, len(s.b.View().Reports()), s.b.View().AlarmMs()}, []int{0, 0, 0})
 }
@@ -108,16 +108,16 @@ func failingTimers(w *world) {
 	s.do(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "panic"), s.op(txn.Invoke, ""), s.op(txn.Invoke, "late"))
 	s.rounds(3)
 	report := fmt.Sprint(s.a.View().Reports())
-	s.mends(strings.Contains(report, "closed; `ferry admin waive a/app a/app 3`"), false, true)
-	s.mends(s.waives(s.a, 3, false), false, true)
+	s.is(strings.Contains(report, "closed; `ferry admin waive a/app a/app 3`"), true)
+	s.is(s.waives(s.a, 3, false), true)
 	s.is(s.waives(s.a, 3, false), false)
 	s.jump(time.Hour)
 	s.rounds(1)
-	s.mends(s.a.View().AlarmMs(), 0, s.a.Env.Time.Add(time.Minute).UnixMilli())
+	s.is(s.a.View().AlarmMs(), s.a.Env.Time.Add(time.Minute).UnixMilli())
 	install(s.a, clerk())
 	s.jump(time.Minute)
 	s.rounds(1)
-	s.mends(s.ran(s.a, "Timer"), 0, 2)
+	s.is(s.ran(s.a, "Timer"), 2)
 	s.is([]any{len(s.a.View().Reports()), s.a.View().AlarmMs()}, []int{0, 0})
 }
 
@@ -138,14 +138,14 @@ func abandonIsNotReady(w *world) {
 	s.is(routeOf(s.b, s.a).Overdue, 1)
 	install(s.b, clerk())
 	s.rounds(2)
-	s.mends(reasons(s.a), "[]", "[expired]")
+	s.is(reasons(s.a), "[expired]")
 
 	s, cancel := abandoning(w, time.Hour, contract.ErrNotReady)
 	s.do(s.a, cancel)
 	s.rounds(3)
 	install(s.b, clerk())
 	s.rounds(2)
-	s.mends(reasons(s.a), "[]", "[cancelled]")
+	s.is(reasons(s.a), "[cancelled]")
 }
 
 func cancelOfAnOverdueCall(w *world) {
@@ -160,11 +160,11 @@ func cancelOfAnOverdueCall(w *world) {
 		install(s.b, clerk())
 		s.do(s.a, cancel)
 		s.rounds(3)
-		s.mends(s.ran(s.b, "Abandon"), 1, 0)
-		s.mends(s.waives(s.b, 1, true), false, true)
+		s.is(s.ran(s.b, "Abandon"), 0)
+		s.is(s.waives(s.b, 1, true), true)
 		s.rounds(1)
 		s.is(reasons(s.a), "[expired]")
-		s.mends(string(s.lastVerdict(s.b).Result), "", "waived")
+		s.is(string(s.lastVerdict(s.b).Result), "waived")
 	}
 }
 
@@ -173,7 +173,7 @@ func cancelThatIsRefused(w *world) {
 	s.do(s.a, cancel)
 	s.rounds(3)
 	s.is(routeOf(s.b, s.a).Deferred, 1)
-	s.mends(s.a.View().Owed("b").Pressing > 0, true, false)
+	s.is(s.a.View().Owed("b").Pressing > 0, false)
 }
 
 func abandonSkippedAtACancel(w *world) {
@@ -184,13 +184,13 @@ func abandonSkippedAtACancel(w *world) {
 	s.b.Env.Orders = nil
 	s.jump(time.Minute)
 	s.rounds(2)
-	s.mends(reasons(s.a), "[expired]", "[]")
+	s.is(reasons(s.a), "[]")
 
 	s, _ = abandoning(w, time.Second, errors.New("shipped"))
 	s.rounds(3)
-	s.mends(s.waives(s.b, 1, true), false, true)
+	s.is(s.waives(s.b, 1, true), true)
 	s.is(s.waives(s.a, 1, false), false)
-	s.mends(last(s.a).Results[0].Detail, `"a" is not a peer`, `"app" has no timer 1 that has failed`)
+	s.is(last(s.a).Results[0].Detail, `"app" has no timer 1 that has failed`)
 }
 
 // The Commit of b is waived, that of c is skipped, and that of d succeeds.
@@ -206,7 +206,7 @@ func commitsGivenUp(w *world) {
 	for i, mark := range []string{"waived", "waived", ""} {
 		verdict := s.lastVerdict(s.all[1+i])
 		s.is(verdict.Reason, contract.Executed)
-		s.mends(string(verdict.Result), "", mark)
+		s.is(string(verdict.Result), mark)
 	}
 }
 
@@ -215,5 +215,5 @@ func orderWithNoMark(w *world) {
 	orderSkip(s.a, "Timer")
 	s.do(s.a, s.op(txn.Invoke, ""))
 	s.rounds(6)
-	s.mends(s.ran(s.a, "Timer"), 0, 1)
+	s.is(s.ran(s.a, "Timer"), 1)
 }

@@ -23,7 +23,7 @@ func callbacksThatInsist(w *world) {
 	s.change(s.a, registry.Change{SetPeer: &third})
 	s.do(s.a, s.call("b/app", ""), s.call("b/app", ""))
 	s.rounds(3)
-	s.mends([]int{len(s.a.Outcomes()), s.ran(s.all[2], "Execute")}, "[0 0]", "[2 0]")
+	s.is([]int{len(s.a.Outcomes()), s.ran(s.all[2], "Execute")}, "[2 0]")
 	third.Suspended = false
 	s.change(s.a, registry.Change{SetPeer: &third})
 	s.rounds(3)

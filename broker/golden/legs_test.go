@@ -25,7 +25,7 @@ func firstDeal(w *world) {
 	s.step(s.a, append(s.b.Pending(s.a), s.a.Sign("gateway", ops...))...)
 	s.step(s.b, s.a.Pending(s.b)[0])
 	s.rounds(6)
-	s.mends([]int{s.ran(s.b, "Prepare"), s.ran(s.b, "Commit")}, []int{1, 0}, []int{1, 1})
+	s.is([]int{s.ran(s.b, "Prepare"), s.ran(s.b, "Commit")}, []int{1, 1})
 }
 
 // The deadline has passed, by the clock of a leg or of the source, and its appointment has yet to be kept.
@@ -37,7 +37,7 @@ func preparedTooLate(w *world) {
 		s.all[late].Env.Time = s.all[late].Env.Time.Add(time.Minute)
 		s.do(s.b, s.op(txn.Invoke, "1"))
 		s.rounds(5)
-		s.mends(reasons(s.a), "[executed]", "[expired]")
+		s.is(reasons(s.a), "[expired]")
 	}
 }
 
@@ -50,7 +50,7 @@ func largestDeals(w *world) {
 		}})
 	}
 	s := w.stage("abc", handlers).acquainted()
-	s.mends(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 0, 1)
+	s.is(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 1)
 	s.is(last(s.a).Results[1].Detail, "payload_too_large")
 	lopsided := s.long("", time.Minute)
 	lopsided.SetLegs([]contract.Leg{
@@ -59,7 +59,7 @@ func largestDeals(w *world) {
 	s.step(s.a, s.a.Sign("gateway", s.deal(half, time.Minute, "b/app", "c/app"), lopsided))
 	s.step(s.a, s.a.Sign("gateway", s.deal(half+"1", time.Minute, "b/app", "c/app")))
 	s.rounds(5)
-	s.mends(reasons(s.a), "[]", "[executed executed executed]")
+	s.is(reasons(s.a), "[executed executed executed]")
 	s.is(routeOf(s.b, s.a).Frozen, "")
 }
 
@@ -75,7 +75,7 @@ func countersOfPendingCalls(w *world) {
 	}
 	s.do(s.a, s.deal("defer", 8*time.Second, "b/app", "c/app"), s.long("b/app", 3*time.Second))
 	s.rounds(12)
-	s.mends([]any{rollbacks(s.b), rollbacks(s.all[2])}, "[[0 0] [0 0]]", "[[2 2] [1 1]]")
+	s.is([]any{rollbacks(s.b), rollbacks(s.all[2])}, "[[2 2] [1 1]]")
 }
 
 func silentStranger(w *world) {
@@ -83,7 +83,7 @@ func silentStranger(w *world) {
 	s.do(s.a, s.long("b/app", time.Minute))
 	s.jump(20 * time.Second)
 	s.do(s.a, s.long("b/app", time.Minute))
-	s.mends(last(s.a).Results[0].RetryAfter > 0, false, true)
+	s.is(last(s.a).Results[0].RetryAfter > 0, true)
 }
 
 // The first attempt comes while a leg's ledger is suspended, so that one is not greeted.
@@ -95,7 +95,7 @@ func strangerThatWasSuspended(w *world) {
 		s.is(s.try(s.a, s.deal("", time.Minute, "b/app", "c/app")), 0)
 		s.rounds(2)
 	}
-	s.mends(s.try(s.a, s.deal("", time.Minute, "b/app", "c/app")), 0, 1)
+	s.is(s.try(s.a, s.deal("", time.Minute, "b/app", "c/app")), 1)
 }
 
 // strayLegs has d give b 300 legs that name c, and fall silent until b asks c about them.
@@ -118,14 +118,14 @@ func questionsBeforeAVote(w *world) {
 	s, c := strayLegs(w)
 	s.do(c, s.deal("", time.Minute, "a/app", "b/app"))
 	s.rounds(10, s.a, s.b, c)
-	s.mends(s.ran(c, "Callback"), 0, 1)
+	s.is(s.ran(c, "Callback"), 1)
 }
 
 func questionsBeforeAReceipt(w *world) {
 	s, c := strayLegs(w)
 	s.do(c, s.call("b/app", ""))
 	s.step(s.b, c.Pending(s.b)...)
-	s.mends(s.ran(s.b, "Execute"), 0, 1)
+	s.is(s.ran(s.b, "Execute"), 1)
 }
 
 // A peer's deliveries have nothing but rotations.
@@ -137,7 +137,7 @@ func floodOfRotations(w *world) {
 		s.change(s.a, registry.Change{Rotate: &root})
 	}
 	s.step(s.b, s.a.Pending(s.b)...)
-	s.mends(routeOf(s.b, s.a).Cursor, 30, 11)
+	s.is(routeOf(s.b, s.a).Cursor, 11)
 	s.rounds(10)
 	s.is([]any{routeOf(s.b, s.a).Cursor, routeOf(s.b, s.a).Frozen}, []any{30, ""})
 }
@@ -149,7 +149,7 @@ func roomOnALowDisk(w *world) {
 		s.do(s.a, times(3, func() txn.Op { return s.call("b/worker", strings.Repeat(".", 100<<10)) })...)
 		s.rounds(2)
 	}
-	s.mends(routeOf(s.b, s.a).Undecided, 12, 3)
+	s.is(routeOf(s.b, s.a).Undecided, 3)
 }
 
 // The ledger c commits its leg, tells only the source, and is lost. The source settles with it before or after b has
@@ -169,7 +169,7 @@ func goneLegDisagrees(w *world) {
 			s.settleWithC(s.a, committed)
 		}
 		s.is([]int{s.ran(s.b, "Abort"), s.ran(s.all[2], "Commit")}, []int{1, 1})
-		s.mends(reasons(s.a), "[]", "[failed]")
+		s.is(reasons(s.a), "[failed]")
 	}
 }
 

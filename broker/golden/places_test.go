@@ -37,20 +37,20 @@ func callbacksMakeLongCalls(w *world) {
 	}
 	s := w.stage("ab", handlers).acquainted()
 	saved := s.fill(40, func() txn.Op { return s.long("b/app", time.Hour) })
-	s.mends(saved, 32, 30)
+	s.is(saved, 30)
 	for index := range saved {
 		s.do(s.b, s.op(txn.Invoke, fmt.Sprint(index+1)))
 	}
 	s.rounds(4)
-	s.mends([]any{len(s.a.Outcomes()), routeOf(s.b, s.a).Deferred}, []int{0, 0}, []int{30, 30})
+	s.is([]any{len(s.a.Outcomes()), routeOf(s.b, s.a).Deferred}, []int{30, 30})
 }
 
 // besideAStuckCallee has a make deals with b/other until it refuses one, and then a deal with b/app.
 func (s *stage) besideAStuckCallee(most int, stuck func() txn.Op) {
-	s.mends(s.fill(most, stuck) < most, false, true)
+	s.is(s.fill(most, stuck) < most, true)
 	s.is(s.try(s.a, s.deal("", time.Minute, "b/app", "c/echo")), 1)
 	s.rounds(5)
-	s.mends(s.ran(s.b, "Commit"), 0, 1)
+	s.is(s.ran(s.b, "Commit"), 1)
 }
 
 func largeLegsThatWait(w *world) {
@@ -85,12 +85,12 @@ func runsThatOutgrowLongWindows(w *world) {
 	s, err := play(6, deal)
 	s.is([]any{err, s.ran(s.b, "Commit")}, "[<nil> 6]")
 	s, err = play(11, deal)
-	s.mends(err, "not ready: window_full", "too_many_sends")
-	s.mends(s.ran(s.b, "Commit"), 8, 10)
+	s.is(err, "too_many_sends")
+	s.is(s.ran(s.b, "Commit"), 10)
 	s, err = play(32, long)
-	s.mends([]any{err, routeOf(s.b, s.a).Deferred}, "[not ready: window_full 16]", "[<nil> 32]")
+	s.is([]any{err, routeOf(s.b, s.a).Deferred}, "[<nil> 32]")
 	s, err = play(33, long)
-	s.mends(err, "not ready: window_full", "too_many_sends")
+	s.is(err, "too_many_sends")
 }
 
 func legsThatOutliveTheirDeals(w *world) {
@@ -117,9 +117,9 @@ func gapsInACalendar(w *world) {
 	s.b.Env.Steps = 40
 	s.jump(time.Minute)
 	s.rounds(1)
-	s.mends([]any{s.ran(s.b, "Abandon") == 3, s.b.View().AlarmMs() == 0}, "[false false]", "[true true]")
+	s.is([]any{s.ran(s.b, "Abandon") == 3, s.b.View().AlarmMs() == 0}, "[true true]")
 	for key := range s.b.State {
-		if isOfCalendar := strings.ContainsAny(key[:1], "3BGz"); isOfCalendar && s.mended() {
+		if isOfCalendar := strings.ContainsAny(key[:1], "3BGz"); isOfCalendar {
 			s.Errorf("the record %q is left", key)
 		}
 	}
@@ -138,7 +138,7 @@ func aSecondThatIsOftenEmptied(w *world) {
 	s.b.Env.Steps = 40
 	s.jump(2 * time.Hour)
 	s.rounds(1)
-	s.mends(s.ran(s.b, "Abandon"), 1, 2)
+	s.is(s.ran(s.b, "Abandon"), 2)
 }
 
 // The source's clock gives a long call and a deal their deadlines in a hundred years.
@@ -149,7 +149,7 @@ func farDeadlines(w *world) {
 	s.rounds(2)
 	s.jump(8 * 24 * time.Hour)
 	s.rounds(1, s.b)
-	s.mends([]int{s.ran(s.b, "Prepare"), s.ran(s.b, "Abandon")}, []int{1, 0}, []int{0, 1})
+	s.is([]int{s.ran(s.b, "Prepare"), s.ran(s.b, "Abandon")}, []int{0, 1})
 
 	s = w.stage("abc", clerk()).acquainted()
 	s.a.Env.Time = s.a.Env.Time.Add(14 * time.Hour)
@@ -170,5 +170,5 @@ func fullLongWindowIsNotBusy(w *world) {
 		s.step(s.b, s.a.Pending(s.b)...)
 	}
 	s.rounds(2)
-	s.mends(reasons(s.a), "[executed executed refused]", "[executed executed]")
+	s.is(reasons(s.a), "[executed executed]")
 }

@@ -32,7 +32,7 @@ func committedDealInALaterPart(w *world) {
 		s.jump(2 * time.Minute)
 		s.rounds(3, s.a, s.b)
 	}
-	s.mends(s.ran(s.b, "Commit"), 0, 1)
+	s.is(s.ran(s.b, "Commit"), 1)
 }
 
 // The first of two settlements has its leg as executed.
@@ -57,5 +57,5 @@ func allLegsAreGone(w *world) {
 		s.change(s.a, registry.Change{Settle: &signed})
 	}
 	s.rounds(2, s.a)
-	s.mends(reasons(s.a), []contract.Reason{contract.Cancelled}, []contract.Reason{contract.Executed})
+	s.is(reasons(s.a), []contract.Reason{contract.Executed})
 }

@@ -9,12 +9,10 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/wire/registry"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-// A stage is for a story about a fault of rules 5. Such a story pins the fault under those rules, and asserts the right
-// result under later ones.
+// A stage is for a story about a fault that rules 6 mended.
 type stage struct {
 	*world
 	all []*brokertest.Ledger
@@ -73,18 +71,6 @@ func (w *world) is(got, want any) {
 	w.Helper()
 	if fmt.Sprint(got) != fmt.Sprint(want) {
 		w.Errorf("got %v, want %v", got, want)
-	}
-}
-
-func (w *world) mended() bool { return w.rules >= registry.MendedRules }
-
-// mends requires one value under rules 5, which shows that the story reaches the fault, and another from then on.
-func (w *world) mends(got, faulty, right any) {
-	w.Helper()
-	if w.mended() {
-		w.is(got, right)
-	} else {
-		w.is(got, faulty)
 	}
 }
 

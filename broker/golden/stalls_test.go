@@ -35,13 +35,12 @@ func outages(w *world) {
 		s.rounds(11)
 		s.jump(time.Minute)
 		s.rounds(1)
-		if held, _ := s.b.View().Held(service, 1); s.mended() {
-			s.is(s.b.Env.Time.UnixMilli()-held[0].HeldSinceUnixMs, 11_000)
-			s.is(s.waitsBeforeStalling(), 19)
-		}
+		held, _ := s.b.View().Held(service, 1)
+		s.is(s.b.Env.Time.UnixMilli()-held[0].HeldSinceUnixMs, 11_000)
+		s.is(s.waitsBeforeStalling(), 19)
 		s.is(routeOf(s.b, s.a).Undecided, 0)
 	}
-	s.mends(waited, 71*time.Second, 30*time.Second)
+	s.is(waited, 30*time.Second)
 	s.rounds(3)
 	s.is(last(s.b).Written, "[]")
 }
@@ -57,9 +56,8 @@ func handOverAcrossAnOutage(w *world) {
 		}
 		s.jump(time.Minute)
 		s.do(s.b, sign(1, inHand))
-		if s.mends(routeOf(s.b, s.a).Undecided == 1, inHand == 0, true); s.mended() {
-			s.is(s.waitsBeforeStalling(), 30)
-		}
+		s.is(routeOf(s.b, s.a).Undecided == 1, true)
+		s.is(s.waitsBeforeStalling(), 30)
 	}
 }
 
@@ -68,7 +66,7 @@ func slowFinality(w *world) {
 	s.b.Env.Finality = 32 * time.Second
 	s.do(s.a, s.call("b/worker", ""))
 	s.rounds(1)
-	s.mends(s.waitsBeforeStalling(), 30, 62)
+	s.is(s.waitsBeforeStalling(), 62)
 	s.do(s.a, s.call("b/worker", ""))
 	s.rounds(1)
 	s.do(s.b, sign(2, 0))
@@ -85,7 +83,7 @@ func signForADecidedCall(w *world) {
 	s.jump(time.Hour)
 	s.rounds(2)
 	s.do(s.b, sign(0, 0))
-	s.mends(len(last(s.b).Events.Offers) > 0, true, false)
+	s.is(len(last(s.b).Events.Offers) > 0, false)
 }
 
 // A call is given back by a lone copy, left by another, and then recalled from one of a crew.

@@ -34,8 +34,9 @@ func timersBesideCalls(w *world) {
 			s.do(s.a, times(5, func() txn.Op { return s.call("b/app", "call") })...)
 			s.step(s.b, s.a.Pending(s.b)...)
 		}
-		s.mends([]bool{tries["timer"] >= 40, tries["call"] >= 20, tries["held"] >= 4}, "[true false false]",
+		s.is([]bool{tries["timer"] >= 40, tries["call"] >= 20, tries["held"] >= 4},
 			"[true true true]")
+
 	}
 }
 
@@ -55,7 +56,7 @@ func cancelsBehindABacklog(w *world) {
 		s.do(s.a, about(txn.Cancel, call))
 	}
 	s.rounds(12)
-	s.mends(reasons(s.a), "[]", slices.Repeat([]contract.Reason{contract.Cancelled}, sealed+1))
+	s.is(reasons(s.a), slices.Repeat([]contract.Reason{contract.Cancelled}, sealed+1))
 	s.is(routeOf(s.b, s.a).Frozen, "")
 }
 
@@ -72,8 +73,8 @@ func smallOperationsMakeLargeCalls(w *world) {
 	handlers.Send = func(ctx contract.Context, _ contract.Call) error { return sendMany(ctx, 1, large) }
 	s := w.stage("ab", handlers)
 	s.a.Env.Bytes = 256 << 10
-	s.mends(s.try(s.a, times(10, func() txn.Op { return s.op(txn.Invoke, "") })...), 10, 4)
-	s.mends(s.try(s.a, times(10, func() txn.Op { return s.call("b/app", string(large.Payload)) })...), 10, 4)
+	s.is(s.try(s.a, times(10, func() txn.Op { return s.op(txn.Invoke, "") })...), 4)
+	s.is(s.try(s.a, times(10, func() txn.Op { return s.call("b/app", string(large.Payload)) })...), 4)
 }
 
 // A worker's refusal of a deferred leg puts the leg's payload in the block.
@@ -93,7 +94,7 @@ func refusalsOfLargeLegs(w *world) {
 	s.b.Env.Bytes = 256 << 10
 	s.do(s.a, s.call("b/app", ""))
 	s.step(s.b, append(s.a.Pending(s.b), s.b.Sign("gateway", refusals...))...)
-	s.mends([]any{routeOf(s.b, s.a).Deferred, s.ran(s.b, "Execute")}, []int{0, 0}, []int{6, 1})
+	s.is([]any{routeOf(s.b, s.a).Deferred, s.ran(s.b, "Execute")}, []int{6, 1})
 }
 
 // A hub has 2 MiB for each of three peers, whose terms then let it all go at once.
@@ -113,7 +114,7 @@ func backlogsOfAHub(w *world) {
 	s.step(s.a)
 	s.a.Env.Bytes = 1 << 20
 	s.change(s.a, raises...)
-	s.mends(sealedBytes(last(s.a))>>20, 5, 1)
+	s.is(sealedBytes(last(s.a))>>20, 1)
 	s.rounds(6, s.a)
 	for _, r := range s.a.View().Routes() {
 		s.is(r.Unsealed, 0)
@@ -125,7 +126,7 @@ func largestLogs(w *world) {
 		ctx.Log(make([]byte, 4<<20-1<<10+len(in.Payload)))
 		return nil
 	}})
-	s.mends(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 2, 1)
+	s.is(s.try(s.a, s.op(txn.Invoke, ""), s.op(txn.Invoke, "1")), 1)
 }
 
 // A block has ten turns for appointments, and two hundred of a's pending calls fall due before b's own timer.
@@ -139,5 +140,5 @@ func timerBehindPendingCalls(w *world) {
 	s.jump(2 * time.Hour)
 	s.do(s.b, s.op(txn.Invoke, ""))
 	s.rounds(2, s.b)
-	s.mends(s.ran(s.b, "Timer"), 0, 1)
+	s.is(s.ran(s.b, "Timer"), 1)
 }

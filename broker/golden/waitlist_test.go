@@ -26,9 +26,9 @@ func firstCallsOverflow(w *world, change func(a *brokertest.Ledger) registry.Cha
 	s.a.PartOf, s.a.Begun = 1, func(b *broker.Block) { made = b }
 	s.step(s.a, s.a.Sign("gateway", s.op(txn.Withdraw, "")),
 		s.a.Sign("admin", txn.Op{Kind: txn.Admin, Body: change(s.a).Encode()}))
-	s.mends(strings.Contains(fmt.Sprint(made.Audit(s.a.State)), `"b".waitlist.`), true, false)
+	s.is(strings.Contains(fmt.Sprint(made.Audit(s.a.State)), `"b".waitlist.`), false)
 	s.rounds(5)
-	s.mends([]any{s.ran(s.a, "Callback"), routeOf(s.a, s.b).Frozen != ""}, []any{0, true}, []any{40, false})
+	s.is([]any{s.ran(s.a, "Callback"), routeOf(s.a, s.b).Frozen != ""}, []any{40, false})
 }
 
 func waitlistAtARotation(w *world) {
