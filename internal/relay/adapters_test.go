@@ -58,11 +58,19 @@ func TestR16ARelayKeepsAnAdapterWhoseDeliveryAwaitsItsBlock(t *testing.T) {
 	var stayed bool
 	n.do(func() { stayed = maps.Equal(streams, n.ledgers["b"].streams) })
 	r.stop()
-	// On a busy machine another adapter may seem nearer, or this one silent. Nothing else excuses a move.
-	moves := strings.Count(log.String(), `level=INFO msg="moving to another node"`)
-	excused := strings.Count(log.String(), "round trips to the nodes") +
-		strings.Count(log.String(), `reason="no answer"`)
-	if !stayed && (excused == 0 || moves > excused) {
+	// On a busy machine another adapter may seem nearer, or this one silent. Nothing else excuses any one move.
+	excused := 0
+	for line := range strings.Lines(log.String()) {
+		switch {
+		case !strings.Contains(line, `msg="moving to another node"`) || !strings.Contains(line, "level=DEBUG"):
+		case strings.Contains(line, "round trips to the nodes"), strings.Contains(line, `reason="no answer"`):
+			excused++
+		default:
+			t.Errorf("the relay has left a sound adapter: %s", line)
+		}
+	}
+	if moves := strings.Count(log.String(), `level=INFO msg="moving to another node"`); moves > excused ||
+		!stayed && excused == 0 {
 		t.Errorf("the relay has left a sound adapter:\n%s", &log)
 	}
 }
