@@ -27,6 +27,7 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
   If both lack theirs, nothing says which was first, and both go on.
 - No block says when a `reserve` ran, or a trigger on a row that was never saved, or code that the operator has passed over. Their rows can be made again after their outcomes' turn, which is reported as a `disorder`.
   The connector cannot wait for them, since a row of the app's own transactions looks the same and never comes again. To date them, it would have to write to the ledger before each such run, which costs every vote a further block.
+  To hold a pair at each missing row until the operator speaks would keep the order. But a call that another program makes as the service is also a missing row, so one `ferry call` would stop that pair on a database that was never restored.
 
 ## pg_repack
 
