@@ -14,3 +14,6 @@ func (b *Block) GreetAgain() {
 		r.told.greeted, r.dirty = false, true
 	}
 }
+
+// UnackedBytes is the size of the results and words that a peer has yet to ack.
+func (v *View) UnackedBytes(peer string) uint64 { return v.routesWith(peer).inbound.resultBytes }

@@ -127,4 +127,3 @@ func (h *handlerContext) reservedLong(p *pair) (reserved [2]usage) {
 	}
 	return reserved
 }
-
