@@ -116,9 +116,6 @@ type settings struct {
 	decodes bool
 }
 
-// mended reports whether the ledger is past the faults of rules 5.
-func (s *settings) mended() bool { return s.versions.Rules >= registry.MendedRules }
-
 type service struct {
 	*registry.Service
 	handlers contract.Contract
