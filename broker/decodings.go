@@ -9,8 +9,8 @@ import (
 	"tidewater.example/ferry/internal/wire/route"
 )
 
-// A block never waits for a helper. It takes a value that is ready at the call's turn, and otherwise runs Decode itself,
-// as part of Execute. So a Decode that hangs or panics does so there too. See journal/decoding-ahead.md.
+// A block never waits for a helper. It takes a value that is ready at the call's turn, and otherwise runs Decode
+// itself, as part of Execute. So a Decode that hangs or panics does so there too. See journal/decoding-ahead.md.
 
 // mostForeseenBytes bounds the payloads that a block has copied for its helpers, and has yet to reach.
 const mostForeseenBytes = 16 << 20

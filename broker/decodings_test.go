@@ -80,12 +80,13 @@ func hubHistory(t *testing.T, c contract.Contract, helpers broker.Helpers, order
 func TestBlocksAreTheSameWhereverDecodeRunsAndIfExecuteDoesItsWork(t *testing.T) {
 	t.Parallel()
 	orders := strings.Fields("refuse panic wait" + strings.Repeat(" pay", 40))
-	want := hubHistory(t, contract.Contract{Execute: func(ctx contract.Context, call contract.Call) (_ []byte, err error) {
+	whole := contract.Contract{Execute: func(ctx contract.Context, call contract.Call) (_ []byte, err error) {
 		if call.Decoded, err = parseOrder([]byte(string(call.Payload))); err != nil {
 			return nil, err
 		}
 		return bookOrder(ctx, call)
-	}}, nil, orders...)
+	}}
+	want := hubHistory(t, whole, nil, orders...)
 	for name, helpers := range map[string]broker.Helpers{
 		"at its turn": nil, "ahead": brokertest.Eager{}, "never begun": helping(func(*broker.Decodings) {}),
 		"on other goroutines": helping(func(d *broker.Decodings) {

@@ -43,7 +43,7 @@ func checkedDecoding(
 				ended = decodeTwice(&c, call.Payload)
 			}
 			if ended.panicked != nil { // It is an error until the repeats have been compared with it.
-				return nil, fmt.Errorf("Decode panics with a %T", ended.panicked)
+				return nil, fmt.Errorf("a panic in Decode, with a %T", ended.panicked)
 			} else if ended.err != nil {
 				return nil, ended.err
 			}

@@ -18,7 +18,8 @@ func answerDecoded(_ contract.Context, call contract.Call) ([]byte, error) {
 func inOneBlock(t testing.TB, c contract.Contract, payloads ...string) []contract.Outcome {
 	network := contracttest.New(t, map[string]contract.Contract{"bank/pay": c, "port/gate": {}})
 	for _, payload := range payloads {
-		if _, err := network.Send(contracttest.Call{From: "port/gate", To: "bank/pay", Payload: []byte(payload)}); err != nil {
+		call := contracttest.Call{From: "port/gate", To: "bank/pay", Payload: []byte(payload)}
+		if _, err := network.Send(call); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -12,6 +12,6 @@ until hub=$(pgrep -P "$bench" -f 'ledger hub-0.node0'); do
 done
 taskset -a -p -c 0-3 "$hub" >/dev/null
 wait "$bench"
-jq -r '"violations \(.violations), unresolved \(.unresolved)", (.windows[] | "offered \(.name): refused \(.refused), " +
+jq -r '"violations \(.violations), unresolved \(.unresolved)", (.windows[] | "\(.name): refused \(.refused), " +
   "p99 \(.latency_ms.p99) ms, \(.outcomes_per_s | floor) outcomes/s")' "$report"
 rm "$report"
