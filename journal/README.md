@@ -21,6 +21,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [versions](versions.md): the rules' version in ledger state.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
+- [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
 - [resting](resting.md): how the other services go on meanwhile.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
 - [broker-speed](broker-speed.md): what the broker costs, and what is left for a block's end.
@@ -87,6 +88,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [cosmos-light-client](cosmos-light-client.md): a Cosmos adapter believes only what its chain proves.
 - [live-nodes](live-nodes.md): changing the list of nodes while they run.
 - [blocks-on-demand](blocks-on-demand.md): a block's interval becomes a budget, and an idle ledger makes none.
+- [pace](pace.md): how often a busy ledger makes a block, and when it makes fewer.
 - [idle-cost](idle-cost.md): what a process does while nothing waits.
 - [quiet-memory](quiet-memory.md): what a quiet node holds.
 - [silent-machines](silent-machines.md): judging silence by round trips.

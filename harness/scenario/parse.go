@@ -160,7 +160,7 @@ func (c *checker) network() {
 		within(c, path+"count", group.Count, 1, mostLedgers)
 		within(c, path+"block_ms", group.BlockMS, 10, 600_000)
 		if group.OwnPace = !c.file.Has(path + "block_ms"); group.OwnPace {
-			group.BlockMS = netfile.NewBlockMS
+			group.BlockMS = netfile.NewBlockMS(group.Engine)
 		}
 		within(c, path+"jitter_ms", group.JitterMS, 0, group.BlockMS)
 		within(c, path+"finality_ms", group.FinalityMS, 0, 3_600_000)
@@ -334,6 +334,9 @@ func (c *checker) traffic(path string, t Traffic) {
 	within(c, path+"stall_limit_s", t.App.StallLimitS, 0.001, longestTimeoutS)
 	if t.App.Worker && t.App.FollowOn > 0 {
 		c.fail(path+"worker", "does not go with follow_on, which only a contract can do")
+	}
+	if t.App.Worker && t.App.Payments {
+		c.fail(path+"worker", "does not go with payments, which only a contract parses")
 	}
 	c.span(path+"wait_ms", t.App.WaitMS, mostWaitMS)
 	within(c, path+"copies", t.App.Copies, 1, mostCopies)
