@@ -54,27 +54,31 @@ func (t *table[T]) reset() {
 	t.records.reset()
 }
 
-// slab hands out zero values that do not move.
+// slab hands out zero values that do not move. Its chunks begin small, since most views read one record.
 type slab[T any] struct {
-	chunks []*[slabChunk]T
+	values []*T
 	used   int
 }
 
 const slabChunk = 16
 
-func (s *slab[T]) at(i int) *T { return &s.chunks[i/slabChunk][i%slabChunk] }
+func (s *slab[T]) at(i int) *T { return s.values[i] }
 
 func (s *slab[T]) take() *T {
-	if s.used == len(s.chunks)*slabChunk {
-		s.chunks = append(s.chunks, new([slabChunk]T))
+	if s.used == len(s.values) {
+		chunk := make([]T, min(max(s.used, 1), slabChunk))
+		for i := range chunk {
+			s.values = append(s.values, &chunk[i])
+		}
 	}
 	s.used++
 	return s.at(s.used - 1)
 }
 
 func (s *slab[T]) reset() {
-	for _, chunk := range s.chunks[:(s.used+slabChunk-1)/slabChunk] {
-		clear(chunk[:])
+	var zero T
+	for _, value := range s.values[:s.used] {
+		*value = zero
 	}
 	s.used = 0
 }

@@ -8,6 +8,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/transport/wake"
 )
 
 // attestedWithin is how long the store waits for a block's attestation. Without it, the record is written twice.
@@ -66,6 +67,7 @@ func (b *blocks) begin(first func() error) {
 	}
 	b.owed, b.owedSince = nil, time.Time{}
 	b.storing.Go(func() {
+		wake.Deepen()
 		err := first()
 		if err == nil && finished.GetHeight() == record.GetHeight() {
 			err = b.CommitAttested(record, finished)

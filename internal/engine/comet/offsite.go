@@ -14,6 +14,7 @@ import (
 	"tidewater.example/ferry/internal/engine/hindsight"
 	"tidewater.example/ferry/internal/engine/offsite"
 	"tidewater.example/ferry/internal/storage/catalog"
+	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/route"
 )
@@ -205,6 +206,7 @@ func (n *node) keepOffSite(seat offsite.Seat, block *unattested, noted offsite.B
 		})
 	}
 	n.workers.Go(func() {
+		wake.Deepen()
 		if keeper.Secure(ctx, seat, noted) {
 			n.post(ctx, func() error { return n.signSecured(block) })
 		}

@@ -77,6 +77,7 @@ func (b *ballot) tryAfter(before *trial, c *content) {
 	}
 	wakeDriver := func() { b.jobs.Go(func() { b.post(b.ctx, func() error { return nil }) }) }
 	b.jobs.Go(func() {
+		wake.Deepen()
 		defer close(t.ended)
 		if before != nil {
 			before.abandon()
