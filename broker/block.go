@@ -255,7 +255,8 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 			result = b.withdraw(op, &targets[i].key)
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
-		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew:
+		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew, txn.EarlyBallot,
+			txn.Retract:
 			result = b.work(op)
 		case txn.Report:
 			result = b.takeReport(op)

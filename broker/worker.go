@@ -84,6 +84,10 @@ func (b *Block) work(op *txn.Op) event.Result {
 		return b.takeRenew(w, p, op)
 	case txn.Ballot:
 		return b.takeBallot(w, p, op)
+	case txn.EarlyBallot:
+		return b.takeEarlyBallot(w, p, op)
+	case txn.Retract:
+		return b.takeRetract(p, op)
 	}
 	return b.vote(w, p, op.Round, op.Cast())
 }

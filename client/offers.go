@@ -25,6 +25,8 @@ type job struct {
 	pair        pairName
 	first, last uint64
 	came        time.Time
+	// number is its place among all the runs that have come.
+	number uint64
 	// ctx ends when the run is void or has its votes, and voted says which.
 	ctx   context.Context
 	end   context.CancelFunc
@@ -67,6 +69,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	req := &ferryv1.OffersRequest{
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
+		Early: w.Early || !w.Shared,
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
@@ -93,6 +96,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	clear(w.jobs)
 	clear(w.over)
 	w.waiting, w.coming = nil, nil
+	w.voidEarly()
 	return err
 }
 
@@ -115,7 +119,7 @@ func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []
 	}
 	w.round = cmp.Or(res.Round, w.round)
 	for _, run := range res.Runs {
-		w.round = run.Round
+		w.round, w.runs = run.Round, w.runs+1
 		pair := nameOf(run.Pair)
 		if run.Restart {
 			delete(w.over, pair)
@@ -125,8 +129,11 @@ func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []
 		}
 		if offers := run.Offers; len(offers) > 0 {
 			j := &job{Run: run, pair: pair, first: offers[0].Index, last: offers[len(offers)-1].Index, came: time.Now()}
+			j.number = w.runs
 			j.ctx, j.end = context.WithCancel(ctx)
 			jobs, w.jobs[pair] = append(jobs, j), append(w.jobs[pair], j)
+		} else if run.Restart {
+			w.voidPair(pair, run.Height)
 		}
 		w.dropOvertaken(pair)
 		if run.Height > w.offeredAt {
@@ -221,7 +228,7 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	var votes []Vote
 	j.begun = true
 	part := &ferryv1.Run{
-		Pair: j.Pair, Round: j.Round, Restart: j.Restart, Height: j.Height, SpareBlocks: j.SpareBlocks,
+		Pair: j.Pair, Round: j.Round, Restart: j.Restart, Height: j.Height, SpareBlocks: j.SpareBlocks, Early: j.Early,
 		Offers: slices.Clip(j.Offers[:min(len(j.Offers), cmp.Or(w.MaxRun, usualRun))]),
 	}
 	w.handle(func() { votes, err = w.Vote(ctx, part) })
@@ -232,7 +239,7 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 		w.failure = fmt.Errorf("voting on calls from %s: %w", j.pair.from, err)
 	}
 	if offers := j.Offers; w.failure == nil && w.settle(j, len(votes)) {
-		return w.reserve(j.pair, offers, votes), nil
+		return w.reserve(j, offers, votes), nil
 	}
 	j.inVain = err == nil
 	for _, v := range slices.Backward(votes) {
@@ -251,18 +258,18 @@ func (w *work) settle(j *job, count int) bool {
 		return false
 	}
 	if j.voted = count == len(j.Offers); !j.voted {
-		j.Run = &ferryv1.Run{Pair: j.Pair, Round: j.Round, Height: j.Height, Offers: j.Offers[count:]}
+		j.Run = &ferryv1.Run{Pair: j.Pair, Round: j.Round, Height: j.Height, Early: j.Early, Offers: j.Offers[count:]}
 		j.first = j.Offers[0].Index
 	}
 	return true
 }
 
 // reserve keeps the votes' Release functions, and returns the votes as they are sent.
-func (w *work) reserve(pair pairName, offers []*ferryv1.Offer, votes []Vote) []*ferryv1.Vote {
+func (w *work) reserve(j *job, offers []*ferryv1.Offer, votes []Vote) []*ferryv1.Vote {
 	cast := make([]*ferryv1.Vote, len(votes))
 	for i, v := range votes {
 		if v.Release != nil {
-			w.reserved[pair] = append(w.reserved[pair], reservation{offers[i].Index, v.Release})
+			w.reserved[j.pair] = append(w.reserved[j.pair], reservation{offers[i].Index, j.number, j.Early, v.Release})
 		}
 		// One byte over the limit says as much as the whole, and fits a request. The next Vote may reuse the memory.
 		result := slices.Clone(v.Result[:min(len(v.Result), limit.PayloadBytes+1)])

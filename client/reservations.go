@@ -6,7 +6,10 @@ import "slices"
 type reservations map[pairName][]reservation
 
 type reservation struct {
-	index   uint64
+	index uint64
+	// run is the number of the run that had the call, and early is as that said.
+	run     uint64
+	early   bool
 	release func()
 }
 

@@ -123,7 +123,7 @@ func TestAWorkerReportsPassingABlockThatItHadAppliedInPart(t *testing.T) {
 
 func TestAVoteKeepsItsResultIfTheBufferIsReused(t *testing.T) {
 	w, buffer := new(Client).newWork(t.Context(), Worker{}), []byte("mine")
-	cast := w.reserve(pairName{}, []*ferryv1.Offer{{Index: 1}}, []Vote{{Result: buffer}})
+	cast := w.reserve(new(job), []*ferryv1.Offer{{Index: 1}}, []Vote{{Result: buffer}})
 	if copy(buffer, "next"); string(cast[0].Result) != "mine" {
 		t.Errorf("the caller would get %q", cast[0].Result)
 	}

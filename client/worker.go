@@ -52,6 +52,11 @@ type Worker struct {
 	// Set it if a reservation is a row in the copies' common database, under the call's pair and index, that Vote
 	// reuses and only Commit deletes. See docs/workers.md and journal/crews.md.
 	Shared bool
+	// Early has Shared copies offered each call a block sooner, as other workers always are. Such a run is marked Early,
+	// and its calls may never arrive, or arrive with other content, if their source is faulty or was put back. It is off
+	// by default because a row must then be checked against the offer before it is reused, and may get no verdict. Set
+	// it once Vote keeps the rules in docs/workers.md. See journal/early-offers.md.
+	Early bool
 	// ReadsTerms says that Vote checks each leg against its offer's Deal.Terms. The other legs count on that, so
 	// without it a vote that prepares or defers a leg with terms fails the deal.
 	ReadsTerms bool
@@ -72,9 +77,10 @@ type Vote struct {
 	// with the caller's ledger rolls its call back as failed, and such a reason is cut short.
 	Result []byte
 	// Release, if set, gives back what the vote reserved. It runs exactly once: just before Commit sees the
-	// call's decision, before the call is offered again, or when Work returns. With a Concurrency over 1 it runs just
-	// after that Commit, so that no Vote sees the stock as neither reserved nor taken. A Vote may then see both. So if
-	// votes count on a deposit that is not final, Commit must itself stop them counting it as it adds it to the stock.
+	// call's decision, before the call is offered again, when its early offer is void, or when Work returns. With a
+	// Concurrency over 1 it runs just after that Commit, so that no Vote sees the stock as neither reserved nor taken.
+	// A Vote may then see both. So if votes count on a deposit that is not final, Commit must itself stop them counting
+	// it as it adds it to the stock.
 	Release func()
 }
 
@@ -153,6 +159,8 @@ type work struct {
 	// waiting has those that are not begun, in order. inHand has those in progress, of this stream or an earlier one.
 	waiting []*job
 	inHand  map[pairName]*job
+	// runs counts those that have come.
+	runs uint64
 	// round is the last that a stream of offers sent.
 	round uint64
 	// coming is the sign to give while a large response is on its way.

@@ -29,7 +29,8 @@ var errOtherHands = errors.New("the connector needs another number of hands")
 type Server struct {
 	Service string
 	Retries *Retries
-	// ReadsTerms, Cursor, Commit and MaxRun are as in client.Worker.
+	// Early, ReadsTerms, Cursor, Commit and MaxRun are as in client.Worker.
+	Early      bool
 	ReadsTerms bool
 	Cursor     *ferryv1.Cursor
 	Commit     func(context.Context, []*ferryv1.Decision, *ferryv1.Cursor) error
@@ -51,7 +52,7 @@ func (s *Server) Run(ctx context.Context, c *client.Client) error {
 		var failure error
 		err := c.Work(working, client.Worker{
 			Service: s.Service, Cursor: s.Cursor, Vote: s.vote, MaxRun: s.MaxRun, Concurrency: hands, Shared: true,
-			ReadsTerms: s.ReadsTerms,
+			ReadsTerms: s.ReadsTerms, Early: s.Early,
 			Commit: func(_ context.Context, decisions []*ferryv1.Decision, next *ferryv1.Cursor) error {
 				s.Cursor, failure = next, s.Commit(ctx, decisions, next)
 				return failure

@@ -63,6 +63,10 @@ func (g forWorkers) Held(
 	return read(ctx, g.gateway, minHeight, g.ledger.Held, req)
 }
 
+func (g forWorkers) Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall)) {
+	g.ledger.Incoming(ctx, service, handle)
+}
+
 func (g forWorkers) Submit(ctx context.Context, entries []submit.Entry) (int, func() []submit.Reply) {
 	return g.enter(ctx, entries)
 }

@@ -139,6 +139,7 @@ type Host struct {
 	intake     intake
 	streams    streams
 	parking    parking
+	previews   previews
 	handlers   *handlers.Watcher
 	queries    *query.Runner
 	budget     budget

@@ -220,6 +220,7 @@ func (h *Host) admit(raw []byte, from origin) *mempool.Candidate {
 	}
 	if root, delivery := c.Attested(); delivery != nil {
 		h.sightings.Note(root, delivery)
+		h.preview(c.Delivery())
 	}
 	return c
 }

@@ -3360,7 +3360,10 @@ type OffersRequest struct {
 	AwaitsVoid bool `protobuf:"varint,9,opt,name=awaits_void,json=awaitsVoid,proto3" json:"awaits_void,omitempty"`
 	// With `awaits_void`: the runs of earlier streams that the worker is still at. Each counts as in progress until its
 	// ballot is sent with `dropped`, which must wait for this stream's first run.
-	Unfinished    []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// With `concurrency`: offer a call as soon as its delivery is verified, which saves it a block. The worker votes at
+	// this gateway, and can give back what it has reserved for an early run that turns out void.
+	Early         bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3463,6 +3466,13 @@ func (x *OffersRequest) GetUnfinished() []*UnfinishedRun {
 		return x.Unfinished
 	}
 	return nil
+}
+
+func (x *OffersRequest) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // UnfinishedRun is a run that has outlived its stream.
@@ -3603,7 +3613,10 @@ type Run struct {
 	Height uint64   `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	Offers []*Offer `protobuf:"bytes,5,rep,name=offers,proto3" json:"offers,omitempty"`
 	// With `restart`: Verdicts may be this many blocks short of `height`, since those have none that the run depends on.
-	SpareBlocks   uint64 `protobuf:"varint,6,opt,name=spare_blocks,json=spareBlocks,proto3" json:"spare_blocks,omitempty"`
+	SpareBlocks uint64 `protobuf:"varint,6,opt,name=spare_blocks,json=spareBlocks,proto3" json:"spare_blocks,omitempty"`
+	// The calls are attested by their source, but are in no block here yet. Votes on them count only if the same calls
+	// arrive. Otherwise a `restart` follows, which may have no offers, or the stream ends.
+	Early         bool `protobuf:"varint,7,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3678,6 +3691,13 @@ func (x *Run) GetSpareBlocks() uint64 {
 		return x.SpareBlocks
 	}
 	return 0
+}
+
+func (x *Run) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // Offer is a call that waits for a vote.
@@ -5002,7 +5022,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xdc\x02\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xf2\x02\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -5018,7 +5038,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\n" +
 	" \x03(\v2\x17.ferry.v1.UnfinishedRunR\n" +
-	"unfinished\"_\n" +
+	"unfinished\x12\x14\n" +
+	"\x05early\x18\v \x01(\bR\x05early\"_\n" +
 	"\rUnfinishedRun\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -5026,14 +5047,15 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x0eOffersResponse\x12!\n" +
 	"\x04runs\x18\x01 \x03(\v2\r.ferry.v1.RunR\x04runs\x12(\n" +
 	"\x06coming\x18\x02 \x01(\v2\x10.ferry.v1.BallotR\x06coming\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"\xbd\x01\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"\xd3\x01\n" +
 	"\x03Run\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x18\n" +
 	"\arestart\x18\x03 \x01(\bR\arestart\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12'\n" +
 	"\x06offers\x18\x05 \x03(\v2\x0f.ferry.v1.OfferR\x06offers\x12!\n" +
-	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\"\xd9\x01\n" +
+	"\fspare_blocks\x18\x06 \x01(\x04R\vspareBlocks\x12\x14\n" +
+	"\x05early\x18\a \x01(\bR\x05early\"\xd9\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12(\n" +
 	"\x10deadline_unix_ms\x18\x02 \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +

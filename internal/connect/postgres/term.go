@@ -119,8 +119,9 @@ func (t *term) run(ctx context.Context) error {
 	if t.Serve != "" {
 		server := &connect.Server{
 			Service: t.Service, Retries: t.retries, Cursor: t.verdicts.taken.Load(), Vote: t.vote,
-			Commit: t.takeVerdicts, MaxRun: maxRun, ReadsTerms: t.ReadsTerms,
+			Commit: t.takeVerdicts, MaxRun: maxRun, ReadsTerms: t.ReadsTerms, Early: true,
 		}
+		tasks.Go(func() error { t.watchEarly(ctx); return nil })
 		start(func() error {
 			if err := t.barVotes(ctx); err != nil {
 				return err

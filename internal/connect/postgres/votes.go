@@ -24,7 +24,7 @@ func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) (
 		}
 		var votes []client.Vote
 		err := s.Try(ctx, func(crowd int) (err error) {
-			if votes, err = t.reserve(ctx, s.Pair, lockWaitMS(crowd), run.Offers); len(votes) > 0 {
+			if votes, err = t.reserve(ctx, s.Pair, lockWaitMS(crowd), run); len(votes) > 0 {
 				err = t.flush(ctx)
 			}
 			return err
@@ -42,8 +42,8 @@ func (t *term) vote(ctx context.Context, run *ferryv1.Run, s *connect.Setback) (
 	return nil, ctx.Err()
 }
 
-func (t *term) reserve(ctx context.Context, pair string, lockMS int64, offers []*ferryv1.Offer) ([]client.Vote, error) {
-	n := len(offers)
+func (t *term) reserve(ctx context.Context, pair string, lockMS int64, run *ferryv1.Run) ([]client.Vote, error) {
+	offers, n := run.Offers, len(run.Offers)
 	indexes, payloads, longs, deadlines := make([]uint64, n), make([][]byte, n), make([]bool, n), make([]time.Time, n)
 	deals := make([]string, n)
 	for i, o := range offers {
@@ -56,8 +56,8 @@ func (t *term) reserve(ctx context.Context, pair string, lockMS int64, offers []
 	var answers []string
 	var results [][]byte
 	var failure *string
-	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL)",
-		t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals).Scan(&answers, &results, &failure)
+	err := t.work.QueryRow(ctx, "CALL ferry.vote_on($1, $2, $3, $4, $5, $6, $7, $8, NULL, NULL, NULL, $9)",
+		t.id, pair, lockMS, indexes, payloads, longs, deadlines, deals, run.Early).Scan(&answers, &results, &failure)
 	if err == nil && failure != nil && len(answers) == 0 {
 		err = errors.New(*failure)
 	}

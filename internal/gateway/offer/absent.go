@@ -29,8 +29,8 @@ const (
 type absences struct {
 	// summonses are those of this stream that have run, until it knows what came of them.
 	summonses []summons
-	// noted is the last block that the stream has taken in, and otherHeard the last that showed another copy at work.
-	noted, otherHeard uint64
+	// otherHeard is the last block that showed another copy at work.
+	otherHeard uint64
 	// Copies that joined before this one may count as heard up to the block settled, which came at settledAt.
 	settled   uint64
 	settledAt time.Time
@@ -96,7 +96,7 @@ func (c *crew) hear(name uint32, height uint64) {
 
 func (s *stream) noteHeight(height uint64, now time.Time) {
 	c := s.crew
-	if c.noted = height; height >= c.settled && c.settledAt.IsZero() {
+	if height >= c.settled && c.settledAt.IsZero() {
 		c.settledAt = now
 	}
 	if len(c.summonses) > 0 {
@@ -120,7 +120,7 @@ func (s *stream) noteSummonses(ops []txn.Op, height uint64) {
 func (s *stream) followUp() (ops []txn.Op) {
 	c := s.crew
 	c.summonses = slices.DeleteFunc(c.summonses, func(made summons) bool {
-		if made.ranIn > min(c.noted, c.readAt) {
+		if made.ranIn > min(s.noted, c.readAt) {
 			return false
 		}
 		switch copies := copiesOf(c.lots); {

@@ -40,8 +40,10 @@ func (c *crew) holder(o *offered) uint32 {
 	return txn.NameOf(c.lots[o.lot])
 }
 
-func (s *stream) serves(o *offered) bool {
-	return s.crew == nil || s.crew.holder(o) == s.crew.name
+func (s *stream) serves(o *offered) bool { return s.servesLot(o.lot) }
+
+func (s *stream) servesLot(lot int) bool {
+	return s.crew == nil || len(s.crew.lots) == 0 || txn.NameOf(s.crew.lots[lot]) == s.crew.name
 }
 
 // shiftOf is the shift whose votes the stream would ask for on a pair.

@@ -72,6 +72,7 @@ type handed struct {
 	// outvoted is the last call that was decided by a vote which the desk has not seen.
 	outvoted uint64
 	mark     mark
+	early    *early
 	// timed says that the first call's limit was running when it was sent, and recalled that the run's round was ended
 	// for taking too long.
 	timed, recalled bool

@@ -92,7 +92,7 @@ func (s *stream) renewal(o *offered, index uint64) txn.Op {
 
 // counts reports whether the run's pair waits for it.
 func (s *stream) counts(h *handed) bool {
-	return h.pair.current == h && !h.recalled && s.serves(h.pair)
+	return h.pair.current == h && !h.recalled && s.serves(h.pair) && (h.early == nil || h.open[0] <= h.pair.received)
 }
 
 // isSpared reports whether a run in hand starts no limit yet. If it is in vain, its first call needs a whole one after

@@ -56,6 +56,7 @@ func (s *stream) offer(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.response = append(s.response, s.takeVoids()...)
 		for _, run := range runs {
 			if err := s.add(ctx, run); err != nil {
 				return err
@@ -72,6 +73,7 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	height, timeMs := s.feed.Tip()
+	s.height = max(s.height, s.retractedAt)
 	if _, atWork := s.rival(height); atWork {
 		s.shift.losses = max(s.shift.losses, waryLosses)
 	}
@@ -101,13 +103,13 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 		if limit > 0 && o.passBeforeMs > timeMs {
 			limit = min(passingFactor*limit+passingExtra, uint64(s.readStride))
 		}
+		if o.early != nil {
+			limit = uint64(len(o.early.unsure))
+		}
 		planned += min(limit, o.unread())
 		o.stale, reading = false, append(reading, o)
 		req.Pairs = append(req.Pairs, &ledgerv1.InboxRead{
-			Pair: &ferryv1.Pair{
-				From: o.from.ledger + "/" + o.from.service, To: s.name + "/" + s.service, Lane: uint32(o.from.lane),
-			},
-			Round: o.round, After: o.read, Limit: uint32(limit),
+			Pair: s.pairOf(o), Round: o.round, After: o.read, Limit: uint32(limit),
 		})
 	}
 	if len(reading) == 0 && (!s.unsure || len(s.pairs) == 0) {
@@ -115,6 +117,10 @@ func (s *stream) nextRead() (req *ledgerv1.InboxRequest, reading []*offered) {
 	}
 	s.unsure = false
 	return req, reading
+}
+
+func (s *stream) pairOf(o *offered) *ferryv1.Pair {
+	return &ferryv1.Pair{From: o.from.address().String(), To: s.name + "/" + s.service, Lane: uint32(o.from.lane)}
 }
 
 // followBaton returns false if a read has found the baton changed, or if the stream may make no offers yet.
@@ -152,9 +158,12 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 	var renewals []txn.Op
 	for i, inbox := range res.Inboxes {
 		o, status := reading[i], inbox.Pair
-		o.decide(status.Inbound, res.Height)
-		if o.urgent = false; status.Round != o.round {
-			o.restart()
+		decidedAt := o.decidedAt
+		if o.decide(status.Inbound, res.Height); o.unknown && s.noted >= res.Height {
+			o.decidedAt = decidedAt // The stream has taken in those verdicts, so this or known covers them.
+		}
+		if o.urgent, o.unknown = false, false; status.Round != o.round {
+			s.startOver(o)
 		}
 		o.round, o.height, o.received = status.Round, res.Height, max(o.received, status.Received)
 		if o.decided < o.received && s.serves(o) && (s.putsOff(o, inbox) || !mayBid(o)) {
@@ -162,11 +171,15 @@ func (s *stream) take(res *ledgerv1.InboxResponse, reading []*offered) (runs []*
 			s.blocked = append(s.blocked, o)
 			continue
 		}
-		if calls := s.sift(o, inbox); len(calls) > 0 {
+		if o.early != nil {
+			s.compare(o.early, inbox)
+		} else if calls := s.sift(o, inbox); len(calls) > 0 {
 			run := s.runOf(o, status.Pair, calls)
 			if runs = append(runs, run); run.Restart {
 				renewals = append(renewals, s.inherit(o, status)...)
 			}
+		} else if run := s.earlyRun(o, inbox); run != nil {
+			runs = append(runs, run)
 		}
 		o.queued = false
 		s.review(o)

@@ -30,6 +30,8 @@ type Gateway interface {
 	// Inbox and Held read the ledger at a height or later.
 	Inbox(context.Context, uint64, *ledgerv1.InboxRequest) (*ledgerv1.InboxResponse, *ferryv1.Failure)
 	Held(context.Context, uint64, *ledgerv1.HeldRequest) (*ledgerv1.HeldResponse, *ferryv1.Failure)
+	// Incoming passes on a service's calls that are verified and in no block yet, until the context ends.
+	Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall))
 
 	// Submit counts the entries that the gateway itself refuses. replies waits for all.
 	Submit(ctx context.Context, entries []submit.Entry) (refused int, replies func() []submit.Reply)

@@ -50,6 +50,10 @@ type offered struct {
 	decided, answered, sent, read, received uint64
 	// stale means that the round may be over, and queued that the pair waits for its turn to be read.
 	stale, queued bool
+	// unknown says that no read or block has told where the pair stands since it last had a call.
+	unknown bool
+	// early is the pair's early run, until its calls are known to have arrived or its round to be over.
+	early *early
 	// room is how many calls the read in progress may offer.
 	room   uint64
 	recent tally

@@ -33,6 +33,8 @@ type stream struct {
 	service  string
 	encoding ferryv1.Encoding
 	shared   bool
+	// asksEarly says that the worker takes early runs.
+	asksEarly bool
 	// replaces names the shift of the copy's last stream, or is zero. replaced says that the ledger has been told.
 	replaces uint32
 	replaced bool
@@ -68,6 +70,11 @@ type stream struct {
 	// rota has those whose inbox is to be read, and blocked those that join it with the next block.
 	rota    rota
 	blocked []*offered
+	// incoming has the calls that could be offered early, and voids the runs that tell of void early ones.
+	incoming incoming
+	voids    []*ferryv1.Run
+	// noted is the last block taken in, and retractedAt the last that ran a Retract, which no read may be before.
+	noted, retractedAt uint64
 	// undecided counts the offers that have no verdict.
 	undecided uint64
 	// known is the last block with a verdict that any restart may depend on.
@@ -89,7 +96,8 @@ func (srv *Server) newStream(
 ) *stream {
 	s := &stream{
 		Server: srv, service: service.Name, encoding: req.Encoding, shared: req.Shared, height: req.MinHeight,
-		wake: wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
+		asksEarly: req.Early,
+		wake:      wake.NewSignal(), handing: wake.NewSignal(), calling: wake.NewSignal(),
 		pairs: map[caller]*offered{}, idle: map[caller]*offered{},
 		stallLimit: service.StallLimit(), window: newWindow(service.StallLimit()),
 		relist: true, listStride: firstStride, readStride: firstStride, replaces: txn.NameOf(req.Replaces),
@@ -115,8 +123,8 @@ func (srv *Server) Offers(
 		return cause.Error(failure)
 	case req.Concurrency > maxConcurrency || req.MaxRun > maxRunOffers:
 		return cause.InvalidError("concurrency is at most %d, and max_run at most %d", maxConcurrency, maxRunOffers)
-	case req.Concurrency == 0 && (req.MaxRun > 0 || req.Shared):
-		return cause.InvalidError("max_run and shared need concurrency")
+	case req.Concurrency == 0 && (req.MaxRun > 0 || req.Shared || req.Early):
+		return cause.InvalidError("max_run, shared and early need concurrency")
 	case len(req.Unfinished) > int(req.Concurrency) || len(req.Unfinished) > 0 && !req.AwaitsVoid:
 		return cause.InvalidError("unfinished needs awaits_void, and has at most as many runs as concurrency")
 	}
@@ -148,7 +156,13 @@ func (s *stream) run() error {
 			return s.watch(ctx)
 		})
 	}
+	if s.asksEarly {
+		group.Go(func() error { return s.listen(ctx) })
+	}
+	s.mu.Lock()
 	from := s.feed.Height() + 1
+	s.noted = from - 1
+	s.mu.Unlock()
 	group.Go(func() error { return s.gateway.Blocks(ctx, from, s.note) })
 	group.Go(func() error {
 		for {
@@ -218,14 +232,25 @@ func (s *stream) review(o *offered) {
 	s.count(o)
 	switch {
 	case o.queued || o.current != nil || s.pairs[o.from] != o:
-	case o.decided >= o.received:
+	case s.isDue(o):
+		o.queued = true
+		s.rota.push(o)
+	case o.decided >= o.received && o.early == nil:
 		if delete(s.pairs, o.from); s.desk != nil {
 			s.idle[o.from] = o
 		}
-	case s.serves(o) && (o.stale || o.read < o.received && s.room(o, 0) > 0):
-		o.queued = true
-		s.rota.push(o)
 	}
+}
+
+// isDue reports whether a pair with no run in the worker's hands is worth a read.
+func (s *stream) isDue(o *offered) bool {
+	switch {
+	case o.early != nil:
+		return o.stale || o.early.isTestable()
+	case o.decided < o.received && s.serves(o) && (o.stale || o.read < o.received && s.room(o, 0) > 0):
+		return true
+	}
+	return s.incoming.pairs[o.from] != nil && len(s.incomingOf(o, s.room(o, 0))) > 0
 }
 
 // restart begins some pairs anew, because their shift has changed.
@@ -233,7 +258,7 @@ func (s *stream) restart(changed func(*offered) bool) {
 	for _, pairs := range [...]map[caller]*offered{s.idle, s.pairs} {
 		for _, o := range pairs {
 			if changed(o) {
-				o.restart()
+				s.startOver(o)
 				o.stale = true
 				s.review(o)
 			}
@@ -253,6 +278,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 		s.rota.push(o)
 	}
 	s.blocked, s.relist, s.notedMs = nil, s.relist || s.unlisted, block.TimeUnixMs
+	s.noted = block.Height
 	s.unsure = s.unsure || s.shift.standingBy() || s.crew != nil
 	if err := s.noteOffers(block); err != nil {
 		return fmt.Errorf("offers of block %d: %w", block.Height, err)
@@ -271,6 +297,7 @@ func (s *stream) note(block *ledgerv1.Block) error {
 		before := block.Height - idleBlocks
 		maps.DeleteFunc(s.idle, func(_ caller, o *offered) bool { return o.decidedAt <= before })
 		s.known = max(s.known, before)
+		s.incoming.expire(time.Now().Add(-s.arrivalWait()))
 	}
 	return nil
 }
@@ -305,7 +332,7 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 			s.unservedAt = block.Height
 		}
 		if o == nil {
-			if voted {
+			if s.incoming.after(callerAt(verdict.Place), verdict.Index); voted {
 				s.known = max(s.known, block.Height)
 			}
 			return nil

@@ -3,6 +3,7 @@ package offer
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -88,6 +89,14 @@ type poll struct {
 	void uint32
 	// waits says that some ballot has no desk to answer for it.
 	waits bool
+	// early has, by their places in ops, the ballots on early runs.
+	early map[int]*earlyBallot
+}
+
+type earlyBallot struct {
+	stream  *stream
+	run     *early
+	counted bool
 }
 
 type ownBallot struct {
@@ -96,11 +105,21 @@ type ownBallot struct {
 }
 
 func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (failure *ferryv1.Failure) {
+	var onEarly earlyBallot
+	for _, s := range srv.offering.of(service) {
+		if plain, run := s.unmark(ballot); plain != nil {
+			ballot, onEarly = plain, earlyBallot{stream: s, run: run}
+			break
+		}
+	}
 	blank := submit.Entry{Op: callerOf(ballot.Pair).op(txn.Vote, service, ballot.Round)}
 	if blank.Check(ballot.Pair.GetLane()); blank.Failure != nil {
 		return blank.Failure
 	}
 	op, votes := blank.Op, make([]txn.Cast, len(ballot.Votes))
+	if onEarly.run != nil {
+		op.Kind = txn.EarlyBallot // That takes more room.
+	}
 	maxBytes, rules := srv.gateway.MaxOpBytes()-op.MaxSize(), srv.gateway.Rules()
 	for i, vote := range ballot.Votes {
 		if votes[i], failure = castOf(vote, maxBytes, rules); failure != nil {
@@ -125,6 +144,11 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 	case len(votes) == 0:
 		op.Kind = txn.Sign
 		p.ops = append(p.ops, op)
+	case onEarly.run != nil:
+		first := len(p.ops)
+		for p.ops = srv.appendBallots(p.ops, op, votes); first < len(p.ops); first++ {
+			p.early[first] = new(onEarly)
+		}
 	case hasDesk:
 		op.Kind = txn.Ballot
 		p.ops = srv.appendBallots(p.ops, op, votes)
@@ -139,7 +163,7 @@ func (srv *Server) addBallot(p *poll, service string, ballot *ferryv1.Ballot) (f
 }
 
 func (srv *Server) pollOf(ctx context.Context, req *ferryv1.VoteRequest) (*poll, *ferryv1.Failure) {
-	p, votes := &poll{}, 0
+	p, votes := &poll{early: map[int]*earlyBallot{}}, 0
 	for _, ballot := range req.Ballots {
 		if votes += max(len(ballot.Votes), 1); votes > content.MaxItems {
 			return nil, cause.Invalid("the request has over %d votes", content.MaxItems)
@@ -181,7 +205,7 @@ func (srv *Server) Vote(ctx context.Context, req *ferryv1.VoteRequest, began tim
 	}
 	res := &ferryv1.VoteResponse{}
 	if p.waits {
-		res, failure = srv.cast(ctx, p.ops, admitted)
+		res, failure = srv.castPoll(ctx, p, admitted)
 	} else {
 		failure = srv.castForDesks(ctx, p, admitted)
 	}
@@ -197,7 +221,7 @@ func (srv *Server) castForDesks(ctx context.Context, p *poll, admitted func()) *
 	answer := make(chan *ferryv1.Failure, 1)
 	go func() {
 		taken := false
-		_, failure := srv.cast(context.WithoutCancel(ctx), p.ops, func() {
+		_, failure := srv.castPoll(context.WithoutCancel(ctx), p, func() {
 			admitted()
 			taken = true
 			answer <- nil
@@ -213,14 +237,39 @@ func (srv *Server) castForDesks(ctx context.Context, p *poll, admitted func()) *
 	return <-answer
 }
 
+// castPoll is cast, and tells each stream what came of the ballots on its early runs.
+func (srv *Server) castPoll(ctx context.Context, p *poll, admitted func()) (*ferryv1.VoteResponse, *ferryv1.Failure) {
+	for at, b := range p.early {
+		b.stream.bind(b.run, &p.ops[at])
+	}
+	res, failure := srv.castEach(ctx, p.ops, admitted, func(at int) {
+		if b := p.early[at]; b != nil {
+			b.counted = true
+		}
+	})
+	for _, at := range slices.Sorted(maps.Keys(p.early)) {
+		if b := p.early[at]; p.ops[at].Kind == txn.EarlyBallot {
+			b.stream.landed(b.run, p.ops[at], b.counted)
+		}
+	}
+	return res, failure
+}
+
 // cast submits a worker's operations and waits for their blocks. It calls admitted once the gateway holds them all.
 //
 // Those that found no room follow those that did. A worker can only send the whole request again, and one that is
 // larger than its share would then never end.
 func (srv *Server) cast(ctx context.Context, ops []txn.Op, admitted func()) (*ferryv1.VoteResponse, *ferryv1.Failure) {
-	res, entries := &ferryv1.VoteResponse{}, make([]submit.Entry, len(ops))
+	return srv.castEach(ctx, ops, admitted, func(int) {})
+}
+
+// castEach also gives done the place of each operation that took effect.
+func (srv *Server) castEach(
+	ctx context.Context, ops []txn.Op, admitted func(), done func(at int),
+) (*ferryv1.VoteResponse, *ferryv1.Failure) {
+	res, entries, places := &ferryv1.VoteResponse{}, make([]submit.Entry, len(ops)), make([]int, len(ops))
 	for i := range ops {
-		entries[i].Op = ops[i]
+		entries[i].Op, places[i] = ops[i], i
 	}
 	for {
 		var left []submit.Entry
@@ -233,9 +282,11 @@ func (srv *Server) cast(ctx context.Context, ops []txn.Op, admitted func()) (*fe
 			case r.Code == event.TooLate || r.Code == event.NotFound:
 				res.Void += uint32(max(len(entries[i].Op.Votes), 1))
 			case r.Failure.GetCause() == ferryv1.Cause_CAUSE_GATEWAY_FULL && len(left)+1 < len(entries):
-				left = append(left, entries[i])
+				places[len(left)], left = places[i], append(left, entries[i])
 			case r.Failure != nil:
 				return nil, r.Failure
+			default:
+				done(places[i])
 			}
 			res.Height = max(res.Height, r.Height)
 		}

@@ -25,3 +25,6 @@ func (c *Candidate) SealedAt() (time.Time, *route.Delivery) {
 	attested, _ := c.config.Verifiers.Attested(c.receiver.Root, c.entry.tx.Delivery.Proof.Attestation)
 	return time.UnixMilli(attested.TimeMs), c.entry.tx.Delivery
 }
+
+// Delivery returns all of a delivery that Attested gives a heading for.
+func (c *Candidate) Delivery() *route.Delivery { return c.entry.tx.Delivery }

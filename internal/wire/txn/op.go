@@ -2,6 +2,7 @@ package txn
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -59,6 +60,10 @@ const (
 	// Renew begins the stall limit again for a call from Peer that a shift gets or gives back: Service, Peer, Lane,
 	// Round, Index. With Accept it also ends the pair's round, so that the call can be offered to that shift again.
 	Renew
+	// EarlyBallot is a Ballot that counts only if the calls from Index to its last vote have the OffersDigest Digest.
+	EarlyBallot
+	// Retract ends a pair's round: Service, Peer, Lane, Round.
+	Retract
 )
 
 // sendInSeries is the first byte of a Send that has a series, which comes next.
@@ -92,7 +97,7 @@ type Op struct {
 	// Terms are what every leg of a deal sees.
 	Terms []byte
 	Votes []Cast
-	// Digest is a Send's ContentDigest. Parse fills it in.
+	// Digest is a Send's ContentDigest, which Parse fills in, or an EarlyBallot's OffersDigest.
 	Digest route.Hash
 }
 
@@ -122,7 +127,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -132,7 +137,7 @@ func (op *Op) Validate() error {
 	if !route.ValidName(op.Service) {
 		return fmt.Errorf("service %.80q: a name is %s", op.Service, route.NameRule)
 	}
-	namesPeer := op.Kind == Send || op.Kind == Vote || op.Kind == Ballot || op.isSignLike() || op.Kind == Complete
+	namesPeer := op.Kind == Send || op.Kind == Vote || op.isBallot() || op.isSignLike() || op.Kind == Complete
 	if namesPeer {
 		if err := checkAddress(op.Peer); err != nil {
 			return err
@@ -166,6 +171,9 @@ func checkKey(key string) error {
 func (op *Op) MaxSize() int {
 	size := 32 + len(op.Series) + len(op.Service) + len(op.Key) + len(op.After) + len(op.Peer.Ledger) +
 		len(op.Peer.Service) + len(op.Body) + len(op.Terms)
+	if op.Kind == EarlyBallot {
+		size += binary.MaxVarintLen64 + len(op.Digest)
+	}
 	for i := range op.Votes {
 		size += op.Votes[i].MaxSize()
 	}
@@ -198,7 +206,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -243,7 +251,7 @@ func (op *Op) read(r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

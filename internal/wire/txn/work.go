@@ -32,6 +32,9 @@ func (op *Op) Rules() uint32 {
 	if onTerms || len(op.Terms) > 0 {
 		return DealTermsRules
 	}
+	if op.Kind == EarlyBallot || op.Kind == Retract {
+		return EarlyRules
+	}
 	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
 		return registry.MendedRules
 	}
@@ -124,8 +127,11 @@ func (op *Op) checkWork() error {
 	if op.Kind == Report && (len(op.Body) > ReportBytes || !utf8.Valid(op.Body)) {
 		return fmt.Errorf("a report has at most %d bytes of UTF-8", ReportBytes)
 	}
-	if op.Kind == Ballot && (len(op.Votes) == 0 || len(op.Votes) > BallotVotes) {
+	if op.isBallot() && (len(op.Votes) == 0 || len(op.Votes) > BallotVotes) {
 		return fmt.Errorf("a ballot has 1 to %d votes", BallotVotes)
+	}
+	if last := op.LastVoted(); op.Kind == EarlyBallot && (last < op.Index || last-op.Index >= EarlyCalls) {
+		return fmt.Errorf("an early ballot names 1 to %d calls", EarlyCalls)
 	}
 	for _, vote := range op.Votes {
 		if len(vote.Result) > limit.PayloadBytes {
@@ -136,7 +142,9 @@ func (op *Op) checkWork() error {
 }
 
 // isSignLike reports whether the operation is encoded as a Sign is.
-func (op *Op) isSignLike() bool { return op.Kind == Sign || op.Kind == Renew }
+func (op *Op) isSignLike() bool { return op.Kind == Sign || op.Kind == Renew || op.Kind == Retract }
+
+func (op *Op) isBallot() bool { return op.Kind == Ballot || op.Kind == EarlyBallot }
 
 func (op *Op) appendWork(out []byte) []byte {
 	out = codec.AppendBytes(out, op.Service)
@@ -157,7 +165,10 @@ func (op *Op) appendWork(out []byte) []byte {
 		out = codec.AppendBool(appendPeer(out, op.Peer, op.Lane), op.Accept)
 		return codec.AppendUints(out, op.Index, uint64(op.Timeout.Milliseconds()))
 	}
-	if op.Kind == Ballot {
+	if op.Kind == EarlyBallot {
+		out = append(codec.AppendUints(out, op.Index), op.Digest[:]...)
+	}
+	if op.isBallot() {
 		out = codec.AppendUints(appendPeer(out, op.Peer, op.Lane), uint64(len(op.Votes)))
 		for _, vote := range op.Votes {
 			out = codec.AppendBytes(codec.AppendUints(out, vote.Index, uint64(vote.Answer)), vote.Result)
@@ -184,6 +195,9 @@ func (op *Op) readWork(r *codec.Reader) {
 			op.Accept, op.Index = r.Bool(), r.Uint()
 		}
 		return
+	}
+	if op.Kind == EarlyBallot {
+		op.Index, op.Digest = r.Uint(), r.Hash()
 	}
 	op.Peer, op.Lane = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte()
 	if op.isSignLike() {

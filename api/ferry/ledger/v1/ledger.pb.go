@@ -3381,6 +3381,148 @@ func (x *Inbox) GetBarred() bool {
 	return false
 }
 
+type IncomingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the ledger's name.
+	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncomingRequest) Reset() {
+	*x = IncomingRequest{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncomingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncomingRequest) ProtoMessage() {}
+
+func (x *IncomingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncomingRequest.ProtoReflect.Descriptor instead.
+func (*IncomingRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *IncomingRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+// IncomingResponse is one node's word of calls that are in no block yet.
+type IncomingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*IncomingCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncomingResponse) Reset() {
+	*x = IncomingResponse{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncomingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncomingResponse) ProtoMessage() {}
+
+func (x *IncomingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncomingResponse.ProtoReflect.Descriptor instead.
+func (*IncomingResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *IncomingResponse) GetCalls() []*IncomingCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type IncomingCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pair          *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Call          *v1.WaitingCall        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncomingCall) Reset() {
+	*x = IncomingCall{}
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncomingCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncomingCall) ProtoMessage() {}
+
+func (x *IncomingCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncomingCall.ProtoReflect.Descriptor instead.
+func (*IncomingCall) Descriptor() ([]byte, []int) {
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *IncomingCall) GetPair() *v1.Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *IncomingCall) GetCall() *v1.WaitingCall {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
 type RegistryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answer may leave out the peers, relays and members, which grow with the network.
@@ -3391,7 +3533,7 @@ type RegistryRequest struct {
 
 func (x *RegistryRequest) Reset() {
 	*x = RegistryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3545,7 @@ func (x *RegistryRequest) String() string {
 func (*RegistryRequest) ProtoMessage() {}
 
 func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[43]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3558,7 @@ func (x *RegistryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryRequest.ProtoReflect.Descriptor instead.
 func (*RegistryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegistryRequest) GetOwnOnly() bool {
@@ -3441,7 +3583,7 @@ type RegistryResponse struct {
 
 func (x *RegistryResponse) Reset() {
 	*x = RegistryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3595,7 @@ func (x *RegistryResponse) String() string {
 func (*RegistryResponse) ProtoMessage() {}
 
 func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[44]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3608,7 @@ func (x *RegistryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryResponse.ProtoReflect.Descriptor instead.
 func (*RegistryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RegistryResponse) GetHeight() uint64 {
@@ -3510,7 +3652,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3664,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[45]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3677,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -3569,7 +3711,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3723,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[46]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3736,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -3622,7 +3764,7 @@ type AdminLogRequest struct {
 
 func (x *AdminLogRequest) Reset() {
 	*x = AdminLogRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3776,7 @@ func (x *AdminLogRequest) String() string {
 func (*AdminLogRequest) ProtoMessage() {}
 
 func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[47]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3789,7 @@ func (x *AdminLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogRequest.ProtoReflect.Descriptor instead.
 func (*AdminLogRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AdminLogRequest) GetFrom() uint64 {
@@ -3677,7 +3819,7 @@ type AdminLogResponse struct {
 
 func (x *AdminLogResponse) Reset() {
 	*x = AdminLogResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3831,7 @@ func (x *AdminLogResponse) String() string {
 func (*AdminLogResponse) ProtoMessage() {}
 
 func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[48]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3844,7 @@ func (x *AdminLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminLogResponse.ProtoReflect.Descriptor instead.
 func (*AdminLogResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AdminLogResponse) GetHeight() uint64 {
@@ -3735,7 +3877,7 @@ type EvidenceRequest struct {
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3889,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[49]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3902,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvidenceRequest) GetPeer() string {
@@ -3783,7 +3925,7 @@ type EvidenceResponse struct {
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3937,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[50]
+	mi := &file_ferry_ledger_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3950,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_ferry_ledger_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *EvidenceResponse) GetHeight() uint64 {
@@ -4089,7 +4231,14 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06barred\x18\x04 \x01(\bR\x06barred\",\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"+\n" +
+	"\x0fIncomingRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\"G\n" +
+	"\x10IncomingResponse\x123\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1d.ferry.ledger.v1.IncomingCallR\x05calls\"]\n" +
+	"\fIncomingCall\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12)\n" +
+	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\",\n" +
 	"\x0fRegistryRequest\x12\x19\n" +
 	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\x83\x01\n" +
 	"\x10RegistryResponse\x12\x16\n" +
@@ -4154,7 +4303,7 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17TROUBLE_WAITING_ARCHIVE\x10\v\x12\x17\n" +
 	"\x13TROUBLE_RETIRED_KEY\x10\f\x12\x18\n" +
-	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\xba\v\n" +
+	"\x14TROUBLE_SLOW_ARCHIVE\x10\r2\x8d\f\n" +
 	"\rLedgerService\x12J\n" +
 	"\x05Carry\x12\x1d.ferry.ledger.v1.CarryRequest\x1a\x1e.ferry.ledger.v1.CarryResponse(\x010\x01\x12R\n" +
 	"\tReadRoute\x12!.ferry.ledger.v1.ReadRouteRequest\x1a\".ferry.ledger.v1.ReadRouteResponse\x12T\n" +
@@ -4170,7 +4319,8 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\aPending\x12\x1f.ferry.ledger.v1.PendingRequest\x1a .ferry.ledger.v1.PendingResponse\x12R\n" +
 	"\tUnsettled\x12!.ferry.ledger.v1.UnsettledRequest\x1a\".ferry.ledger.v1.UnsettledResponse\x12I\n" +
 	"\x06Routes\x12\x1e.ferry.ledger.v1.RoutesRequest\x1a\x1f.ferry.ledger.v1.RoutesResponse\x12F\n" +
-	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12O\n" +
+	"\x05Inbox\x12\x1d.ferry.ledger.v1.InboxRequest\x1a\x1e.ferry.ledger.v1.InboxResponse\x12Q\n" +
+	"\bIncoming\x12 .ferry.ledger.v1.IncomingRequest\x1a!.ferry.ledger.v1.IncomingResponse0\x01\x12O\n" +
 	"\bRegistry\x12 .ferry.ledger.v1.RegistryRequest\x1a!.ferry.ledger.v1.RegistryResponse\x12F\n" +
 	"\x05Query\x12\x1d.ferry.ledger.v1.QueryRequest\x1a\x1e.ferry.ledger.v1.QueryResponse\x12O\n" +
 	"\bEvidence\x12 .ferry.ledger.v1.EvidenceRequest\x1a!.ferry.ledger.v1.EvidenceResponse\x12O\n" +
@@ -4189,7 +4339,7 @@ func file_ferry_ledger_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_ledger_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_ferry_ledger_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(Interest)(0),             // 0: ferry.ledger.v1.Interest
 	(Admission)(0),            // 1: ferry.ledger.v1.Admission
@@ -4238,21 +4388,24 @@ var file_ferry_ledger_v1_ledger_proto_goTypes = []any{
 	(*InboxRead)(nil),         // 44: ferry.ledger.v1.InboxRead
 	(*InboxResponse)(nil),     // 45: ferry.ledger.v1.InboxResponse
 	(*Inbox)(nil),             // 46: ferry.ledger.v1.Inbox
-	(*RegistryRequest)(nil),   // 47: ferry.ledger.v1.RegistryRequest
-	(*RegistryResponse)(nil),  // 48: ferry.ledger.v1.RegistryResponse
-	(*QueryRequest)(nil),      // 49: ferry.ledger.v1.QueryRequest
-	(*QueryResponse)(nil),     // 50: ferry.ledger.v1.QueryResponse
-	(*AdminLogRequest)(nil),   // 51: ferry.ledger.v1.AdminLogRequest
-	(*AdminLogResponse)(nil),  // 52: ferry.ledger.v1.AdminLogResponse
-	(*EvidenceRequest)(nil),   // 53: ferry.ledger.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 54: ferry.ledger.v1.EvidenceResponse
-	nil,                       // 55: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	(*v1.Pair)(nil),           // 56: ferry.v1.Pair
-	(*v1.CallStatus)(nil),     // 57: ferry.v1.CallStatus
-	(*v1.PairStatus)(nil),     // 58: ferry.v1.PairStatus
-	(*v1.PendingCall)(nil),    // 59: ferry.v1.PendingCall
-	(*v1.RouteStatus)(nil),    // 60: ferry.v1.RouteStatus
-	(*v1.WaitingCall)(nil),    // 61: ferry.v1.WaitingCall
+	(*IncomingRequest)(nil),   // 47: ferry.ledger.v1.IncomingRequest
+	(*IncomingResponse)(nil),  // 48: ferry.ledger.v1.IncomingResponse
+	(*IncomingCall)(nil),      // 49: ferry.ledger.v1.IncomingCall
+	(*RegistryRequest)(nil),   // 50: ferry.ledger.v1.RegistryRequest
+	(*RegistryResponse)(nil),  // 51: ferry.ledger.v1.RegistryResponse
+	(*QueryRequest)(nil),      // 52: ferry.ledger.v1.QueryRequest
+	(*QueryResponse)(nil),     // 53: ferry.ledger.v1.QueryResponse
+	(*AdminLogRequest)(nil),   // 54: ferry.ledger.v1.AdminLogRequest
+	(*AdminLogResponse)(nil),  // 55: ferry.ledger.v1.AdminLogResponse
+	(*EvidenceRequest)(nil),   // 56: ferry.ledger.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 57: ferry.ledger.v1.EvidenceResponse
+	nil,                       // 58: ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	(*v1.Pair)(nil),           // 59: ferry.v1.Pair
+	(*v1.CallStatus)(nil),     // 60: ferry.v1.CallStatus
+	(*v1.PairStatus)(nil),     // 61: ferry.v1.PairStatus
+	(*v1.PendingCall)(nil),    // 62: ferry.v1.PendingCall
+	(*v1.RouteStatus)(nil),    // 63: ferry.v1.RouteStatus
+	(*v1.WaitingCall)(nil),    // 64: ferry.v1.WaitingCall
 }
 var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: ferry.ledger.v1.Watch.interest:type_name -> ferry.ledger.v1.Interest
@@ -4270,69 +4423,74 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	2,  // 12: ferry.ledger.v1.FollowRequest.sections:type_name -> ferry.ledger.v1.Section
 	22, // 13: ferry.ledger.v1.FollowResponse.block:type_name -> ferry.ledger.v1.Block
 	23, // 14: ferry.ledger.v1.Block.timing:type_name -> ferry.ledger.v1.Timing
-	55, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
-	56, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
+	58, // 15: ferry.ledger.v1.Timing.answered_unix_ms:type_name -> ferry.ledger.v1.Timing.AnsweredUnixMsEntry
+	59, // 16: ferry.ledger.v1.CallRef.pair:type_name -> ferry.v1.Pair
 	26, // 17: ferry.ledger.v1.LookupRequest.calls:type_name -> ferry.ledger.v1.CallRef
-	57, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
-	56, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	58, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	58, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
-	59, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
-	58, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
+	60, // 18: ferry.ledger.v1.LookupResponse.calls:type_name -> ferry.v1.CallStatus
+	59, // 19: ferry.ledger.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	61, // 20: ferry.ledger.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	61, // 21: ferry.ledger.v1.UnsettledResponse.pairs:type_name -> ferry.v1.PairStatus
+	62, // 22: ferry.ledger.v1.PendingResponse.calls:type_name -> ferry.v1.PendingCall
+	61, // 23: ferry.ledger.v1.HeldResponse.pairs:type_name -> ferry.v1.PairStatus
 	38, // 24: ferry.ledger.v1.HeldResponse.unapplied:type_name -> ferry.ledger.v1.UnappliedVerdicts
 	37, // 25: ferry.ledger.v1.HeldResponse.reports:type_name -> ferry.ledger.v1.ServiceReport
-	60, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
+	63, // 26: ferry.ledger.v1.RoutesResponse.routes:type_name -> ferry.v1.RouteStatus
 	42, // 27: ferry.ledger.v1.RoutesResponse.validators:type_name -> ferry.ledger.v1.Validators
 	41, // 28: ferry.ledger.v1.RoutesResponse.troubles:type_name -> ferry.ledger.v1.TroubleReport
 	3,  // 29: ferry.ledger.v1.TroubleReport.kind:type_name -> ferry.ledger.v1.Trouble
 	44, // 30: ferry.ledger.v1.InboxRequest.pairs:type_name -> ferry.ledger.v1.InboxRead
-	56, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
+	59, // 31: ferry.ledger.v1.InboxRead.pair:type_name -> ferry.v1.Pair
 	46, // 32: ferry.ledger.v1.InboxResponse.inboxes:type_name -> ferry.ledger.v1.Inbox
-	58, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
-	61, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
-	5,  // 35: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 36: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 37: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 38: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 39: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 40: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 41: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 42: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 43: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 44: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 45: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 46: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 47: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 48: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 49: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 50: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	49, // 51: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	53, // 52: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	51, // 53: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	6,  // 54: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 55: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 56: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 57: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 58: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 59: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 60: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 61: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 62: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 63: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 64: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 65: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 66: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 67: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 68: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 69: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	50, // 70: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	54, // 71: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	52, // 72: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	61, // 33: ferry.ledger.v1.Inbox.pair:type_name -> ferry.v1.PairStatus
+	64, // 34: ferry.ledger.v1.Inbox.calls:type_name -> ferry.v1.WaitingCall
+	49, // 35: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
+	59, // 36: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
+	64, // 37: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
+	5,  // 38: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 39: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 40: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 41: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 42: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 43: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 44: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 45: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 46: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 47: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 48: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 49: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 50: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 51: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 52: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 53: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	50, // 54: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	52, // 55: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	56, // 56: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	54, // 57: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	6,  // 58: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 59: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 60: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 61: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 62: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 63: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 64: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 65: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 66: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 67: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 68: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 69: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 70: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 71: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 72: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 73: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	51, // 74: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	53, // 75: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	57, // 76: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	55, // 77: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	58, // [58:78] is the sub-list for method output_type
+	38, // [38:58] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }
@@ -4346,7 +4504,7 @@ func file_ferry_ledger_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_ledger_v1_ledger_proto_rawDesc), len(file_ferry_ledger_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,12 +1,15 @@
 -- New work begins in two places, a vote and a row that leaves. Both ask ferry.hold.
 
+-- This is when the call was last offered, for as long as it has only been offered early.
+ALTER TABLE ferry.incoming ADD early_at timestamptz;
+
 -- This votes on a run's first calls, for a short while. A call keeps the vote that it first got, whichever copy asks
 -- and whether or not that vote has counted. Only the call's verdict ends its reservation. No commit here waits for the
 -- disk, so the votes may be cast only after ferry.flush.
 DROP PROCEDURE ferry.vote_on;
 CREATE PROCEDURE ferry.vote_on(
   copy text, line text, lock_ms integer, indexes bigint[], payloads bytea[], longs boolean[], deadlines timestamptz[],
-  deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text
+  deals text[], INOUT answers text[], INOUT results bytea[], INOUT failure text, early boolean DEFAULT false
 ) LANGUAGE plpgsql AS $$
 DECLARE
   began timestamptz := clock_timestamp();
@@ -15,6 +18,8 @@ DECLARE
   v ferry.vote;
   decided bigint;
   passed boolean;
+  unsure boolean;
+  other boolean;
   context text;
 BEGIN
   PERFORM ferry.fence(copy);
@@ -26,9 +31,17 @@ BEGIN
       ferry.lock_call(c.id);
     EXIT WHEN ferry.hold(copy) IS NOT NULL;
     SELECT r.vote, r.result, (SELECT p.decided FROM ferry.pairs p WHERE p.pair = line), EXISTS (
-      SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse')
-    INTO v.answer, v.result, decided, passed FROM (SELECT) one LEFT JOIN ferry.incoming r ON r.id = c.id;
-    IF v.answer IS NOT NULL THEN
+      SELECT FROM ferry.incoming l WHERE split_part(l.id, ' #', 1) = line AND l.index > c.index AND l.vote <> 'refuse'),
+      r.early_at IS NOT NULL, (r.bytes, r.long, r.deadline, r.deal) IS DISTINCT FROM (c.bytes, c.long, c.deadline, c.deal)
+    INTO v.answer, v.result, decided, passed, unsure, other
+    FROM (SELECT) one LEFT JOIN ferry.incoming r ON r.id = c.id;
+    c.early_at := CASE WHEN early THEN clock_timestamp() END;
+    -- The source has attested two calls with this index. The verdict on the one that arrives releases the row.
+    IF unsure AND other THEN
+      v := ferry.refuse('another call was offered with this index, so send this one again');
+    ELSIF unsure THEN
+      UPDATE ferry.incoming SET early_at = c.early_at WHERE id = c.id;
+    ELSIF v.answer IS NOT NULL THEN
       NULL;
     ELSIF c.index <= decided THEN
       v := ferry.refuse('the call is already decided');

@@ -57,7 +57,7 @@ CREATE OR REPLACE FUNCTION ferry.new_incoming(
     split_part(pair, ' ', 5)::integer, index, ferry.json(bytes), coalesce(bytes, ''), long, deadline,
     CASE WHEN deal ? 'terms_base64'
       THEN deal || jsonb_build_object('terms', ferry.json(decode(deal ->> 'terms_base64', 'base64'))) ELSE deal END,
-    NULL, NULL, NULL, false, NULL)::ferry.incoming
+    NULL, NULL, NULL, false, NULL, NULL)::ferry.incoming
 $$;
 
 CREATE OR REPLACE FUNCTION ferry.reserve_again(e ferry.inbox) RETURNS boolean LANGUAGE plpgsql AS $$

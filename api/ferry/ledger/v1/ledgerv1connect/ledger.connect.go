@@ -55,6 +55,8 @@ const (
 	LedgerServiceRoutesProcedure = "/ferry.ledger.v1.LedgerService/Routes"
 	// LedgerServiceInboxProcedure is the procedure name of the LedgerService's Inbox RPC.
 	LedgerServiceInboxProcedure = "/ferry.ledger.v1.LedgerService/Inbox"
+	// LedgerServiceIncomingProcedure is the procedure name of the LedgerService's Incoming RPC.
+	LedgerServiceIncomingProcedure = "/ferry.ledger.v1.LedgerService/Incoming"
 	// LedgerServiceRegistryProcedure is the procedure name of the LedgerService's Registry RPC.
 	LedgerServiceRegistryProcedure = "/ferry.ledger.v1.LedgerService/Registry"
 	// LedgerServiceQueryProcedure is the procedure name of the LedgerService's Query RPC.
@@ -171,6 +173,13 @@ var (
 			Procedure:  LedgerServiceInboxProcedure,
 		}
 	})
+	ledgerServiceIncomingSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     v1.File_ferry_ledger_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Incoming"),
+			Procedure:  LedgerServiceIncomingProcedure,
+		}
+	})
 	ledgerServiceRegistrySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -230,6 +239,8 @@ type LedgerServiceClient interface {
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
+	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, for early offers.
+	Incoming(context.Context, *v1.IncomingRequest) (LedgerServiceIncomingClientStream, error)
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
@@ -321,6 +332,26 @@ func (s LedgerServiceFollowClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// LedgerServiceIncomingClientStream is the client stream for the LedgerService's Incoming RPC.
+type LedgerServiceIncomingClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LedgerServiceIncomingClientStream) Receive() (*v1.IncomingResponse, error) {
+	var res v1.IncomingResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LedgerServiceIncomingClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LedgerServiceHandler is an implementation of the ferry.ledger.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Carry is a relay's one stream to this ledger, as source and as destination.
@@ -350,6 +381,8 @@ type LedgerServiceHandler interface {
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
+	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, for early offers.
+	Incoming(context.Context, *v1.IncomingRequest, LedgerServiceIncomingServerStream) error
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
 	Query(context.Context, *v1.QueryRequest) (*v1.QueryResponse, error)
@@ -379,6 +412,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceUnsettledSpec(), Handler: adapter.unsettled},
 		connect.Method{Spec: ledgerServiceRoutesSpec(), Handler: adapter.routes},
 		connect.Method{Spec: ledgerServiceInboxSpec(), Handler: adapter.inbox},
+		connect.Method{Spec: ledgerServiceIncomingSpec(), Handler: adapter.incoming},
 		connect.Method{Spec: ledgerServiceRegistrySpec(), Handler: adapter.registry},
 		connect.Method{Spec: ledgerServiceQuerySpec(), Handler: adapter.query},
 		connect.Method{Spec: ledgerServiceEvidenceSpec(), Handler: adapter.evidence},
@@ -437,6 +471,21 @@ func (s LedgerServiceFollowServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s LedgerServiceFollowServerStream) Send(res *v1.FollowResponse) error {
+	return s.stream.Send(res)
+}
+
+// LedgerServiceIncomingServerStream is the server stream for the LedgerService's Incoming RPC.
+type LedgerServiceIncomingServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LedgerServiceIncomingServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LedgerServiceIncomingServerStream) Send(res *v1.IncomingResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -501,6 +550,10 @@ func (UnimplementedLedgerServiceHandler) Routes(context.Context, *v1.RoutesReque
 
 func (UnimplementedLedgerServiceHandler) Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Inbox is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Incoming(context.Context, *v1.IncomingRequest, LedgerServiceIncomingServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "ferry.ledger.v1.LedgerService.Incoming is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error) {
@@ -641,6 +694,14 @@ func (c *ledgerServiceClient) Inbox(ctx context.Context, req *v1.InboxRequest) (
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *ledgerServiceClient) Incoming(ctx context.Context, req *v1.IncomingRequest) (LedgerServiceIncomingClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, ledgerServiceIncomingSpec(), req)
+	if err != nil {
+		return LedgerServiceIncomingClientStream{}, err
+	}
+	return LedgerServiceIncomingClientStream{stream: stream}, nil
 }
 
 func (c *ledgerServiceClient) Registry(ctx context.Context, req *v1.RegistryRequest) (*v1.RegistryResponse, error) {
@@ -839,6 +900,14 @@ func (h ledgerServiceHandler) inbox(ctx context.Context, _ connect.Spec, stream 
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) incoming(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.IncomingRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.Incoming(ctx, &req, LedgerServiceIncomingServerStream{stream: stream})
 }
 
 func (h ledgerServiceHandler) registry(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

@@ -1,0 +1,48 @@
+package txn
+
+import (
+	"crypto/sha256"
+	"hash"
+
+	"tidewater.example/ferry/internal/wire/codec"
+	"tidewater.example/ferry/internal/wire/route"
+)
+
+const (
+	// EarlyRules is the first version of the rules that has EarlyBallot and Retract.
+	EarlyRules = 7
+	// An EarlyBallot names at most EarlyCalls calls, whose payloads have at most EarlyBytes. That bounds what its one
+	// step hashes.
+	EarlyCalls = BallotVotes
+	EarlyBytes = 128 << 10
+
+	offersDomain = "ferry/offers/v1"
+)
+
+// OffersDigest names consecutive calls of a pair by all that a worker is shown of them (W7).
+type OffersDigest struct{ hash hash.Hash }
+
+// NewOffersDigest returns that of no calls.
+func NewOffersDigest() OffersDigest {
+	d := OffersDigest{sha256.New()}
+	_, _ = d.hash.Write([]byte(offersDomain)) // No write fails.
+	return d
+}
+
+// Add takes the next call.
+func (d OffersDigest) Add(index uint64, deadlineMs int64, long bool, payload []byte) {
+	heading := codec.AppendBool(codec.AppendUints(nil, index, uint64(deadlineMs)), long)
+	_, _ = d.hash.Write(codec.AppendUints(heading, uint64(len(payload))))
+	_, _ = d.hash.Write(payload)
+}
+
+// Sum is the digest of the calls so far.
+func (d OffersDigest) Sum() route.Hash { return route.Hash(d.hash.Sum(nil)) }
+
+// LastVoted is the highest index among a ballot's votes.
+func (op *Op) LastVoted() (last uint64) {
+	for i := range op.Votes {
+		last = max(last, op.Votes[i].Index)
+	}
+	return last
+}
