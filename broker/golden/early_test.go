@@ -1,0 +1,28 @@
+package golden_test
+
+import "tidewater.example/ferry/internal/wire/txn"
+
+// Of the early ballots on one call, one comes before it, one names another, one is of a retracted round, and one counts.
+func earlyBallots(w *world) {
+	s := w.stage("ab", clerk())
+	call := s.call("b/worker", "wheat")
+	s.do(s.a, call)
+	deadlineMs, shift := s.a.View().LookupKey("app", call.Key).DeadlineUnixMs, s.b.View().Baton("worker").Begin(2)
+	ballot := func(payload string, round uint64) txn.Op {
+		digest := txn.NewOffersDigest()
+		digest.Add(1, deadlineMs, false, []byte(payload))
+		return txn.Op{
+			Kind: txn.EarlyBallot, Service: "worker", Peer: txn.AddressOf("a/app"), Round: shift.Round(round), Index: 1,
+			Digest: digest.Sum(), Votes: []txn.Cast{{Index: 1, Answer: txn.Accepts}},
+		}
+	}
+	s.do(s.b, ballot("wheat", 0))
+	s.rounds(1)
+	retract := txn.Op{Kind: txn.Retract, Service: "worker", Peer: txn.AddressOf("a/app"), Round: shift.Round(0)}
+	s.do(s.b, ballot("chaff", 0))
+	s.is(routeOf(s.b, s.a).Decided, 0)
+	s.do(s.b, ballot("wheat", 0), retract)
+	s.is(routeOf(s.b, s.a).Decided, 0)
+	s.do(s.b, ballot("wheat", 1))
+	s.is(routeOf(s.b, s.a).Decided, 1)
+}
