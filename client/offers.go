@@ -14,6 +14,7 @@ import (
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/transport/wake"
 	"tidewater.example/ferry/internal/wire/limit"
+	"tidewater.example/ferry/internal/wire/txn"
 )
 
 // usualRun is the most offers that Vote gets at a time if the worker has no MaxRun.
@@ -230,6 +231,9 @@ func (w *work) vote(j *job) (_ []*ferryv1.Vote, err error) {
 	part := &ferryv1.Run{
 		Pair: j.Pair, Round: j.Round, Restart: j.Restart, Height: j.Height, SpareBlocks: j.SpareBlocks, Early: j.Early,
 		Offers: slices.Clip(j.Offers[:min(len(j.Offers), cmp.Or(w.MaxRun, usualRun))]),
+	}
+	if j.Early {
+		part.Round ^= txn.EarlyMark // Only the ballot needs that, and a handler may compare rounds.
 	}
 	w.handle(func() { votes, err = w.Vote(ctx, part) })
 	if err == nil && (len(votes) == 0 || len(votes) > len(part.Offers)) {

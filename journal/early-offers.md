@@ -44,3 +44,5 @@ It would take a new kind of request, which each service must say that it handles
 ## What was found on the way
 
 A lone stream learns that it holds the baton only from its next read, and makes none while no call waits. So at first the second call of an idle worker was never offered early. A stream now reads once its worker has voted.
+
+The audit's judge found 287 verdicts that rested on no vote, because its Go workers saw the flipped round and it took that for a later one. A program that follows the protocol's words on rounds could do the same, so `Work` shows `Vote` the true round.

@@ -3615,7 +3615,7 @@ type Run struct {
 	// With `restart`: Verdicts may be this many blocks short of `height`, since those have none that the run depends on.
 	SpareBlocks uint64 `protobuf:"varint,6,opt,name=spare_blocks,json=spareBlocks,proto3" json:"spare_blocks,omitempty"`
 	// The calls are attested by their source, but are in no block here yet. Votes on them count only if the same calls
-	// arrive. Otherwise a `restart` follows, which may have no offers, or the stream ends.
+	// arrive. Otherwise a `restart` follows, which may have no offers, or the stream ends. Bit 31 of `round` is flipped.
 	Early         bool `protobuf:"varint,7,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,13 +15,8 @@ import (
 // votes go out only in ballots that name their digest, and its pair gets no other run. So no vote that counts on a
 // false call can take effect. If they do not arrive so, the stream ends the pair's round. See journal/early-offers.md.
 
-const (
-	// earlyMark is flipped in the round that an early run is sent with. A ballot that repeats that round is void
-	// wherever its run is not known, as at another gateway or once its stream has ended.
-	earlyMark = 1 << 31
-	// An early run's calls have so long to arrive, beside the ledger's finality.
-	arrivalTime, arrivalBlocks = 2 * time.Second, 10
-)
+// An early run's calls have so long to arrive, beside the ledger's finality.
+const arrivalTime, arrivalBlocks = 2 * time.Second, 10
 
 // early is what a stream knows of an early run.
 type early struct {
@@ -91,7 +86,7 @@ func (s *stream) earlyRun(o *offered, inbox *ledgerv1.Inbox) *ferryv1.Run {
 			s.retract(e)
 		}
 	})
-	o.early, o.current.early, run.Early, run.Round = e, e, true, run.Round^earlyMark
+	o.early, o.current.early, run.Early, run.Round = e, e, true, run.Round^txn.EarlyMark
 	_, nowMs := s.feed.Tip()
 	o.noteOffers(last, nowMs)
 	return run
@@ -201,7 +196,7 @@ func (s *stream) unmark(ballot *ferryv1.Ballot) (*ferryv1.Ballot, *early) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	plain := &ferryv1.Ballot{
-		Pair: ballot.Pair, Round: ballot.Round ^ earlyMark, Votes: ballot.Votes, Dropped: ballot.Dropped,
+		Pair: ballot.Pair, Round: ballot.Round ^ txn.EarlyMark, Votes: ballot.Votes, Dropped: ballot.Dropped,
 	}
 	// A run's last ballot may have overtaken this one, and taken the run off the desk.
 	if o := s.pairs[callerOf(ballot.Pair)]; o != nil && s.serves(o) && plain.Round == s.shiftOf(o).Round(o.round) {

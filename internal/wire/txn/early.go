@@ -15,6 +15,9 @@ const (
 	// step hashes.
 	EarlyCalls = BallotVotes
 	EarlyBytes = 128 << 10
+	// EarlyMark is flipped in the round that an early run is sent with. A ballot that repeats that round is void
+	// wherever its run is not known, as at another gateway or once its stream has ended.
+	EarlyMark = 1 << 31
 
 	offersDomain = "ferry/offers/v1"
 )
