@@ -2,7 +2,7 @@ package golden_test
 
 import "tidewater.example/ferry/internal/wire/txn"
 
-// Of the early ballots on one call, one comes before it, one names another, one is of a retracted round, and one counts.
+// Of four early ballots, one comes too soon, one names another call, one is retracted, and one counts.
 func earlyBallots(w *world) {
 	s := w.stage("ab", clerk())
 	call := s.call("b/worker", "wheat")

@@ -67,8 +67,8 @@ func (p *previews) read(service string) (_ <-chan *ledgerv1.IncomingResponse, st
 	return reader, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		rest := slices.DeleteFunc(p.readers[service], func(r chan *ledgerv1.IncomingResponse) bool { return r == reader })
-		if p.readers[service] = rest; len(rest) == 0 {
+		at := slices.Index(p.readers[service], reader)
+		if p.readers[service] = slices.Delete(p.readers[service], at, at+1); len(p.readers[service]) == 0 {
 			delete(p.readers, service)
 		}
 	}
@@ -97,7 +97,9 @@ func (h *Host) preview(delivery *route.Delivery) {
 }
 
 // previewsOf returns each wanted service's calls: as many of each pair's first as one ballot can name, and no leg.
-func previewsOf(delivery *route.Delivery, ledger string, wanted func(string) bool) map[string]*ledgerv1.IncomingResponse {
+func previewsOf(
+	delivery *route.Delivery, ledger string, wanted func(string) bool,
+) map[string]*ledgerv1.IncomingResponse {
 	shown, counts, sizes := map[string]*ledgerv1.IncomingResponse{}, map[route.Pair]int{}, map[string]int{}
 	for _, body := range delivery.Bodies {
 		for r := codec.NewReader(route.Unsalted(body)); r.Len() > 0; {
@@ -115,7 +117,8 @@ func previewsOf(delivery *route.Delivery, ledger string, wanted func(string) boo
 			}
 			shown[m.Pair.To].Calls = append(shown[m.Pair.To].Calls, &ledgerv1.IncomingCall{
 				Pair: &ferryv1.Pair{
-					From: delivery.Seal.Source + "/" + m.Pair.From, To: ledger + "/" + m.Pair.To, Lane: uint32(m.Pair.Lane),
+					From: delivery.Seal.Source + "/" + m.Pair.From, To: ledger + "/" + m.Pair.To,
+					Lane: uint32(m.Pair.Lane),
 				},
 				Call: &ferryv1.WaitingCall{Index: m.Index, DeadlineUnixMs: m.DeadlineMs, Payload: m.Body, Long: m.Long},
 			})

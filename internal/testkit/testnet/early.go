@@ -38,7 +38,9 @@ func (n *Net) Disown(source, destination string, send func()) {
 	n.Stop(append(processes, "relay-0")...)
 	drop(1)
 	halt(false)
-	n.Until("the delivery is lost", func() bool { return n.Metric(destination+".node0", "ferry_ledger_mempool_transactions") == 0 })
+	n.Until("the delivery is lost", func() bool {
+		return n.Metric(destination+".node0", "ferry_ledger_mempool_transactions") == 0
+	})
 	drop(0)
 
 	for _, dir := range state {

@@ -11,9 +11,9 @@ import (
 const (
 	// EarlyRules is the first version of the rules that has EarlyBallot and Retract.
 	EarlyRules = 7
-	// An EarlyBallot names at most EarlyCalls calls, whose payloads have at most EarlyBytes. That bounds what its one
-	// step hashes.
+	// EarlyCalls is the most calls that an EarlyBallot names.
 	EarlyCalls = BallotVotes
+	// EarlyBytes bounds their payloads, and so what its one step hashes.
 	EarlyBytes = 128 << 10
 	// EarlyMark is flipped in the round that an early run is sent with. A ballot that repeats that round is void
 	// wherever its run is not known, as at another gateway or once its stream has ended.
