@@ -30,6 +30,26 @@ type early struct {
 	// void says that its round is over, or is being ended.
 	void  bool
 	lapse *time.Timer
+	// shown is when a block first showed that one of its calls waits, or zero.
+	shown time.Time
+}
+
+// shownFor is how long blocks have shown that a run's pair waits. Only from then do other copies show that they live.
+func (h *handed) shownFor(now time.Time) time.Duration {
+	switch {
+	case h.early == nil:
+		return now.Sub(h.sent)
+	case h.early.shown.IsZero():
+		return 0
+	}
+	return now.Sub(h.early.shown)
+}
+
+// noteShown takes a block that leaves a pair with calls up to an index.
+func (o *offered) noteShown(last, height uint64) {
+	if h := o.current; h != nil && h.early != nil && h.early.shown.IsZero() && last >= h.open[0] {
+		h.early.shown, o.firstSince = time.Now(), max(o.firstSince, height)
+	}
 }
 
 // covers reports whether the calls up to an index are known to be those that were offered.

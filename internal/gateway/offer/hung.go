@@ -63,8 +63,12 @@ func (s *stream) ifSilent(now time.Time) []txn.Op {
 	if !s.crew.hasOthers() || !s.desk.isSilent(now) {
 		return nil
 	}
+	at := slices.IndexFunc(s.desk.runs, func(h *handed) bool { return h.shownFor(now) > longestSilence })
+	if at < 0 {
+		return nil
+	}
 	s.logLoss("it is silent")
-	return s.givingWay(s.desk.runs[0].pair.firstSince)
+	return s.givingWay(s.desk.runs[at].pair.firstSince)
 }
 
 func (d *desk) isSilent(now time.Time) bool {
@@ -107,13 +111,14 @@ func (s *stream) benchIfHung(now time.Time) {
 	allowed := min(max(gapFactor*s.offering.longestGap(s.service, 0, now), leastHang), s.stallLimit)
 	owed := s.desk.owed()
 	at := slices.IndexFunc(owed, func(h *handed) bool {
-		return h.open[0] != h.pair.inherited || h.open[0] <= h.pair.decided || h.begun.IsZero()
+		tells := h.open[0] != h.pair.inherited || h.open[0] <= h.pair.decided || h.begun.IsZero()
+		return tells && (h.early == nil || !h.early.shown.IsZero())
 	})
 	if at < 0 {
 		return
 	}
 	oldest := owed[at]
-	overdue := now.Sub(s.desk.owedSince) > allowed && min(now.Sub(oldest.sent), now.Sub(oldest.voided)) > allowed
+	overdue := now.Sub(s.desk.owedSince) > allowed && min(oldest.shownFor(now), now.Sub(oldest.voided)) > allowed
 	if oldest.begun.IsZero() && len(s.desk.unfinished) > 0 {
 		overdue = now.Sub(s.desk.opened) > allowed // Each run that waits for an unfinished one may expire sooner.
 	}

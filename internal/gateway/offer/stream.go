@@ -309,6 +309,7 @@ func (s *stream) noteOffers(block *ledgerv1.Block) error {
 			o := s.pair(callerAt(offer.Place), offer.Index-1, offer.Last, block.Height)
 			s.unsure, o.announced = true, offer.Round
 			o.stale = o.stale || block.Height > o.height && offer.Round != o.round
+			o.noteShown(offer.Last, block.Height)
 			s.followRecall(o)
 			s.review(o)
 		case s.crew != nil:
