@@ -26,8 +26,14 @@ The proof is stored, so that it outlasts the code that makes the row again. It h
 - Two ledgers have no common order. A test showed an outcome overtaken because another ledger's trigger had yet to make its row. So an event whose cause is missing waits while another ledger's next event has its own.
   If both lack theirs, nothing says which was first, and both go on.
 - No block says when a `reserve` ran, or a trigger on a row that was never saved, or code that the operator has passed over. Their rows can be made again after their outcomes' turn, which is reported as a `disorder`.
-  The connector cannot wait for them, since a row of the app's own transactions looks the same and never comes again. To date them, it would have to write to the ledger before each such run, which costs every vote a further block.
-  To hold a pair at each missing row until the operator speaks would keep the order. But a call that another program makes as the service is also a missing row, so one `ferry call` would stop that pair on a database that was never restored.
+  The connector cannot wait for them, since a row of the app's own transactions looks the same and never comes again. Each remedy that was considered breaks another promise or leaves a gap, so none was built:
+
+  | Remedy | Why not |
+  |---|---|
+  | Hold a pair at each missing row until the operator speaks | A call that another program makes as the service is also a missing row. One `ferry call` would stop that pair on a database that was never restored. |
+  | Let a row that `reserve` made leave only after its call's verdict | It costs that row a block. If the verdict waits for a peer that is away, so do all later rows of a pair that does not touch that peer. |
+  | In a replay, send each held row under a closed fence, to learn whether it would be refused | The broker checks the peer and the size before the fence, but a long call's support after it. So it finds only some refusals, and no `reserve`. |
+  | Try later calls' `reserve` and undo it, to see which makes the row | It runs the app's code many times over, and misses calls that are still undecided. |
 
 ## pg_repack
 
