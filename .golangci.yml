@@ -158,6 +158,7 @@ linters:
             - tidewater.example/ferry/api
             - tidewater.example/ferry/client
             - tidewater.example/ferry/internal/connect
+            - tidewater.example/ferry/internal/transport/dial
         cli:
           list-mode: lax
           files: ["${base-path}/internal/ops/cli/**", "!$test", "!**/*test/*.go"]

@@ -18,6 +18,7 @@ import (
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/client"
+	"tidewater.example/ferry/internal/transport/dial"
 )
 
 const (
@@ -32,9 +33,11 @@ const (
 
 // endpoint is the one address that the connector calls. It uses no proxy, and follows no redirect.
 type endpoint struct {
-	url     string
-	client  http.Client
-	signers []*standardwebhooks.Webhook
+	url    string
+	client http.Client
+	// transport is the model of those that the client uses.
+	transport *http.Transport
+	signers   []*standardwebhooks.Webhook
 	// room is the size of the largest request that the service has taken.
 	room atomic.Int64
 }
@@ -49,14 +52,16 @@ func newEndpoint(cfg *Config) (*endpoint, error) {
 		return nil, errors.New("without TLS, whoever is on the path can read calls and forge votes: " +
 			"use https, or give --allow-http")
 	}
-	e := &endpoint{url: cfg.URL, client: http.Client{
-		Timeout:       requestTimeout,
+	e := &endpoint{url: cfg.URL}
+	e.transport = &http.Transport{
+		DialContext: (&dial.Dialer{Timeout: requestTimeout}).DialContext, ForceAttemptHTTP2: true,
+		MaxIdleConnsPerHost: cfg.Connections, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}
+	e.client = http.Client{
+		Timeout: requestTimeout, Transport: dial.Renewing(e.transport),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			MaxIdleConnsPerHost: cfg.Connections, IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout,
-			HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
-		},
-	}}
+	}
 	for _, key := range cfg.Secrets {
 		signer, err := standardwebhooks.NewWebhookRaw(key)
 		if err != nil {

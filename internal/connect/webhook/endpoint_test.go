@@ -44,7 +44,9 @@ func TestADeadConnectionOfHTTP2IsLeft(t *testing.T) {
 		}
 		protocols, listener := new(http.Protocols), &pipes{accepted: make(chan net.Conn)}
 		protocols.SetUnencryptedHTTP2(true)
-		transport := e.client.Transport.(*http.Transport)
+		// The model itself is used, so that only a lost ping can end its connection.
+		transport := e.transport
+		e.client.Transport = transport
 		transport.Protocols, transport.DialContext = protocols, listener.dial
 		succeed := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 		server := &http.Server{Protocols: protocols, Handler: succeed}

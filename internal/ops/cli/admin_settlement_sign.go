@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"reflect"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/dial"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/wire/member"
 )
@@ -129,7 +129,7 @@ func checkSilent(ctx context.Context, network *netfile.Network, l *netfile.Ledge
 	var dialing sync.WaitGroup
 	for i, node := range l.Nodes {
 		dialing.Go(func() {
-			if conn, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
+			if conn, err := new(dial.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
 				listens[i], _ = true, conn.Close()
 			}
 		})

@@ -16,6 +16,7 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/directory"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/rpcserver"
 	"tidewater.example/ferry/internal/transport/wake"
@@ -109,17 +110,22 @@ func (p *process) follow(ctx context.Context, run runner) error {
 		next.Process, next.Network, waiting = place, seen, false
 		if p.Role != netfile.RoleRelay {
 			var err error
-			next.Listener, err = rpcserver.Listen(ctx, cmp.Or(p.Listen, place.Address))
+			address := cmp.Or(p.Listen, place.Address)
+			next.Listener, err = rpcserver.Listen(ctx, address)
 			if err != nil && bound != "" {
 				p.Logger.Warn("staying on the former address, until this process is moved to its new one", "error", err)
-				next.Listener, err = rpcserver.Listen(ctx, bound)
+				address = bound
+				next.Listener, err = rpcserver.Listen(ctx, address)
 			}
 			if err != nil {
 				return hint.Next(err,
 					"%s may be running already; if not, stop what has that address, change it in %s, or give --listen",
 					p.Name, p.Layout.File)
 			}
-			bound = next.Listener.Addr().String()
+			if bound = address; p.Listen == "" && listen.OnlyLocal(ctx, address) {
+				p.Logger.Warn("no other machine can connect, since this one has its name for a loopback address: "+
+					"mend /etc/hosts, or give --listen", "name", address, "listening", next.Listener.Addr().String())
+			}
 		}
 		metrics.Store(prometheus.NewRegistry())
 		next.Metrics = metrics.Load()

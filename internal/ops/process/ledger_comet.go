@@ -14,13 +14,13 @@ import (
 	"tidewater.example/ferry/internal/network/netfile"
 	"tidewater.example/ferry/internal/ops/hint"
 	"tidewater.example/ferry/internal/storage/history"
+	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
 func runComet(ctx context.Context, p *process, past history.Config) error {
 	l := p.Ledger
-	consensus, err := new(net.ListenConfig).Listen(ctx,
-		"tcp", cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
+	consensus, err := listen.All(ctx, net.ListenConfig{}, cmp.Or(p.ConsensusListen, l.Nodes[p.Index].ConsensusAddress))
 	if err != nil {
 		return hint.Next(err, "stop what has that address, change it in %s, or give --consensus-listen", p.Layout.File)
 	}

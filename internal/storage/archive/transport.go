@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"tidewater.example/ferry/internal/transport/dial"
 )
 
 // mostErrorBytes is far above the size of a store's error.
@@ -27,15 +29,15 @@ func newTransport(secure bool) (http.RoundTripper, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial, limit := plain.DialContext, stallLimit
+	dialer, limit := dial.Dialer{Timeout: stallLimit}, stallLimit
 	plain.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		return watchedConn{conn, limit}, nil
 	}
-	return transport{plain}, nil
+	return transport{dial.Renewing(plain)}, nil
 }
 
 var errNotTheStore = errors.New("something that stands before the bucket has answered in its place")

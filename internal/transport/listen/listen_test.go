@@ -16,7 +16,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func dial(t *testing.T, listener net.Listener) net.Conn {
+func open(t *testing.T, listener net.Listener) net.Conn {
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -40,7 +40,7 @@ func TestANewConnectionReplacesTheLongestIdle(t *testing.T) {
 			accepted <- conn.(*Conn)
 		}
 	}()
-	connect := func() (net.Conn, *Conn) { return dial(t, listener), <-accepted }
+	connect := func() (net.Conn, *Conn) { return open(t, listener), <-accepted }
 
 	_, busy := connect()
 	busy.Hold()
@@ -53,7 +53,7 @@ func TestANewConnectionReplacesTheLongestIdle(t *testing.T) {
 
 	used.Hold()
 	newest.Hold()
-	wantClosed(t, dial(t, listener))
+	wantClosed(t, open(t, listener))
 	for _, conn := range []*Conn{busy, used, newest} {
 		_, err := conn.Write([]byte("still open"))
 		check(t, err)
@@ -70,7 +70,7 @@ func TestPagesAreServedPastLeakedAndHalfSentRequests(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 
 	ask := func(request string) net.Conn {
-		conn := dial(t, listener)
+		conn := open(t, listener)
 		_, err := io.WriteString(conn, request)
 		check(t, err)
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)

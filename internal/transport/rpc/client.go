@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/dial"
 	"tidewater.example/ferry/internal/transport/mux"
 	"tidewater.example/ferry/internal/transport/socket"
 )
@@ -86,13 +87,12 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		tlsConfig.VerifyConnection = nil
 	}
 	var transport *mux.Transport
-	dial := func(ctx context.Context) (net.Conn, error) {
-		began := time.Now()
-		raw, err := dialer.DialContext(ctx, "tcp", config.Address)
+	connectTo := func(ctx context.Context) (net.Conn, error) {
+		raw, took, err := dialer.Timed(ctx, config.Address)
 		if err != nil {
 			return nil, err
 		}
-		transport.Connected(time.Since(began))
+		transport.Connected(took)
 		if config.Unprobed != nil && config.Unprobed() {
 			_ = raw.(*net.TCPConn).SetKeepAlive(false) // a failure costs only packets
 		}
@@ -107,7 +107,7 @@ func NewMuxClient(config ClientConfig) (*Client, error) {
 		return secure, nil
 	}
 	ping := cmp.Or(config.Ping, defaultPing)
-	transport = mux.NewTransport(dial, mux.Config{
+	transport = mux.NewTransport(connectTo, mux.Config{
 		MaxMessageBytes: cmp.Or(config.MaxMessageBytes, DefaultMaxMessageBytes), Decode: DecodeLedgerMessage,
 		AnswerBytes: config.AnswerBytes, Ping: ping, PingTimeout: ping, Silent: config.Silent,
 	})
@@ -154,7 +154,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	}, nil
 }
 
-var dialer = net.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
+var dialer = dial.Dialer{Timeout: dialTimeout, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
 
 // connections tracks those of an HTTP client, because a transport can close only its idle ones.
 type connections struct {

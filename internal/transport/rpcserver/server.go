@@ -63,7 +63,7 @@ type ServerConfig struct {
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
 	config.SetMultipathTCP(false) // its sockets do not take the user timeout
-	listener, err := config.Listen(ctx, "tcp", address)
+	listener, err := listen.All(ctx, config, address)
 	if err != nil {
 		return nil, err
 	}

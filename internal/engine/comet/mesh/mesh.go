@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/internal/network/identity"
+	"tidewater.example/ferry/internal/transport/dial"
 	"tidewater.example/ferry/internal/transport/listen"
 	"tidewater.example/ferry/internal/transport/live"
 	"tidewater.example/ferry/internal/transport/socket"
@@ -194,7 +195,7 @@ func (m *mesh) keepDialling(ctx context.Context, peer *contact, lane int) {
 }
 
 func (m *mesh) dial(ctx context.Context, client *tls.Config, peer *contact, lane int) error {
-	dialer := net.Dialer{Timeout: maxSilence, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
+	dialer := dial.Dialer{Timeout: maxSilence, KeepAliveConfig: socket.KeepAlive, Control: socket.BoundSilence}
 	raw, err := dialer.DialContext(peer.listed, "tcp", peer.Address)
 	if err != nil {
 		return err
