@@ -92,17 +92,26 @@ func SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// presentedMode is that of a secret which Kubernetes or systemd presents, to a group that is the process's alone.
-const presentedMode = 0o440
+// Kubernetes and systemd give a secret to a group that is the process's alone. One that they present has
+// presentedMode. Each file of a volume that Kubernetes mounts has volumeMode, in a directory that passes its group on.
+const presentedMode, volumeMode = 0o440, 0o660
 
-// ReadSecret reads a file that is for its owner alone, or has presentedMode.
+func isPrivate(path string, mode fs.FileMode) bool {
+	if mode == volumeMode {
+		dir, err := os.Stat(filepath.Dir(path))
+		return err == nil && dir.Mode()&fs.ModeSetgid != 0
+	}
+	return mode&0o077 == 0 || mode == presentedMode
+}
+
+// ReadSecret reads a file that is for its owner alone, or for a group that is the process's alone.
 func ReadSecret(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
 	// Windows keeps access in lists that the mode bits do not reflect.
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != presentedMode && runtime.GOOS != "windows" {
+	if mode := info.Mode().Perm(); !isPrivate(path, mode) && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("%s is open to other users (mode %o): run chmod 600 on it", path, mode)
 	}
 	return os.ReadFile(path)

@@ -73,3 +73,16 @@ func TestWhatRootWritesBelongsToTheOwnerOfItsPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestASecretThatItsGroupMayWriteIsReadOnlyInAVolumeOfKubernetes(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "key")
+	must(t, os.WriteFile(path, []byte("secret"), 0o600))
+	must(t, os.Chmod(path, 0o660))
+	if _, err := identity.ReadSecret(path); err == nil {
+		t.Error("it was read in an ordinary directory")
+	}
+	must(t, os.Chmod(dir, os.ModeSetgid|0o770))
+	_, err := identity.ReadSecret(path)
+	must(t, err)
+}
