@@ -3,6 +3,7 @@ package docs_test
 import (
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater.example/ferry/internal/ops/launch"
 	"tidewater.example/ferry/internal/testkit/testnet"
 )
 
@@ -35,6 +37,19 @@ func get(t *testing.T, url string) (int, string) {
 	return response.StatusCode, string(body)
 }
 
+func startConnector(t *testing.T, o *testnet.Operator) {
+	service := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(service.Close)
+	secret := filepath.Join(t.TempDir(), "secret")
+	must(t, os.WriteFile(secret, []byte("whsec_"+strings.Repeat("abcd", 11)), 0o600))
+	p, err := o.Group.Start(launch.Spec{Name: "hook", Log: secret + ".log", Args: []string{
+		"connect", "webhook", "port/echo", "--dir", o.Layout.Dir, "--from-block", "1", "--url", service.URL,
+		"--secret-file", secret,
+	}})
+	must(t, err)
+	must(t, p.WaitReady(t.Context()))
+}
+
 func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 	t.Parallel()
 	o := testnet.New(t)
@@ -57,6 +72,7 @@ func TestMetricsPageAndAlertsMatchRunningProcesses(t *testing.T) {
 	becomes("port.gateway0", http.StatusServiceUnavailable)
 	o.Start()
 	o.Expect("call port/echo bank/echo", 0, "executed")
+	startConnector(t, o)
 
 	var scraped string
 	for _, p := range o.Group.Processes() {

@@ -26,6 +26,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// Ready hears whether the connector is at work.
 	Ready func(bool)
+	// Gauges, unless nil, hears of the lag.
+	Gauges func(Lag)
 }
 
 // Outgoing names a pair at its source.

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -62,7 +63,8 @@ func (t *term) apply(ctx context.Context, pair string) {
 func (t *term) announce(ctx context.Context) {
 	s := t.setback(t.Service+" to listeners", "announcing")
 	for more := true; more && ctx.Err() == nil; {
-		if err := t.own.QueryRow(ctx, "SELECT ferry.announce($1, $2)", t.id, t.Service).Scan(&more); err != nil {
+		const query = "SELECT since::text, more FROM ferry.announce($1, $2, $3::text::xid8)"
+		if err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&t.announced, &more); err != nil {
 			more = true
 			t.fail(ctx, s, err)
 		}

@@ -30,8 +30,7 @@ type Config struct {
 // restored. It fails if it cannot begin for any other reason, if the ledger refuses it for good, or if a newer release
 // upgrades the schema.
 func Run(ctx context.Context, cfg Config) error {
-	database, err := pgxpool.ParseConfig(cfg.Database)
-	if err != nil {
+	if _, err := pgxpool.ParseConfig(cfg.Database); err != nil {
 		return err
 	}
 	c, err := cfg.Open()
@@ -46,7 +45,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	var pause connect.Backoff
 	for began, met := false, false; ; pause.Wait(ctx) {
-		t := newTerm(&cfg, c, database, &reporter)
+		t := newTerm(&cfg, c, &reporter)
 		t.met = met
 		err := t.run(ctx)
 		met = t.met

@@ -73,10 +73,15 @@ func Restored(ctx context.Context, database string) error {
 
 // visit runs a task in a session of its own, whose statements may take any time.
 func visit(ctx context.Context, database string, task func(*pgx.Conn) error) error {
-	conn, err := pgx.Connect(ctx, database)
+	cfg, err := pgx.ParseConfig(database)
+	var first session
+	if err == nil {
+		first, err = connectAny(ctx, cfg)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSession, err)
 	}
+	conn := first.Conn
 	defer conn.Close(ctx)
 	if err = task(conn); conn.IsClosed() {
 		return fmt.Errorf("%w: %w", errSession, err)

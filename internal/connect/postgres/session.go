@@ -27,9 +27,12 @@ const (
 
 var errSession = errors.New("the session with the database failed")
 
-// sessions returns the configuration of the term's connections.
-func (t *term) sessions(database *pgxpool.Config) *pgxpool.Config {
-	cfg := database.Copy()
+// configure comes before each connection, since it reads the files of passwords and certificates, which are renewed.
+func (t *term) configure() (*pgxpool.Config, error) {
+	cfg, err := pgxpool.ParseConfig(t.Database)
+	if err != nil {
+		return nil, err
+	}
 	cfg.PingTimeout, cfg.AfterConnect = silence, t.setUp
 	conn := cfg.ConnConfig
 	conn.ConnectTimeout, conn.Tracer = silence, watchdog{t}
@@ -41,7 +44,18 @@ func (t *term) sessions(database *pgxpool.Config) *pgxpool.Config {
 			conn.CustomData()[warned] = notice.Message
 		}
 	}
-	return cfg
+	return cfg, nil
+}
+
+// connect makes the term's first session. Its pools then go straight to that server.
+func (t *term) connect(ctx context.Context) (*pgx.Conn, error) {
+	cfg, err := t.configure()
+	if err != nil {
+		return nil, err
+	}
+	first, err := connectAny(ctx, cfg.ConnConfig)
+	t.server = first.server
+	return first.Conn, err
 }
 
 // setUp gives a session its settings, which a pool such as PgBouncer would not pass on at its start. It keeps them in
@@ -65,8 +79,18 @@ func (t *term) setUp(ctx context.Context, conn *pgx.Conn) error {
 }
 
 func (t *term) pool(ctx context.Context, size int) (*pgxpool.Pool, error) {
-	cfg := t.database.Copy()
+	cfg, err := t.configure()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSession, err)
+	}
 	cfg.MaxConns = int32(size)
+	cfg.BeforeConnect = func(_ context.Context, conn *pgx.ConnConfig) error {
+		fresh, err := t.configure()
+		if err == nil {
+			*conn = *t.server.only(fresh.ConnConfig, t.server.addresses)
+		}
+		return err
+	}
 	return pgxpool.NewWithConfig(ctx, cfg)
 }
 

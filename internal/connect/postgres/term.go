@@ -29,9 +29,10 @@ const (
 // database that answers now may have lost its last transactions.
 type term struct {
 	*Config
-	id       string
-	client   *client.Client
-	database *pgxpool.Config
+	id     string
+	client *client.Client
+	// server is the one that has taken the term's first session.
+	server   server
 	reporter *connect.Reporter
 	// met says that the process has found the schema, in this term or an earlier one.
 	met bool
@@ -49,6 +50,9 @@ type term struct {
 	// heard is a block before which all outcomes have come to the inbox.
 	heard          atomic.Uint64
 	inbox, notices connect.Drains
+	// announced is a transaction before which the service has no notice. It belongs to announce.
+	announced string
+	lagging   atomic.Pointer[[]string]
 	// replaying says that, at the last heartbeat, the database was known to have been put back.
 	replaying atomic.Bool
 	// checked says that the term has looked for proof of a restore, up to the block horizon, which belongs to check.
@@ -71,14 +75,12 @@ func (s *share) has(pair string) bool {
 	return hash.Sum32()%s.places == s.place
 }
 
-func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *connect.Reporter) *term {
-	t := &term{
+func newTerm(cfg *Config, c *client.Client, reporter *connect.Reporter) *term {
+	return &term{
 		Config: cfg, id: rand.Text(), client: c, reporter: reporter, retries: connect.NewRetries(cfg.Connections),
 		verdicts: stream{name: "verdicts", past: connect.Accepted, all: connect.Verdicts},
 		outcomes: stream{name: "outcomes", past: connect.Outcomes, all: connect.Outcomes},
 	}
-	t.database = t.sessions(database)
-	return t
 }
 
 // steady reports whether the term worked for long enough that the next need not wait.
@@ -87,7 +89,7 @@ func (t *term) steady() bool { return t.began && time.Since(t.beganAt) > time.Se
 func (t *term) run(ctx context.Context) error {
 	ctx, t.end = context.WithCancelCause(ctx)
 	defer t.end(nil)
-	conn, err := pgx.ConnectConfig(ctx, t.database.ConnConfig)
+	conn, err := t.connect(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errSession, err)
 	}
@@ -114,6 +116,7 @@ func (t *term) run(ctx context.Context) error {
 	start := func(task func() error) { tasks.Go(func() error { t.end(task()); return nil }) }
 	start(func() error { return t.beat(ctx, conn) })
 	start(func() error { return t.takeOutcomes(ctx) })
+	start(func() error { return t.watchLag(ctx) })
 	tasks.Go(func() error { t.survey(ctx); return nil })
 	tasks.Go(func() error { t.check(ctx); return nil })
 	if t.Serve != "" {
@@ -128,7 +131,7 @@ func (t *term) run(ctx context.Context) error {
 			return server.Run(ctx, t.client)
 		})
 	}
-	t.Logger.Info("connected", "service", t.Service, "database", t.database.ConnConfig.Database)
+	t.Logger.Info("connected", "service", t.Service, "database", conn.Config().Database)
 	t.Ready(true)
 	_ = tasks.Wait() // The cause says why they ended.
 	t.inbox.Wait()
@@ -185,6 +188,9 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 		}
 		if t.replaying.Store(replaying); hold != "" {
 			problems = append([]string{hold}, problems...)
+		}
+		if lagging := t.lagging.Load(); lagging != nil {
+			problems = append(problems, *lagging...)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)

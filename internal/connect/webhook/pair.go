@@ -73,7 +73,7 @@ func (k *connector) drain(name string) {
 			p.delivered.Add(1)
 		}
 		if delivered > 0 {
-			err = k.spool.drop(name, delivered)
+			err = k.withRoom("delivering for "+name, func() error { return k.spool.drop(name, delivered) })
 		}
 		if err != nil {
 			k.end(err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -26,6 +27,10 @@ const replayKey = "replay"
 type spool struct {
 	db      *bbolt.DB
 	service []byte
+	// waiting counts the messages.
+	waiting atomic.Int64
+	// most is how many bytes they may take.
+	most int64
 }
 
 // spooled is a stored message.
@@ -49,7 +54,7 @@ func openSpool(path, service string) (*spool, error) {
 		return nil, err
 	}
 	db.MaxBatchDelay = time.Millisecond
-	s := &spool{db, []byte(service)}
+	s := &spool{db: db, service: []byte(service), most: mostSpooledBytes}
 	return s, db.Update(func(tx *bbolt.Tx) error { _, err := tx.CreateBucketIfNotExists(s.service); return err })
 }
 
@@ -98,7 +103,11 @@ func (s *spool) cursor(stream string) (cursor *ferryv1.Cursor, err error) {
 }
 
 func (s *spool) add(stream string, messages []message, next *ferryv1.Cursor) error {
+	if len(messages) > 0 && !s.hasRoom() {
+		return errFull
+	}
 	return s.db.Batch(func(tx *bbolt.Tx) error {
+		tx.OnCommit(func() { s.waiting.Add(int64(len(messages))) })
 		service := tx.Bucket(s.service)
 		for _, m := range messages {
 			if err := push(service, m); err != nil {
@@ -216,10 +225,12 @@ func push(service *bbolt.Bucket, m message) error {
 	return queue.Put(binary.BigEndian.AppendUint64(nil, place), value)
 }
 
+// pairs counts the messages too, so it comes after any rewind and before all else.
 func (s *spool) pairs() (names []string, err error) {
 	err = s.db.View(func(tx *bbolt.Tx) error {
 		return tx.Bucket(s.service).ForEachBucket(func(name []byte) error {
 			names = append(names, string(name))
+			s.waiting.Add(int64(tx.Bucket(s.service).Bucket(name).Stats().KeyN))
 			return nil
 		})
 	})
@@ -253,6 +264,7 @@ func (s *spool) read(pair string) (page []message, err error) {
 // drop removes so many of a pair's first messages.
 func (s *spool) drop(pair string, count int) error {
 	return s.db.Batch(func(tx *bbolt.Tx) error {
+		tx.OnCommit(func() { s.waiting.Add(-int64(count)) })
 		queue := tx.Bucket(s.service).Bucket([]byte(pair))
 		first, _ := queue.Cursor().First()
 		from := binary.BigEndian.Uint64(first)

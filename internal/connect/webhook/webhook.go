@@ -104,7 +104,7 @@ func (k *connector) start(c *client.Client) error {
 	k.tasks.Go(func() { reporter.Run(k.ctx, c, k.Service) })
 	k.tasks.Go(func() {
 		for connect.Sleep(k.ctx, time.Second/4) {
-			reporter.Set(k.troubles.list()...)
+			reporter.Set(append(k.troubles.list(), k.NoteLag(k.lag())...)...)
 		}
 	})
 	k.Logger.Info("connected", "service", k.Service, "state", k.State)
@@ -132,7 +132,7 @@ func (k *connector) takeVerdicts(_ context.Context, decisions []*ferryv1.Decisio
 }
 
 func (k *connector) take(stream string, messages []message, next *ferryv1.Cursor) error {
-	if err := k.spool.add(stream, messages, next); err != nil {
+	if err := k.withRoom("reading "+stream, func() error { return k.spool.add(stream, messages, next) }); err != nil {
 		return err
 	}
 	for _, m := range messages {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/client"
@@ -61,8 +63,21 @@ func (a *app) connectorCommand(
 		defer server.Close()
 		launch.ReportReady(server.Address())
 		cfg.Service, cfg.Ready = args[0], server.SetReady
+		cfg.Gauges = lagGauges(server.Registry)
 		cfg.Open = func() (*client.Client, error) { return client.Open(a.layout().File, ledger.Name, token) }
 		return run(cmd.Context(), cfg, network, ledger)
 	})
 	return cmd
+}
+
+func lagGauges(registry prometheus.Registerer) func(connect.Lag) {
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	waiting := gauge("ferry_connector_waiting_events", "Verdicts and outcomes that the member's system has yet to take.")
+	age := gauge("ferry_connector_lag_seconds", "How long the oldest of them has waited in the connector.")
+	return func(lag connect.Lag) {
+		waiting.Set(float64(lag.Events))
+		age.Set(lag.Age.Seconds())
+	}
 }

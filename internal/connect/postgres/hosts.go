@@ -1,0 +1,79 @@
+package postgres
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewater.example/ferry/internal/transport/dial"
+)
+
+// The library tries a connection string's hosts and their addresses one after another, so one that has lost power would
+// cost each connection its whole timeout. They race here, since only a session shows which one is the primary.
+
+// A server is one of those hosts, and the address at which it has answered. That is zero for a socket's directory.
+type server struct {
+	host string
+	port uint16
+	ip   netip.Addr
+}
+
+// ways lists each host once for every kind of TLS that it may be tried with.
+func ways(cfg *pgx.ConnConfig) []*pgconn.FallbackConfig {
+	return append([]*pgconn.FallbackConfig{{Host: cfg.Host, Port: cfg.Port, TLSConfig: cfg.TLSConfig}}, cfg.Fallbacks...)
+}
+
+// only returns a configuration that has just this server's host, whose addresses come from a function.
+func (s server) only(cfg *pgx.ConnConfig, lookup pgconn.LookupFunc) *pgx.ConnConfig {
+	cfg = cfg.Copy()
+	own := slices.DeleteFunc(ways(cfg), func(w *pgconn.FallbackConfig) bool { return w.Host != s.host || w.Port != s.port })
+	if len(own) > 0 { // A file of services may have changed.
+		cfg.Host, cfg.Port, cfg.TLSConfig, cfg.Fallbacks = s.host, s.port, own[0].TLSConfig, own[1:]
+		cfg.LookupFunc = lookup
+	}
+	return cfg
+}
+
+// addresses returns the host's present ones, beginning with that which has answered.
+func (s server) addresses(ctx context.Context, host string) (texts []string, _ error) {
+	ips, err := dial.Lookup(ctx, host)
+	for _, ip := range ips {
+		if ip == s.ip {
+			texts = slices.Insert(texts, 0, ip.String())
+		} else {
+			texts = append(texts, ip.String())
+		}
+	}
+	return texts, err
+}
+
+type session struct {
+	*pgx.Conn
+	server server
+}
+
+// connectAny returns a session with the first server that takes one.
+func connectAny(ctx context.Context, cfg *pgx.ConnConfig) (session, error) {
+	var hosts []server
+	for _, way := range ways(cfg) {
+		hosts = append(hosts, server{host: way.Host, port: way.Port})
+	}
+	discard := func(late session) { _ = late.Close(context.Background()) }
+	return dial.Race(ctx, slices.Compact(hosts), func(ctx context.Context, host server) (_ session, err error) {
+		ips := make([]netip.Addr, 1)
+		if !strings.HasPrefix(host.host, "/") {
+			if ips, err = dial.Lookup(ctx, host.host); err != nil {
+				return session{}, err
+			}
+		}
+		return dial.Race(ctx, ips, func(ctx context.Context, ip netip.Addr) (session, error) {
+			conn, err := pgx.ConnectConfig(ctx,
+				host.only(cfg, func(context.Context, string) ([]string, error) { return []string{ip.String()}, nil }))
+			return session{conn, server{host.host, host.port, ip}}, err
+		}, discard)
+	}, discard)
+}
