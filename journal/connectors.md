@@ -82,3 +82,11 @@ That showed only with a backlog, because the app's inserts were slower still. Ke
 - An error in `reserve` was first meant always to hold its pair. One malformed payload would then cost a whole stall limit. Errors of data now refuse the call, and are reported.
 - The first storm hung, and the fault was the test's. It found the server's processes in the kernel's list of children, which skips some while others end. One survived, and kept the next server from starting.
 - Ten safeguards were taken out one at a time. Two tests passed all the same, those of a late offer and of a vote before the replay, and were made stricter.
+
+## An open snapshot
+
+While a snapshot stays open no dead row goes, and a scan passes them all. At 100 payments a second each way, the pages read for a payment went from 243 to 561 in 150 s.
+The announcements were 241 of those, and now begin at the oldest transaction that may have left one. With blocks of 200 ms the run then went from 294 to 633, nearly all of it in `ferry.pairs` and `ferry.copies`.
+Those rows are updated in place, and even an index that finds the newest version first leaves the check of the primary key to pass the others. So they need a design with no key, which was not built.
+
+One run went to 1,893 pages. Once the inbox had been analysed while nearly empty, a look-up by pair and ordinal seems to have scanned the index of the replay's order. That index is now partial, and the next run had no such jump.

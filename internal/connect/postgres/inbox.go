@@ -64,9 +64,12 @@ func (t *term) announce(ctx context.Context) {
 	s := t.setback(t.Service+" to listeners", "announcing")
 	for more := true; more && ctx.Err() == nil; {
 		const query = "SELECT since::text, more FROM ferry.announce($1, $2, $3::text::xid8)"
-		if err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&t.announced, &more); err != nil {
+		var since string // The row comes before the commit, which may fail.
+		if err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&since, &more); err != nil {
 			more = true
 			t.fail(ctx, s, err)
+		} else {
+			t.announced = since
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater.example/ferry/internal/testkit/openbug"
 )
 
 func TestASilentFirstHostHoldsUpNoConnection(t *testing.T) {
@@ -65,18 +67,38 @@ func TestAnnouncementsPassNoDeadNoticesAndMissNoLateOne(t *testing.T) {
 	announce()
 	b.is("SELECT count(*) FROM ferry.notices", "0")
 
+	if read := b.pagesOf("notices", "SELECT ferry.announce('copy', 'south/bank', '"+since+"')"); read > 5 {
+		t.Errorf("with nothing to announce, it read %d pages", read)
+	}
+}
+
+// pagesOf counts a statement's reads of one of the connector's tables.
+func (b *bank) pagesOf(table, statement string) int {
 	reading := b.begin("SET LOCAL enable_seqscan = off")
+	defer func() { b.Must(reading.Rollback(b.Ctx)) }()
 	pages := func() (count int) {
-		const query = "SELECT pg_stat_get_xact_blocks_fetched('ferry.notices'::regclass)"
+		query := "SELECT pg_stat_get_xact_blocks_fetched('ferry." + table + "'::regclass)"
 		b.Must(reading.QueryRow(b.Ctx, query).Scan(&count))
 		return count
 	}
 	before := pages()
-	_, err := reading.Exec(b.Ctx, "SELECT ferry.announce('copy', 'south/bank', '"+since+"')")
+	_, err := reading.Exec(b.Ctx, statement)
 	b.Must(err)
-	if read := pages() - before; read > 5 {
-		t.Errorf("with nothing to announce, it read %d pages", read)
+	return pages() - before
+}
+
+func TestAPairsRowCostsNoMoreWhileASnapshotIsOpen(t *testing.T) {
+	b := south(t)
+	b.exec("INSERT INTO ferry.pairs (pair, decided, queued) VALUES ('line', 0, 0)")
+	b.begin("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE bank.accounts")
+	const read = "SELECT decided FROM ferry.pairs WHERE pair = 'line'"
+	first := b.pagesOf("pairs", read)
+	b.exec("DO $$ BEGIN FOR n IN 1..2000 LOOP UPDATE ferry.pairs SET decided = n; END LOOP; END $$")
+	var wrong error
+	if last := b.pagesOf("pairs", read); last > 2*first {
+		wrong = fmt.Errorf("the pages went from %d to %d", first, last)
 	}
+	openbug.Shows(t, "A snapshot that stays open slows the connector", wrong)
 }
 
 func TestDoctorNamesALagAndAnOldSnapshot(t *testing.T) {

@@ -5,7 +5,9 @@ DROP PROCEDURE ferry.apply;
 DROP FUNCTION ferry.is_replaying(text), ferry.is_stuck, ferry.is_failing, ferry.next_replayed, ferry.has_turn,
   ferry.replay_strays, ferry.note_lost_rows, ferry.count_lost_rows, ferry.backlog, ferry.is_left;
 DROP INDEX ferry.inbox_lost, ferry.inbox_sound;
-CREATE INDEX inbox_order ON ferry.inbox (split_part(pair, '/', 1), height, position, pair, ordinal);
+-- Its condition keeps a look-up by pair and ordinal from scanning all of it, as one would if the inbox seemed empty.
+CREATE INDEX inbox_order ON ferry.inbox (split_part(pair, '/', 1), height, position, pair, ordinal)
+WHERE height IS NOT NULL;
 
 -- A pair is failing if a problem keeps its next event from being applied.
 CREATE FUNCTION ferry.is_failing(line text) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
