@@ -24,13 +24,15 @@ type server struct {
 
 // ways lists each host once for every kind of TLS that it may be tried with.
 func ways(cfg *pgx.ConnConfig) []*pgconn.FallbackConfig {
-	return append([]*pgconn.FallbackConfig{{Host: cfg.Host, Port: cfg.Port, TLSConfig: cfg.TLSConfig}}, cfg.Fallbacks...)
+	first := &pgconn.FallbackConfig{Host: cfg.Host, Port: cfg.Port, TLSConfig: cfg.TLSConfig}
+	return append([]*pgconn.FallbackConfig{first}, cfg.Fallbacks...)
 }
 
 // only returns a configuration that has just this server's host, whose addresses come from a function.
 func (s server) only(cfg *pgx.ConnConfig, lookup pgconn.LookupFunc) *pgx.ConnConfig {
 	cfg = cfg.Copy()
-	own := slices.DeleteFunc(ways(cfg), func(w *pgconn.FallbackConfig) bool { return w.Host != s.host || w.Port != s.port })
+	own := slices.DeleteFunc(ways(cfg),
+		func(w *pgconn.FallbackConfig) bool { return w.Host != s.host || w.Port != s.port })
 	if len(own) > 0 { // A file of services may have changed.
 		cfg.Host, cfg.Port, cfg.TLSConfig, cfg.Fallbacks = s.host, s.port, own[0].TLSConfig, own[1:]
 		cfg.LookupFunc = lookup

@@ -65,7 +65,8 @@ func (t *term) announce(ctx context.Context) {
 	for more := true; more && ctx.Err() == nil; {
 		const query = "SELECT since::text, more FROM ferry.announce($1, $2, $3::text::xid8)"
 		var since string // The row comes before the commit, which may fail.
-		if err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&since, &more); err != nil {
+		err := t.own.QueryRow(ctx, query, t.id, t.Service, cmp.Or(t.announced, "0")).Scan(&since, &more)
+		if err != nil {
 			more = true
 			t.fail(ctx, s, err)
 		} else {

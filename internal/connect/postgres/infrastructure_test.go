@@ -52,7 +52,8 @@ func TestAnnouncementsPassNoDeadNoticesAndMissNoLateOne(t *testing.T) {
 	b := south(t)
 	b.exec("SELECT ferry.enlist('copy', 'south/bank', '')")
 	b.begin("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE bank.accounts")
-	const notices = "INSERT INTO ferry.notices SELECT 'south/bank to north/bank lane %d', n, n FROM generate_series(1, %d) n"
+	const notices = `INSERT INTO ferry.notices
+		SELECT 'south/bank to north/bank lane %d', n, n FROM generate_series(1, %d) n`
 	since := "0"
 	announce := func() {
 		for more := "true"; more == "true"; {

@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,7 +41,7 @@ func TestAFullSpoolTakesMoreOnceSomeAreDelivered(t *testing.T) {
 
 func TestAFullDiskIsReportedAndWaitedOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := &connector{Config: &Config{Config: connect.Config{Service: "a/x"}, State: "file"}, ctx: context.Background()}
+		k := &connector{Config: &Config{Config: connect.Config{Service: "a/x"}, State: "file"}, ctx: t.Context()}
 		var shown []string
 		began := time.Now()
 		err := k.withRoom("reading outcomes", func() error {

@@ -74,7 +74,7 @@ func lagGauges(registry prometheus.Registerer) func(connect.Lag) {
 	gauge := func(name, help string) prometheus.Gauge {
 		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 	}
-	waiting := gauge("ferry_connector_waiting_events", "Verdicts and outcomes that the member's system has yet to take.")
+	waiting := gauge("ferry_connector_waiting_events", "Verdicts and outcomes that the service has yet to take.")
 	age := gauge("ferry_connector_lag_seconds", "How long the oldest of them has waited in the connector.")
 	return func(lag connect.Lag) {
 		waiting.Set(float64(lag.Events))

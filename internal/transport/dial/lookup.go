@@ -15,7 +15,7 @@ import (
 const (
 	// mostServers is how many of resolv.conf's name servers count.
 	mostServers = 3
-	// staleAfter is how long a name that has had addresses waits for its present ones. Each server has been asked by then.
+	// staleAfter is how long a name that has had addresses waits for its present ones. All servers are asked by then.
 	staleAfter = (mostServers + 1) * headStart
 	// mostNames bounds the names whose addresses are kept, since peers' records choose them.
 	mostNames = 16 << 10
