@@ -29,7 +29,8 @@ func TestARaceIsWonByTheFirstSuccessAndLeavesNothingOpen(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var discarded atomic.Int64
 			began := time.Now()
-			winner, err := Race(t.Context(), []int{0, 1, 2}[:len(c.takes)], func(_ context.Context, i int) (int, error) {
+			choices := []int{0, 1, 2}[:len(c.takes)]
+			winner, err := Race(t.Context(), choices, func(_ context.Context, i int) (int, error) {
 				if c.takes[i] == fails {
 					return 0, errors.New("refused")
 				}
@@ -39,7 +40,7 @@ func TestARaceIsWonByTheFirstSuccessAndLeavesNothingOpen(t *testing.T) {
 			after := time.Since(began)
 			time.Sleep(2 * never)
 			if err != nil || winner != c.winner || after != c.after || int(discarded.Load()) != c.discard {
-				t.Errorf("%v: %d won after %v, and %d were discarded: %v", c.takes, winner, after, discarded.Load(), err)
+				t.Errorf("%v: %d won after %v, with %d discarded: %v", c.takes, winner, after, discarded.Load(), err)
 			}
 		})
 	}
