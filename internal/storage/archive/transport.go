@@ -12,6 +12,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"tidewater.example/ferry/internal/transport/dial"
 	"tidewater.example/ferry/internal/transport/socket"
 )
 
@@ -34,15 +35,15 @@ func newTransport(secure bool) (http.RoundTripper, error) {
 		return nil, err
 	}
 	plain.WriteBufferSize = smallUploadBytes + mostHeaderBytes
-	dial, limit := plain.DialContext, stallLimit
+	dialer, limit := dial.Dialer{Timeout: stallLimit}, stallLimit
 	plain.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
+		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		return watchedConn{socket.Quieten(conn), limit}, nil
 	}
-	return transport{plain}, nil
+	return transport{dial.Renewing(plain)}, nil
 }
 
 var errNotTheStore = errors.New("something that stands before the bucket has answered in its place")
