@@ -34,7 +34,7 @@ func (n *node) drive() (err error) {
 			outputs = n.machine.Outputs
 		}
 		var arrived <-chan struct{}
-		if n.core.Idle() {
+		if n.awaitsWork() {
 			arrived = n.host.Arrived()
 		}
 		select {
@@ -55,6 +55,9 @@ func (n *node) drive() (err error) {
 	}
 	return err
 }
+
+// awaitsWork reports whether a transaction would change anything. None does until the last block is attested.
+func (n *node) awaitsWork() bool { return n.core.Idle() && n.ballot != nil && n.ballot.opened }
 
 // takeWaiting takes what else has come by now, so that one turn serves it all.
 func (n *node) takeWaiting(outputs <-chan any) (err error) {
@@ -142,7 +145,7 @@ func (n *node) facts() decide.Facts {
 	if b := n.ballot; b != nil {
 		facts.Decided, facts.LacksParent, facts.Trial = b.decision != nil, b.lacksParent(), b.watchTrial()
 		if n.core.Idle() {
-			facts.Work = n.cfg.EmptyBlocks || n.host.Backlogged()
+			facts.Work = n.awaitsWork() && (n.cfg.EmptyBlocks || n.host.Backlogged())
 			n.noteWanted()
 		}
 		facts.Chore, facts.Wanted = n.chain.chore, max(n.wanted, n.offSite.wanted)
