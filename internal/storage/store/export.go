@@ -51,14 +51,17 @@ func (e *Export) Release() {
 
 func (e *Export) sortRecent() []write {
 	var recent []write
+	seen := map[string]bool{}
 	blocks := e.snapshot.blocks[:e.Height()-e.snapshot.epoch.memory.base]
 	for _, block := range slices.Backward(blocks) {
 		for key, value := range block.all() {
-			recent = append(recent, write{key, value})
+			if !seen[string(key)] {
+				seen[string(key)], recent = true, append(recent, write{key, value})
+			}
 		}
 	}
-	slices.SortStableFunc(recent, func(a, b write) int { return bytes.Compare(a.key, b.key) })
-	return slices.CompactFunc(recent, func(a, b write) bool { return bytes.Equal(a.key, b.key) })
+	slices.SortFunc(recent, func(a, b write) int { return bytes.Compare(a.key, b.key) })
+	return recent
 }
 
 // Chunk returns keys with their values until they fill size bytes, and where the next chunk starts, or nil after the
