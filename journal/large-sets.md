@@ -49,7 +49,7 @@ One message to each peer every 1.5 s remains in any design that notices a dead p
 |---|---|
 | **Clients start on four nodes,** or as many as include a sound one. Only a node with clients forwards. | With the next: writes fell from 153 to 125 at 16, from 64 to 57 at 10, and not at all at 7. Under overload, later runs had 139 to 150 at 16. |
 | **No pings on the lane for transactions.** It ends with the other lane, or by TCP. | 7 writes a block at 16, and 19 in a narrow network. It would have been more once few nodes forward. |
-| **Each vote is checked once.** The driver, CometBFT's vote set and the next block's commit share keys that remember. | A quorum of 16 takes 445 µs, not 800 (`BenchmarkQuorum`). CometBFT's goroutine fell from 11.4 to 6.5 for each 100 of executing and storing, or 2% of a validator. |
+| **Each vote is checked once.** The driver, CometBFT's vote set and the next block's commit share keys that remember. | A quorum of 16 takes 445 µs, not 800. CometBFT's goroutine fell from 11.4 to 6.5 for each 100 of executing and storing, or 2% of a validator. |
 | **Piles.** A link's reader keeps usual votes unchecked, and wakes the driver for a quorum. | That quorum takes 340 µs as a batch, and the other third is never checked. The driver's row fell from 18.8 to 16.3, or 1%, in one run each. With four validators it did not move. |
 | **A collector,** from 25 validators | Below. |
 | **A request lists what its sender has.** Each peer used to answer with every vote and proposal of every round. | Not measured. By arithmetic, one wave of requests in a stalled set of 16 was 7,680 messages for each round so far. Now it brings only what is lacking. |

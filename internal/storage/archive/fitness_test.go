@@ -78,4 +78,5 @@ func TestALockThatWillEndDoesNotPassForAPolicy(t *testing.T) {
 		t.Errorf("with credentials that may delete versions, the probe gave %v", err)
 	}
 	must(t, openAllowed(t, config, `"s3:ListBucketVersions", "s3:GetObjectVersion"`).KeepsVersions(t.Context()))
+	must(t, owner.Fences(t.Context())) // A lock takes the checksum of a conditional upload too.
 }
