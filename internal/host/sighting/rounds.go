@@ -27,8 +27,8 @@ type Member struct {
 	Nodes []ledger.Node
 }
 
-// Rounds chooses whom a running node asks for dismissals, and keeps the links to them, since a handshake costs a hundred
-// questions. A ledger is dismissed only once it seems gone. So after a start, a lapse or a question that nobody
+// Rounds chooses whom a running node asks for dismissals, and keeps the links to them, since handshakes cost far more
+// than questions. A ledger is dismissed only once it seems gone. So after a start, a lapse or a question that nobody
 // answered, it sweeps through all members, three to a question. See journal/cheap-blocks.md. The zero value is ready.
 type Rounds struct {
 	mu sync.Mutex
