@@ -204,3 +204,4 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [late-approvals](late-approvals.md): why each change has a subject, and what a repeated command reads.
 - [long-watch](long-watch.md): how a source finds a long call that is pending past its deadline.
 - [dialing](dialing.md): one dialer, which no silent name server or address holds up.
+- [kubernetes](kubernetes.md): a StatefulSet for each process, and what a stand-in for the kubelet shows.

@@ -104,6 +104,7 @@ func (a *app) root() *cobra.Command {
 		a.gatewayCommand(),
 		a.relayCommand(),
 		a.connectCommand(),
+		a.kubernetesCommand(),
 		a.callCommand(),
 		a.dealCommand(),
 		a.callsCommand(),

@@ -1,0 +1,122 @@
+{{- /* One StatefulSet for all the nodes would mount every node's keys in every pod. */}}
+{{- range $p := .Values.processes }}
+{{- $settings := get $.Values $p.role }}
+{{- $isNode := eq $p.role "ledger" }}
+{{- $keys := printf "/etc/ferry/keys/processes/%s" $p.name }}
+{{- $role := printf "%s\napp.kubernetes.io/component: %s" (include "ferry.release" $) $p.role }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $p.object }}
+  labels: {{- $role | nindent 4 }}
+spec:
+  replicas: 1
+  # Each would otherwise replace its pod at once. deploy/helm/roll takes them in turn.
+  updateStrategy: { type: OnDelete }
+  serviceName: {{ $p.object }}
+  selector:
+    matchLabels:
+      {{- $role | nindent 6 }}
+      ferry/process: {{ $p.object }}
+  template:
+    metadata:
+      labels:
+        {{- $role | nindent 8 }}
+        ferry/process: {{ $p.object }}
+        {{- $services := dict }}
+        {{- range $p.listens }}{{ $_ := set $services .service true }}{{ end }}
+        {{- range $service, $_ := $services }}
+        ferry.service/{{ $service }}: "true"
+        {{- end }}
+      annotations:
+        ferry/network: {{ $.Values.digest | quote }}
+        prometheus.io/scrape: "true"
+        prometheus.io/port: "9400"
+    spec:
+      {{- with $settings.serviceAccountName }}
+      serviceAccountName: {{ . | quote }}
+      {{- end }}
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
+      nodeSelector: {{ toJson $settings.nodeSelector }}
+      tolerations: {{ toJson $settings.tolerations }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: { type: RuntimeDefault }
+      {{- if $isNode }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector: { matchLabels: {{ fromYaml $role | toJson }} }
+      {{- end }}
+      topologySpreadConstraints:
+        - topologyKey: {{ $.Values.spreadOver | quote }}
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: {{ fromYaml $role | toJson }} }
+      initContainers:
+        - name: unpack
+          image: {{ $.Values.image | quote }}
+          args: [kubernetes, unpack, /etc/ferry/files/files]
+          resources: {{ toJson $settings.resources }}
+          {{- include "ferry.confined" $ | nindent 10 }}
+          volumeMounts:
+            - { name: state, mountPath: /var/lib/ferry, subPath: network }
+            - { name: files, mountPath: /etc/ferry/files, readOnly: true }
+      containers:
+        - name: ferry
+          image: {{ $.Values.image | quote }}
+          args:
+            - {{ $p.role }}
+            - {{ $p.name | quote }}
+            - --json
+            - --keys=/etc/ferry/keys
+            - --data=/srv/ferry
+            - --metrics=:9400
+            {{- range $p.listens }}
+            - --{{ .flag }}=:{{ .port }}
+            {{- end }}
+            {{- range $settings.args }}
+            - {{ . | quote }}
+            {{- end }}
+          env: {{ toJson $settings.env }}
+          envFrom: {{ toJson $settings.envFrom }}
+          ports:
+            - { name: metrics, containerPort: 9400 }
+            {{- range $p.listens }}
+            - { name: p{{ .port }}, containerPort: {{ .port }} }
+            {{- end }}
+          livenessProbe: { httpGet: { path: /healthz, port: metrics }, timeoutSeconds: 10, failureThreshold: 6 }
+          {{- if ne $p.role "relay" }}
+          {{- /* A relay's readiness depends on other members, and nothing is routed to it. */}}
+          readinessProbe: { httpGet: { path: /readyz, port: metrics }, timeoutSeconds: 2, periodSeconds: 2 }
+          {{- end }}
+          resources: {{ toJson $settings.resources }}
+          {{- include "ferry.confined" $ | nindent 10 }}
+          volumeMounts:
+            - { name: state, mountPath: /var/lib/ferry, subPath: network }
+            - { name: keys, mountPath: {{ $keys }}, readOnly: true }
+            {{- if $isNode }}
+            - { name: validators, mountPath: {{ $keys }}/validators, readOnly: true }
+            - { name: state, mountPath: {{ $keys }}/state, subPath: node }
+            - { name: data, mountPath: /srv/ferry }
+            {{- end }}
+      volumes:
+        - { name: files, configMap: { name: {{ $.Release.Name }}-files } }
+        - { name: keys, secret: { secretName: {{ $p.object }}, defaultMode: 288 } }
+        {{- if $isNode }}
+        - { name: validators, secret: { secretName: {{ $p.object }}-validators, defaultMode: 288 } }
+        {{- end }}
+  volumeClaimTemplates:
+    {{- include "ferry.claim" (dict "name" "state" "volume" $settings.state) | nindent 4 }}
+    {{- if $isNode }}
+    {{- include "ferry.claim" (dict "name" "data" "volume" $settings.data) | nindent 4 }}
+    {{- end }}
+{{- end }}

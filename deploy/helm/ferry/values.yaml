@@ -1,0 +1,47 @@
+# The image that deploy/package or deploy/image has built, in your registry.
+image: ""
+imagePullSecrets: []
+
+# `ferry kubernetes values` prints these three.
+files: ""
+digest: ""
+processes: []
+
+# There is a Service for each host in the processes' addresses. Other members must reach those of the nodes.
+service:
+  type: LoadBalancer
+  annotations: {}
+
+# No two nodes are put in one domain of this kind, if the cluster has enough. They never share a machine.
+spreadOver: topology.kubernetes.io/zone
+
+# Each role takes the same settings. `args` follow the chart's own, and `state` is a volume for all but a node's data.
+ledger:
+  # The bucket's credentials go in `env` or `envFrom`, or come with the service account.
+  env: []
+  envFrom: []
+  serviceAccountName: ""
+  args: []
+  resources: { requests: { cpu: 1, memory: 2Gi } }
+  nodeSelector: {}
+  tolerations: []
+  state: { size: 1Gi, storageClassName: "" }
+  data: { size: 100Gi, storageClassName: "" }
+gateway:
+  env: []
+  envFrom: []
+  serviceAccountName: ""
+  args: []
+  resources: { requests: { cpu: 500m, memory: 512Mi } }
+  nodeSelector: {}
+  tolerations: []
+  state: { size: 1Gi, storageClassName: "" }
+relay:
+  env: []
+  envFrom: []
+  serviceAccountName: ""
+  args: []
+  resources: { requests: { cpu: 250m, memory: 256Mi } }
+  nodeSelector: {}
+  tolerations: []
+  state: { size: 1Gi, storageClassName: "" }
