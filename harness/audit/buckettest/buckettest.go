@@ -164,18 +164,21 @@ func (b *Bucket) remove(w http.ResponseWriter, name string) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-// bodyOf undoes the signed chunks in which a client uploads without TLS.
+const mostPresizedBytes = 64 << 20
+
+// bodyOf undoes the signed chunks in which the last release uploads without TLS.
 func bodyOf(r *http.Request) ([]byte, error) {
+	content := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), mostPresizedBytes)+bytes.MinRead))
 	if !strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING") {
-		return io.ReadAll(r.Body)
+		_, err := content.ReadFrom(r.Body)
+		return content.Bytes(), err
 	}
-	var content bytes.Buffer
 	for chunks := bufio.NewReader(r.Body); ; _, _ = chunks.Discard(len("\r\n")) {
 		header, _ := chunks.ReadString('\n')
 		length, _, _ := strings.Cut(header, ";")
 		size, err := strconv.ParseInt(length, 16, 64)
 		if err == nil {
-			_, err = io.CopyN(&content, chunks, size)
+			_, err = io.CopyN(content, chunks, size)
 		}
 		if err != nil || size == 0 {
 			return content.Bytes(), err
