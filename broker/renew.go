@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"time"
+
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
@@ -12,6 +14,9 @@ import (
 
 // maxRenewals lets a call stall that crashes each copy in turn.
 const maxRenewals = 3
+
+// forsakenRules is the first version of the rules that takes a call back from a copy that is not heard.
+const forsakenRules = 7
 
 // custody says who has a pair's first call.
 type custody struct {
@@ -59,7 +64,7 @@ func (b *Block) releaseCall(p *pair) {
 // followHolder comes before the limit is applied to a call that waits for a vote.
 func (b *Block) followHolder(p *pair) {
 	w := b.worker(p.name.To)
-	if p.handedOver() && w.hasLeft(p.custody.givenTo) {
+	if p.handedOver() && (w.hasLeft(p.custody.givenTo) || b.isForsaken(w, p)) {
 		b.releaseCall(p)
 	}
 	name := w.holder(p).Name()
@@ -76,6 +81,18 @@ func (b *Block) followHolder(p *pair) {
 		// No gateway will say when this holder got the call.
 		b.renew(p, nowMs)
 	}
+}
+
+// isForsaken reports whether the copy that has a pair's call has long been unheard, while another is at work. The last
+// copy of a crew keeps its place though it is dead, and a live one cannot join while it has no free hand.
+func (b *Block) isForsaken(w *workerRecord, p *pair) bool {
+	service := b.service(p.name.To)
+	if b.settings.versions.Rules < forsakenRules || service == nil || !w.InCrew(p.custody.givenTo) {
+		return false
+	}
+	half, unheard := service.StallLimit()/2, b.env.Height-min(w.roll[p.custody.givenTo], b.env.Height)
+	return unheard > settlingBlocks && time.Duration(unheard)*b.env.Interval >= half &&
+		b.stall().nowMs-w.attendedMs < half.Milliseconds()
 }
 
 // renewForAck reports whether a pair that awaits an ack gives up its hold, and so begins its limit again afterwards.

@@ -174,11 +174,24 @@ func TestASignFromOutsideTheCrewKeepsItsCallsWaitingW6(t *testing.T) {
 	}
 	f.equal(f.jobsOn(1).Inbound, uint64(0))
 	f.equal(f.shiftOn(1), dead)
-	var wrong error
-	if f.jobsOn(0).Rollback > 0 {
-		wrong = errors.New("the call has stalled, though a live copy is at work")
+	f.equal(f.jobsOn(0).Inbound, uint64(0))
+}
+
+func TestACallStallsInTheHandsOfACopyThatIsHeardOrHasNoRivalW6(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		f := newFixture(t, brokertest.Terms())
+		f.a.Do(f.jobs(0, 1, 0)...)
+		f.b.Step(f.a.Pending(f.b)...)
+		f.b.Do(crewOp(txn.Join, 1))
+		sign := handedOver(f.yeses(f.shiftOn(0), 0, 0)[0], 0)
+		f.b.Do(sign)
+		f.equal(f.blocksUntilStalled(func(int) []txn.Op {
+			if heard {
+				return []txn.Op{sign}
+			}
+			return nil
+		}), stallBlocks)
 	}
-	openbug.Shows(t, "A call can stall in the hands of a shared copy that died with its gateway", wrong)
 }
 
 func TestOnlyARecallOfThePresentRoundEndsItW6(t *testing.T) {
