@@ -24,6 +24,8 @@ const (
 	gatherFor = 5 * time.Millisecond
 	// signAfter is how long a run goes unanswered before that is worth a sign of life.
 	signAfter = 50 * time.Millisecond
+	// A shared copy gives signs more often, so that it is soon missed. Its gateway keeps them from the ledger.
+	sharedSignEvery = 50 * time.Millisecond
 )
 
 // A ballotBox carries one stream's votes to its gateway, at the pace of the link.
@@ -167,7 +169,7 @@ func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal)
 		case <-ctx.Done():
 			return
 		}
-		for wake.Sleep(ctx, txn.SignEvery) {
+		for wake.Sleep(ctx, cmp.Or(w.heartbeat(), txn.SignEvery)) {
 			sign, since := w.busyWith()
 			if sign == nil {
 				break
@@ -183,6 +185,14 @@ func (w *work) giveSigns(ctx context.Context, gateway service, busy wake.Signal)
 			})
 		}
 	}
+}
+
+// heartbeat is how often the worker promises a sign, or zero.
+func (w *work) heartbeat() time.Duration {
+	if w.Shared {
+		return sharedSignEvery
+	}
+	return 0
 }
 
 // busyWith returns a ballot with no votes for the oldest job, or for runs that are coming, or nil. A job that is void

@@ -39,6 +39,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [registry-entries](registry-entries.md): a key for each entry of the registry, and what a quiet node costs among 1,000 members.
 - [paced-workers](paced-workers.md): the app states how many runs it takes at once, and how long they are.
 - [early-offers](early-offers.md): how a vote makes the block that delivers its call, and why a false offer does no harm.
+- [hung-copies](hung-copies.md): how soon a copy that hangs is missed, and why workers still have three modes.
 - [crews](crews.md): copies of a worker share a service's pairs.
 - [Copies that die with their gateway](dead-copies.md)
 - [passes](passes.md): how a worker's backlog drains while its calls expire.

@@ -3363,7 +3363,10 @@ type OffersRequest struct {
 	Unfinished []*UnfinishedRun `protobuf:"bytes,10,rep,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// With `concurrency`: offer a call as soon as its delivery is verified, which saves it a block. The worker votes at
 	// this gateway, and can give back what it has reserved for an early run that turns out void.
-	Early         bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
+	// With `shared`: while it has a run, the copy sends a vote or a heartbeat this often, from 20 to 250. It then loses
+	// its pairs once it has missed three, in place of after 0.8 s.
+	HeartbeatMs   uint32 `protobuf:"varint,12,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3473,6 +3476,13 @@ func (x *OffersRequest) GetEarly() bool {
 		return x.Early
 	}
 	return false
+}
+
+func (x *OffersRequest) GetHeartbeatMs() uint32 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
 }
 
 // UnfinishedRun is a run that has outlived its stream.
@@ -5022,7 +5032,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\xf2\x02\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\x95\x03\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -5039,7 +5049,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"unfinished\x18\n" +
 	" \x03(\v2\x17.ferry.v1.UnfinishedRunR\n" +
 	"unfinished\x12\x14\n" +
-	"\x05early\x18\v \x01(\bR\x05early\"_\n" +
+	"\x05early\x18\v \x01(\bR\x05early\x12!\n" +
+	"\fheartbeat_ms\x18\f \x01(\rR\vheartbeatMs\"_\n" +
 	"\rUnfinishedRun\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +

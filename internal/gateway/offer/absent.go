@@ -29,8 +29,9 @@ const (
 type absences struct {
 	// summonses are those of this stream that have run, until it knows what came of them.
 	summonses []summons
-	// otherHeard is the last block that showed another copy at work.
-	otherHeard uint64
+	// otherHeard is the last block that showed another copy at work, and otherHeardAt when it came.
+	otherHeard   uint64
+	otherHeardAt time.Time
 	// Copies that joined before this one may count as heard up to the block settled, which came at settledAt.
 	settled   uint64
 	settledAt time.Time
@@ -90,7 +91,7 @@ func noPlace(why string) *ferryv1.Failure {
 // hear takes a block that shows a copy at work.
 func (c *crew) hear(name uint32, height uint64) {
 	if delete(c.awaited, name); name != c.name {
-		c.otherHeard = height
+		c.otherHeard, c.otherHeardAt = height, time.Now()
 	}
 }
 

@@ -42,7 +42,7 @@ func (v *arrivingVote) Read(into []byte) (int, error) {
 	if n > 0 && time.Since(v.began) >= slowMessage {
 		for _, s := range v.offering.sharedOn(v.connection) {
 			s.mu.Lock()
-			s.desk.heardAt = time.Now()
+			s.desk.hear(time.Now())
 			s.mu.Unlock()
 		}
 	}

@@ -33,17 +33,19 @@ func (c *crew) hasOthers() bool {
 }
 
 // holder names the copy that serves a pair. Until a read tells, that may be this one.
-func (c *crew) holder(o *offered) uint32 {
+func (c *crew) holder(o *offered) uint32 { return c.holderOf(o.lot) }
+
+func (c *crew) holderOf(lot int) uint32 {
 	if len(c.lots) == 0 {
 		return c.name
 	}
-	return txn.NameOf(c.lots[o.lot])
+	return txn.NameOf(c.lots[lot])
 }
 
 func (s *stream) serves(o *offered) bool { return s.servesLot(o.lot) }
 
 func (s *stream) servesLot(lot int) bool {
-	return s.crew == nil || len(s.crew.lots) == 0 || txn.NameOf(s.crew.lots[lot]) == s.crew.name
+	return s.crew == nil || s.crew.holderOf(lot) == s.crew.name
 }
 
 // shiftOf is the shift whose votes the stream would ask for on a pair.

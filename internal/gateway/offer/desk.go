@@ -55,6 +55,7 @@ type desk struct {
 	// owedSince is when the worker last voted, or was given a run while it had none. heardAt is the same with its signs
 	// of life counted.
 	owedSince, heardAt time.Time
+	pulse              pulse
 }
 
 // handed is a run that has been sent.

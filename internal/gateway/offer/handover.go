@@ -34,7 +34,9 @@ func (s *stream) watch(ctx context.Context) error {
 			}
 			busy = s.look(time.Now())
 			s.tellIfSwamped(w, time.Now())
+			began := time.Now()
 			busy = busy && wake.Sleep(ctx, watchEvery)
+			s.overslept(time.Since(began) - watchEvery)
 		}
 	}
 }

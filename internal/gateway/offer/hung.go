@@ -60,12 +60,12 @@ func (s *stream) endIfSilent(ctx context.Context, now time.Time) error {
 func (s *stream) ifSilent(now time.Time) []txn.Op {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.crew.hasOthers() || !s.desk.isSilent(now) {
+	if !s.crew.hasOthers() {
 		return nil
 	}
 	at := slices.IndexFunc(s.desk.runs, func(h *handed) bool { return h.shownFor(now) > longestSilence })
-	if at < 0 {
-		return nil
+	if at < 0 || !s.desk.isSilent(now) {
+		return s.ifMissed(now)
 	}
 	s.logLoss("it is silent")
 	return s.givingWay(s.desk.runs[at].pair.firstSince)

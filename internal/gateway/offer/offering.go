@@ -75,7 +75,7 @@ func (s *stream) receive(ballot *ferryv1.Ballot) (own, void bool) {
 		return h != nil, h != nil && last > 0
 	}
 	if s.desk != nil {
-		s.desk.heardAt = time.Now()
+		s.desk.hear(time.Now())
 	}
 	if len(ballot.Votes) == 0 {
 		return true, !o.isOnOffer()

@@ -108,6 +108,10 @@ func (srv *Server) newStream(
 		s.desk = &desk{
 			concurrency: int(req.Concurrency), maxRun: uint64(req.MaxRun),
 			inParts: req.InParts, awaitsVoid: req.AwaitsVoid, unfinished: unfinishedOf(req), opened: time.Now(),
+			pulse: pulse{every: heartbeatOf(req)},
+		}
+		if req.Replaces != 0 {
+			s.desk.pulse.note(longestSilence, time.Now()) // Its last stream may have been ended too hastily.
 		}
 	}
 	return s
@@ -125,6 +129,8 @@ func (srv *Server) Offers(
 		return cause.InvalidError("concurrency is at most %d, and max_run at most %d", maxConcurrency, maxRunOffers)
 	case req.Concurrency == 0 && (req.MaxRun > 0 || req.Shared || req.Early):
 		return cause.InvalidError("max_run, shared and early need concurrency")
+	case req.HeartbeatMs > 0 && (!req.Shared || heartbeatOf(req) < leastHeartbeat || heartbeatOf(req) > txn.SignEvery):
+		return cause.InvalidError("heartbeat_ms needs shared, and is from %v to %v", leastHeartbeat, txn.SignEvery)
 	case len(req.Unfinished) > int(req.Concurrency) || len(req.Unfinished) > 0 && !req.AwaitsVoid:
 		return cause.InvalidError("unfinished needs awaits_void, and has at most as many runs as concurrency")
 	}
@@ -332,6 +338,9 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 		if s.unsure = true; !voted {
 			s.unservedAt = block.Height
 		}
+		if voted && s.crew != nil {
+			s.crew.hear(s.crew.holderOf(txn.LotOf(verdict.Peer, verdict.Pair.From, verdict.Pair.Lane)), block.Height)
+		}
 		if o == nil {
 			if s.incoming.after(callerAt(verdict.Place), verdict.Index); voted {
 				s.known = max(s.known, block.Height)
@@ -343,9 +352,7 @@ func (s *stream) noteVerdicts(block *ledgerv1.Block) error {
 			s.shift.unseen = true
 		}
 		if s.crew != nil {
-			if s.crew.bench.decided(o, verdict.Index, voted); voted {
-				s.crew.hear(s.crew.holder(o), block.Height)
-			}
+			s.crew.bench.decided(o, verdict.Index, voted)
 		}
 		if s.desk != nil {
 			s.desk.decided(o, verdict.Index, verdict.Reason, now)
