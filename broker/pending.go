@@ -191,7 +191,7 @@ func (v *View) pendingStatus(p *pair, index uint64, c *pendingCall) *ferryv1.Cal
 	status.Deal = shown
 	if status.Pending = c.reason == contract.Pending; !status.Pending {
 		status.Stage, status.Result = ferryv1.Stage_STAGE_DECIDED, c.result
-		setVerdict(status, c.reason)
+		SetVerdict(status, c.reason)
 	}
 	return status
 }

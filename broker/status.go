@@ -108,7 +108,7 @@ func (v *View) callStatus(p *pair, index uint64) *ferryv1.CallStatus {
 	default:
 		status.Stage = ferryv1.Stage_STAGE_SETTLED
 	}
-	setVerdict(status, record.reason)
+	SetVerdict(status, record.reason)
 	return status
 }
 
@@ -125,7 +125,8 @@ func (v *View) savedStatus(p *pair, index uint64, record *callRecord) *ferryv1.C
 	}
 }
 
-func setVerdict(status *ferryv1.CallStatus, reason contract.Reason) {
+// SetVerdict words a reason in a call's record.
+func SetVerdict(status *ferryv1.CallStatus, reason contract.Reason) {
 	status.Verdict, status.Reason = ferryv1.Verdict_VERDICT_ROLLED_BACK, ferryv1.Reason(reason)
 	if reason == contract.Executed {
 		status.Verdict = ferryv1.Verdict_VERDICT_EXECUTED

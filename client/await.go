@@ -38,22 +38,31 @@ type watch struct {
 
 // Await returns a saved call's record once it is settled. Any number of calls may be awaited at once, but to
 // follow them all, Outcomes costs less.
-func (c *Client) Await(ctx context.Context, from string, call Saved) (status *ferryv1.CallStatus, err error) {
-	req := &ferryv1.LookupRequest{Service: from, Key: call.Key, MinHeight: max(call.Height, c.heard.Load())}
+func (c *Client) Await(ctx context.Context, from string, call Saved) (*ferryv1.CallStatus, error) {
+	res, err := c.await(ctx, &ferryv1.LookupRequest{Service: from, Key: call.Key}, call.Height)
+	return res.GetCall(), err
+}
+
+// await waits for a call that was saved by a block.
+func (c *Client) await(
+	ctx context.Context, req *ferryv1.LookupRequest, savedBy uint64,
+) (res *ferryv1.LookupResponse, err error) {
+	req.MinHeight = max(savedBy, c.heard.Load())
 	select {
 	case c.waits.open <- struct{}{}:
 		defer func() { <-c.waits.open }()
 	default:
-		return c.awaitWatched(ctx, req)
+		req.EarlyVerdict = false
+		status, err := c.awaitWatched(ctx, req)
+		return &ferryv1.LookupResponse{Call: status}, err
 	}
 	req.Wait = true
-	err = c.retry(ctx, func(ctx context.Context, a *attempt) error {
+	err = c.retry(ctx, func(ctx context.Context, a *attempt) (err error) {
 		a.answered() // The outcome may rightly take days.
-		res, err := readAt(ctx, c, req.MinHeight, a, req, service.Lookup)
-		status = res.GetCall()
+		res, err = readAt(ctx, c, req.MinHeight, a, req, service.Lookup)
 		return err
 	})
-	return status, err
+	return res, err
 }
 
 // awaitWatched looks the call up once the watch has begun, and again at each outcome under its key.

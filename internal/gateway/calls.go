@@ -20,6 +20,8 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	call := req.Call
 	if call == nil {
 		return nil, cause.InvalidError("the request has no call")
+	} else if req.EarlyVerdict && !req.Wait {
+		return nil, cause.InvalidError("early_verdict needs wait")
 	}
 	entries := appendSends(nil, grantOf(ctx), call)
 	service, encoding := entries[0].Op.Service, content.EncodingOf(call.Text, call.Json)
@@ -35,6 +37,8 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 		outcome, stop = g.waiters.Await(service, call.Key)
 		defer stop()
 	}
+	verdict, stop := g.watchVerdict(req.EarlyVerdict, service, call.Key)
+	defer stop()
 	r := g.await(ctx, entries...)[0]
 	if r.Failure != nil {
 		return nil, cause.ErrorForKey(r.Failure, call.Key)
@@ -77,6 +81,9 @@ func (g *gateway) Call(ctx context.Context, req *ferryv1.CallRequest) (*ferryv1.
 	select {
 	case o := <-outcome:
 		fillOutcome(res.Outcome, &o.Outcome, encoding)
+		return res, nil
+	case early := <-verdict:
+		res.Outcome, res.EarlyVerdict = nil, earlyVerdictOf(early[0], encoding)
 		return res, nil
 	case <-g.feed.WhileReached().Done():
 	case <-ctx.Done():

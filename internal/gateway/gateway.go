@@ -97,6 +97,7 @@ type gateway struct {
 	feed                     *feed.Feed
 	replay                   *feed.Replay
 	waiters                  *await.Waiters
+	verdicts                 await.Verdicts
 	lookups                  *lookups
 	offers                   *offer.Server
 	queries                  queryTurns
@@ -116,6 +117,7 @@ func newGateway(cfg Config, client *ledger.Lasting, log *slog.Logger) *gateway {
 		g.explain = cfg.Explain
 	}
 	g.feed, g.replay = feed.New(g.limits.Interval, g.quietWait()), feed.NewReplay(client.Follow)
+	g.verdicts.Follow = g.followReceipts
 	g.offers = offer.New(forWorkers{g}, g.name, g.limits, g.feed, log)
 	g.requests.Limit, g.waits.Limit, g.uploads.Limit = maxOpenRequests, maxOpenWaits, maxUploadBytes
 	g.awaited.Limit = maxAwaitedBytes

@@ -67,16 +67,23 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 	if failure != nil {
 		return nil, cause.Error(failure)
 	}
+	if req.EarlyVerdict && !req.Wait {
+		return nil, cause.InvalidError("early_verdict needs wait")
+	}
 	res := &ferryv1.LookupResponse{}
 	res.Call, res.Height, failure = g.lookup(ctx, ref, req.MinHeight)
 	if req.Wait && unsettled(res.Call) {
 		outcome, stop := g.waiters.Await(service, res.Call.Key)
 		defer stop()
+		verdict, stopEarly := g.watchVerdict(req.EarlyVerdict, service, res.Call.Key)
+		defer stopEarly()
 		// Only a block that the gateway saw after the read can have slipped past the watch.
 		if g.feed.Height() > res.Height {
 			res.Call, res.Height, failure = g.lookup(ctx, ref, res.Height)
 		}
-		if unsettled(res.Call) {
+		if req.EarlyVerdict && res.Call.GetStage() == ferryv1.Stage_STAGE_DECIDED {
+			res.EarlyVerdict = earlyVerdictOf(res.Call, req.Encoding)
+		} else if unsettled(res.Call) {
 			end, ok := g.beginWait(ctx, awaitedFrom(res.Call.Pair.GetTo(), res.Call.Deal.GetLegs(),
 				func(leg *ferryv1.LegStatus) string { return leg.Pair.GetTo() }))
 			if !ok {
@@ -84,10 +91,12 @@ func (g *gateway) Lookup(ctx context.Context, req *ferryv1.LookupRequest) (*ferr
 					"too many of the token's requests wait for the same ledgers; follow Outcomes instead"))
 			}
 			defer end()
-			res.Call = nil // The wait may be long, and must not keep a result.
+			res.Call.Result, res.Call.Deal = nil, nil // The wait may be long, and must not keep them.
 			select {
 			case o := <-outcome:
 				res.Call, res.Height = o.Record(g.name), o.Height
+			case early := <-verdict:
+				res.EarlyVerdict = earlyVerdictOf(early[0], req.Encoding)
 			case <-g.feed.WhileReached().Done():
 				failure = g.unreachable()
 			case <-ctx.Done():

@@ -64,7 +64,7 @@ func (g forWorkers) Held(
 }
 
 func (g forWorkers) Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall)) {
-	g.ledger.Incoming(ctx, service, handle)
+	g.ledger.Incoming(ctx, &ledgerv1.IncomingRequest{Service: service}, handle)
 }
 
 func (g forWorkers) Submit(ctx context.Context, entries []submit.Entry) (int, func() []submit.Reply) {

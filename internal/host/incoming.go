@@ -10,28 +10,42 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/api/ferry/ledger/v1/ledgerv1connect"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/broker"
+	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
 const (
-	// previewBytes bounds what one service's readers are shown of a delivery, and previewsBehind how many deliveries
-	// one may be behind. The rest is left out, and is read from its block.
+	// previewBytes bounds what a reader is shown of a delivery, and previewsBehind how many deliveries it may be
+	// behind. The rest is left out, and is read from its block.
 	previewBytes   = 512 << 10
 	previewsBehind = 64
-	// previewOverhead stands for a call's pair and numbers.
+	// previewOverhead stands for a message's pair and numbers.
 	previewOverhead = 256
 )
 
-// previews shows gateways the calls of each delivery that the mempool accepts, for early offers (W7).
+// previews shows gateways the messages of each delivery that the mempool accepts, for early offers (W7) and verdicts.
 type previews struct {
-	mu sync.RWMutex
-	// readers are by service.
-	readers map[string][]chan *ledgerv1.IncomingResponse
+	mu      sync.RWMutex
+	readers map[topic][]chan *preview
 }
 
-// Incoming promises nothing: a call may be left out, come twice, or never reach a block.
+// A topic is the calls to a service, or the receipts for those from it.
+type topic struct {
+	service string
+	kind    route.Kind
+}
+
+// A preview is one topic's part of a delivery. Its readers share it.
+type preview struct {
+	seal     *route.Seal
+	messages []route.Message
+	bytes    int
+}
+
+// Incoming promises nothing: a message may be left out, come twice, or never reach a block.
 func (s service) Incoming(
 	ctx context.Context, request *ledgerv1.IncomingRequest, link ledgerv1connect.LedgerServiceIncomingServerStream,
 ) error {
@@ -43,12 +57,19 @@ func (s service) Incoming(
 	if !route.ValidName(request.GetService()) {
 		return connect.Errorf(connect.CodeInvalidArgument, "a service's name is %s", route.NameRule)
 	}
-	shown, stop := s.previews.read(request.GetService())
+	wanted, show := topic{request.GetService(), route.Call}, s.showCalls
+	if request.GetReceipts() {
+		wanted.kind, show = route.Receipt, s.showReceipts
+	}
+	shown, stop := s.previews.read(wanted)
 	defer stop()
 	for err = link.SendHeaders(); err == nil; {
 		select {
-		case response := <-shown:
-			err = link.Send(response)
+		case next := <-shown:
+			var response *ledgerv1.IncomingResponse
+			if response, err = show(next); len(response.GetCalls()) > 0 {
+				err = link.Send(response)
+			}
 		case <-stream.ctx.Done():
 			err = context.Cause(stream.ctx)
 		}
@@ -56,20 +77,53 @@ func (s service) Incoming(
 	return err
 }
 
-func (p *previews) read(service string) (_ <-chan *ledgerv1.IncomingResponse, stop func()) {
-	reader := make(chan *ledgerv1.IncomingResponse, previewsBehind)
+func (s service) showCalls(p *preview) (*ledgerv1.IncomingResponse, error) {
+	response := new(ledgerv1.IncomingResponse)
+	for _, m := range p.messages {
+		response.Calls = append(response.Calls, &ledgerv1.IncomingCall{
+			Pair: pairBetween(p.seal.Source, s.config.Ledger, m.Pair),
+			Call: &ferryv1.WaitingCall{Index: m.Index, DeadlineUnixMs: m.DeadlineMs, Payload: m.Body, Long: m.Long},
+		})
+	}
+	return response, nil
+}
+
+func (s service) showReceipts(p *preview) (*ledgerv1.IncomingResponse, error) {
+	return read(s, func(r reading) (*ledgerv1.IncomingResponse, error) {
+		response := new(ledgerv1.IncomingResponse)
+		if !r.SharesHistory(p.seal) {
+			return response, nil
+		}
+		for _, m := range p.messages {
+			pair := pairBetween(s.config.Ledger, p.seal.Source, m.Pair)
+			if key, awaits := r.AwaitsReceipt(pair, m.Index); awaits {
+				receipt := &ferryv1.CallStatus{Key: key, Pair: pair, Index: m.Index, Result: m.Body}
+				broker.SetVerdict(receipt, m.Reason)
+				response.Calls = append(response.Calls, &ledgerv1.IncomingCall{Receipt: receipt})
+			}
+		}
+		return response, nil
+	})
+}
+
+func pairBetween(source, destination string, pair route.Pair) *ferryv1.Pair {
+	return &ferryv1.Pair{From: source + "/" + pair.From, To: destination + "/" + pair.To, Lane: uint32(pair.Lane)}
+}
+
+func (p *previews) read(wanted topic) (_ <-chan *preview, stop func()) {
+	reader := make(chan *preview, previewsBehind)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.readers == nil {
-		p.readers = map[string][]chan *ledgerv1.IncomingResponse{}
+		p.readers = map[topic][]chan *preview{}
 	}
-	p.readers[service] = append(p.readers[service], reader)
+	p.readers[wanted] = append(p.readers[wanted], reader)
 	return reader, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		at := slices.Index(p.readers[service], reader)
-		if p.readers[service] = slices.Delete(p.readers[service], at, at+1); len(p.readers[service]) == 0 {
-			delete(p.readers, service)
+		at := slices.Index(p.readers[wanted], reader)
+		if p.readers[wanted] = slices.Delete(p.readers[wanted], at, at+1); len(p.readers[wanted]) == 0 {
+			delete(p.readers, wanted)
 		}
 	}
 }
@@ -82,46 +136,48 @@ func (h *Host) preview(delivery *route.Delivery) {
 	if len(p.readers) == 0 {
 		return
 	}
-	shown := previewsOf(delivery, h.config.Ledger, func(service string) bool { return p.readers[service] != nil })
+	shown := p.of(delivery)
 	if len(shown) == 0 || h.sightings.Holds(delivery) {
 		return
 	}
-	for service, response := range shown {
-		for _, reader := range p.readers[service] {
+	for wanted, next := range shown {
+		for _, reader := range p.readers[wanted] {
 			select {
-			case reader <- response:
+			case reader <- next:
 			default:
 			}
 		}
 	}
 }
 
-// previewsOf returns each wanted service's calls: as many of each pair's first as one ballot can name, and no leg.
-func previewsOf(
-	delivery *route.Delivery, ledger string, wanted func(string) bool,
-) map[string]*ledgerv1.IncomingResponse {
-	shown, counts, sizes := map[string]*ledgerv1.IncomingResponse{}, map[route.Pair]int{}, map[string]int{}
+// of returns what has readers. Of each pair's calls that is as many as one ballot can name, and no leg.
+func (p *previews) of(delivery *route.Delivery) map[topic]*preview {
+	shown, calls := map[topic]*preview{}, map[route.Pair]int{}
 	for _, body := range delivery.Bodies {
 		for r := codec.NewReader(route.Unsalted(body)); r.Len() > 0; {
 			m := route.ReadMessage(&r)
 			if r.Err() != nil {
 				return nil // Its block will freeze the source.
 			}
-			if m.Kind != route.Call || m.Leg || len(m.Body) > txn.EarlyBytes || !wanted(m.Pair.To) ||
-				counts[m.Pair] == txn.EarlyCalls || sizes[m.Pair.To] >= previewBytes {
+			var wanted topic
+			switch {
+			case m.Kind == route.Call && !m.Leg && len(m.Body) <= txn.EarlyBytes && calls[m.Pair] < txn.EarlyCalls:
+				wanted = topic{m.Pair.To, m.Kind}
+			case m.Kind == route.Receipt && m.Reason != contract.Pending:
+				wanted = topic{m.Pair.From, m.Kind}
+			}
+			if p.readers[wanted] == nil {
 				continue
 			}
-			counts[m.Pair]++
-			if sizes[m.Pair.To] += len(m.Body) + previewOverhead; shown[m.Pair.To] == nil {
-				shown[m.Pair.To] = new(ledgerv1.IncomingResponse)
+			if shown[wanted] == nil {
+				shown[wanted] = &preview{seal: &delivery.Seal}
 			}
-			shown[m.Pair.To].Calls = append(shown[m.Pair.To].Calls, &ledgerv1.IncomingCall{
-				Pair: &ferryv1.Pair{
-					From: delivery.Seal.Source + "/" + m.Pair.From, To: ledger + "/" + m.Pair.To,
-					Lane: uint32(m.Pair.Lane),
-				},
-				Call: &ferryv1.WaitingCall{Index: m.Index, DeadlineUnixMs: m.DeadlineMs, Payload: m.Body, Long: m.Long},
-			})
+			if next := shown[wanted]; next.bytes+len(m.Body) < previewBytes {
+				next.messages, next.bytes = append(next.messages, m), next.bytes+len(m.Body)+previewOverhead
+			}
+			if m.Kind == route.Call {
+				calls[m.Pair]++
+			}
 		}
 	}
 	return shown

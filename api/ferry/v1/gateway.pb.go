@@ -874,18 +874,221 @@ func (x *Outcome) GetAgreed() bool {
 	return false
 }
 
+// EarlyVerdict is what a call's destination has decided and attested. It is not the outcome: this ledger may have no
+// block for it yet, so no Callback or Rollback has run. The outcome is the same unless the destination is faulty, or
+// loses that block. A deal has none, and nor has a call that was deferred.
+type EarlyVerdict struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pair    *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Key     string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Verdict Verdict                `protobuf:"varint,4,opt,name=verdict,proto3,enum=ferry.v1.Verdict" json:"verdict,omitempty"`
+	Reason  Reason                 `protobuf:"varint,5,opt,name=reason,proto3,enum=ferry.v1.Reason" json:"reason,omitempty"`
+	// As in Outcome.
+	Result        []byte          `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	Text          string          `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	Json          *structpb.Value `protobuf:"bytes,8,opt,name=json,proto3" json:"json,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyVerdict) Reset() {
+	*x = EarlyVerdict{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyVerdict) ProtoMessage() {}
+
+func (x *EarlyVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyVerdict.ProtoReflect.Descriptor instead.
+func (*EarlyVerdict) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EarlyVerdict) GetPair() *Pair {
+	if x != nil {
+		return x.Pair
+	}
+	return nil
+}
+
+func (x *EarlyVerdict) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *EarlyVerdict) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *EarlyVerdict) GetVerdict() Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Verdict_VERDICT_UNSPECIFIED
+}
+
+func (x *EarlyVerdict) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *EarlyVerdict) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *EarlyVerdict) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *EarlyVerdict) GetJson() *structpb.Value {
+	if x != nil {
+		return x.Json
+	}
+	return nil
+}
+
+type EarlyVerdictsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Encoding      Encoding               `protobuf:"varint,2,opt,name=encoding,proto3,enum=ferry.v1.Encoding" json:"encoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyVerdictsRequest) Reset() {
+	*x = EarlyVerdictsRequest{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyVerdictsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyVerdictsRequest) ProtoMessage() {}
+
+func (x *EarlyVerdictsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyVerdictsRequest.ProtoReflect.Descriptor instead.
+func (*EarlyVerdictsRequest) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EarlyVerdictsRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *EarlyVerdictsRequest) GetEncoding() Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return Encoding_ENCODING_UNSPECIFIED
+}
+
+// EarlyVerdictsResponse has no cursor. The first comes at once, empty.
+type EarlyVerdictsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts      []*EarlyVerdict        `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlyVerdictsResponse) Reset() {
+	*x = EarlyVerdictsResponse{}
+	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlyVerdictsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlyVerdictsResponse) ProtoMessage() {}
+
+func (x *EarlyVerdictsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlyVerdictsResponse.ProtoReflect.Descriptor instead.
+func (*EarlyVerdictsResponse) Descriptor() ([]byte, []int) {
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *EarlyVerdictsResponse) GetVerdicts() []*EarlyVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
 type CallRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Call  *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
 	// Answer with the outcome, in the same form as the payload, and not as soon as the call is saved.
-	Wait          bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// With `wait`: answer with the early verdict in place of the outcome, if that is heard first.
+	EarlyVerdict  bool `protobuf:"varint,3,opt,name=early_verdict,json=earlyVerdict,proto3" json:"early_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallRequest) Reset() {
 	*x = CallRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1100,7 @@ func (x *CallRequest) String() string {
 func (*CallRequest) ProtoMessage() {}
 
 func (x *CallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[5]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1113,7 @@ func (x *CallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRequest.ProtoReflect.Descriptor instead.
 func (*CallRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CallRequest) GetCall() *Call {
@@ -927,21 +1130,29 @@ func (x *CallRequest) GetWait() bool {
 	return false
 }
 
+func (x *CallRequest) GetEarlyVerdict() bool {
+	if x != nil {
+		return x.EarlyVerdict
+	}
+	return false
+}
+
 type CallResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Pair  *Pair                  `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
 	// As in Answer.
-	Index         uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Height        uint64   `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
-	Duplicate     bool     `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	Outcome       *Outcome `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Index         uint64        `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Height        uint64        `protobuf:"varint,3,opt,name=height,proto3" json:"height,omitempty"`
+	Duplicate     bool          `protobuf:"varint,4,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
+	Outcome       *Outcome      `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	EarlyVerdict  *EarlyVerdict `protobuf:"bytes,6,opt,name=early_verdict,json=earlyVerdict,proto3" json:"early_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallResponse) Reset() {
 	*x = CallResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1164,7 @@ func (x *CallResponse) String() string {
 func (*CallResponse) ProtoMessage() {}
 
 func (x *CallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[6]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1177,7 @@ func (x *CallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallResponse.ProtoReflect.Descriptor instead.
 func (*CallResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallResponse) GetPair() *Pair {
@@ -1004,6 +1215,13 @@ func (x *CallResponse) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *CallResponse) GetEarlyVerdict() *EarlyVerdict {
+	if x != nil {
+		return x.EarlyVerdict
+	}
+	return nil
+}
+
 type CallBatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1013,7 +1231,7 @@ type CallBatchRequest struct {
 
 func (x *CallBatchRequest) Reset() {
 	*x = CallBatchRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1243,7 @@ func (x *CallBatchRequest) String() string {
 func (*CallBatchRequest) ProtoMessage() {}
 
 func (x *CallBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[7]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1256,7 @@ func (x *CallBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatchRequest.ProtoReflect.Descriptor instead.
 func (*CallBatchRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallBatchRequest) GetCalls() []*Call {
@@ -1058,7 +1276,7 @@ type CallBatchResponse struct {
 
 func (x *CallBatchResponse) Reset() {
 	*x = CallBatchResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1288,7 @@ func (x *CallBatchResponse) String() string {
 func (*CallBatchResponse) ProtoMessage() {}
 
 func (x *CallBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[8]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1301,7 @@ func (x *CallBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatchResponse.ProtoReflect.Descriptor instead.
 func (*CallBatchResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallBatchResponse) GetAnswers() []*Answer {
@@ -1104,7 +1322,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1334,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[9]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1347,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Plan) GetCuts() []*Cut {
@@ -1152,7 +1370,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1382,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[10]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1395,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cut) GetEarlyUs() int64 {
@@ -1207,7 +1425,7 @@ type CallStreamRequest struct {
 
 func (x *CallStreamRequest) Reset() {
 	*x = CallStreamRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1437,7 @@ func (x *CallStreamRequest) String() string {
 func (*CallStreamRequest) ProtoMessage() {}
 
 func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[11]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1450,7 @@ func (x *CallStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamRequest.ProtoReflect.Descriptor instead.
 func (*CallStreamRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallStreamRequest) GetCalls() []*Call {
@@ -1269,7 +1487,7 @@ type CallStreamResponse struct {
 
 func (x *CallStreamResponse) Reset() {
 	*x = CallStreamResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1499,7 @@ func (x *CallStreamResponse) String() string {
 func (*CallStreamResponse) ProtoMessage() {}
 
 func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[12]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1512,7 @@ func (x *CallStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallStreamResponse.ProtoReflect.Descriptor instead.
 func (*CallStreamResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallStreamResponse) GetAnswers() []*Answer {
@@ -1331,7 +1549,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1561,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[13]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1574,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settled) GetPosition() uint64 {
@@ -1384,14 +1602,16 @@ type LookupRequest struct {
 	// If the call is saved, answer only once it is settled.
 	Wait bool `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`
 	// Answer from this block or a later one, such as the height that another gateway saved the call at.
-	MinHeight     uint64 `protobuf:"varint,7,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,7,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// With `wait`: answer with the early verdict, if that is heard before the call is settled.
+	EarlyVerdict  bool `protobuf:"varint,8,opt,name=early_verdict,json=earlyVerdict,proto3" json:"early_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1623,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[14]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1636,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupRequest) GetService() string {
@@ -1468,20 +1688,29 @@ func (x *LookupRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *LookupRequest) GetEarlyVerdict() bool {
+	if x != nil {
+		return x.EarlyVerdict
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Call   *CallStatus            `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
 	// The call's result, moved here if the encoding asks for it.
-	Text          string          `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
-	Json          *structpb.Value `protobuf:"bytes,4,opt,name=json,proto3" json:"json,omitempty"`
+	Text string          `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	Json *structpb.Value `protobuf:"bytes,4,opt,name=json,proto3" json:"json,omitempty"`
+	// If it is set, `call` may be from before the verdict.
+	EarlyVerdict  *EarlyVerdict `protobuf:"bytes,5,opt,name=early_verdict,json=earlyVerdict,proto3" json:"early_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1722,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[15]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1735,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupResponse) GetHeight() uint64 {
@@ -1537,6 +1766,13 @@ func (x *LookupResponse) GetJson() *structpb.Value {
 	return nil
 }
 
+func (x *LookupResponse) GetEarlyVerdict() *EarlyVerdict {
+	if x != nil {
+		return x.EarlyVerdict
+	}
+	return nil
+}
+
 type WithdrawRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -1547,7 +1783,7 @@ type WithdrawRequest struct {
 
 func (x *WithdrawRequest) Reset() {
 	*x = WithdrawRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1795,7 @@ func (x *WithdrawRequest) String() string {
 func (*WithdrawRequest) ProtoMessage() {}
 
 func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[16]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1808,7 @@ func (x *WithdrawRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithdrawRequest) GetService() string {
@@ -1600,7 +1836,7 @@ type WithdrawResponse struct {
 
 func (x *WithdrawResponse) Reset() {
 	*x = WithdrawResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1848,7 @@ func (x *WithdrawResponse) String() string {
 func (*WithdrawResponse) ProtoMessage() {}
 
 func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[17]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1861,7 @@ func (x *WithdrawResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WithdrawResponse) GetHeight() uint64 {
@@ -1652,7 +1888,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1900,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[18]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1913,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CancelRequest) GetService() string {
@@ -1705,7 +1941,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1953,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[19]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1966,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CancelResponse) GetHeight() uint64 {
@@ -1762,7 +1998,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2010,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[20]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2023,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cursor) GetHeight() uint64 {
@@ -1826,7 +2062,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2074,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[21]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2087,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OutcomesRequest) GetServices() []string {
@@ -1898,7 +2134,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2146,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[22]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2159,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OutcomesResponse) GetHeight() uint64 {
@@ -1978,7 +2214,7 @@ type ListCallsRequest struct {
 
 func (x *ListCallsRequest) Reset() {
 	*x = ListCallsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2226,7 @@ func (x *ListCallsRequest) String() string {
 func (*ListCallsRequest) ProtoMessage() {}
 
 func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[23]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2239,7 @@ func (x *ListCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsRequest.ProtoReflect.Descriptor instead.
 func (*ListCallsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCallsRequest) GetService() string {
@@ -2076,7 +2312,7 @@ type ListCallsResponse struct {
 
 func (x *ListCallsResponse) Reset() {
 	*x = ListCallsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2324,7 @@ func (x *ListCallsResponse) String() string {
 func (*ListCallsResponse) ProtoMessage() {}
 
 func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[24]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2337,7 @@ func (x *ListCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallsResponse.ProtoReflect.Descriptor instead.
 func (*ListCallsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListCallsResponse) GetCalls() []*EndedCall {
@@ -2158,7 +2394,7 @@ type EndedCall struct {
 
 func (x *EndedCall) Reset() {
 	*x = EndedCall{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2406,7 @@ func (x *EndedCall) String() string {
 func (*EndedCall) ProtoMessage() {}
 
 func (x *EndedCall) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[25]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2419,7 @@ func (x *EndedCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedCall.ProtoReflect.Descriptor instead.
 func (*EndedCall) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndedCall) GetPair() *Pair {
@@ -2281,7 +2517,7 @@ type ListOpenPairsRequest struct {
 
 func (x *ListOpenPairsRequest) Reset() {
 	*x = ListOpenPairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2529,7 @@ func (x *ListOpenPairsRequest) String() string {
 func (*ListOpenPairsRequest) ProtoMessage() {}
 
 func (x *ListOpenPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[26]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2542,7 @@ func (x *ListOpenPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenPairsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenPairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListOpenPairsRequest) GetService() string {
@@ -2336,7 +2572,7 @@ type ListOpenPairsResponse struct {
 
 func (x *ListOpenPairsResponse) Reset() {
 	*x = ListOpenPairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2584,7 @@ func (x *ListOpenPairsResponse) String() string {
 func (*ListOpenPairsResponse) ProtoMessage() {}
 
 func (x *ListOpenPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[27]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2597,7 @@ func (x *ListOpenPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenPairsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenPairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListOpenPairsResponse) GetHeight() uint64 {
@@ -2396,7 +2632,7 @@ type ListPendingRequest struct {
 
 func (x *ListPendingRequest) Reset() {
 	*x = ListPendingRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2644,7 @@ func (x *ListPendingRequest) String() string {
 func (*ListPendingRequest) ProtoMessage() {}
 
 func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[28]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2657,7 @@ func (x *ListPendingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingRequest.ProtoReflect.Descriptor instead.
 func (*ListPendingRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListPendingRequest) GetService() string {
@@ -2450,7 +2686,7 @@ type ListPendingResponse struct {
 
 func (x *ListPendingResponse) Reset() {
 	*x = ListPendingResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2698,7 @@ func (x *ListPendingResponse) String() string {
 func (*ListPendingResponse) ProtoMessage() {}
 
 func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[29]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2711,7 @@ func (x *ListPendingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPendingResponse.ProtoReflect.Descriptor instead.
 func (*ListPendingResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPendingResponse) GetHeight() uint64 {
@@ -2517,7 +2753,7 @@ type ProveRequest struct {
 
 func (x *ProveRequest) Reset() {
 	*x = ProveRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2765,7 @@ func (x *ProveRequest) String() string {
 func (*ProveRequest) ProtoMessage() {}
 
 func (x *ProveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[30]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2778,7 @@ func (x *ProveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
 func (*ProveRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProveRequest) GetService() string {
@@ -2597,7 +2833,7 @@ type ProveResponse struct {
 
 func (x *ProveResponse) Reset() {
 	*x = ProveResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2845,7 @@ func (x *ProveResponse) String() string {
 func (*ProveResponse) ProtoMessage() {}
 
 func (x *ProveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[31]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2858,7 @@ func (x *ProveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
 func (*ProveResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProveResponse) GetProof() string {
@@ -2645,7 +2881,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2893,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[32]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2906,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *QueryRequest) GetService() string {
@@ -2713,7 +2949,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2961,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[33]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2974,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *QueryResponse) GetHeight() uint64 {
@@ -2785,7 +3021,7 @@ type InvokeRequest struct {
 
 func (x *InvokeRequest) Reset() {
 	*x = InvokeRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3033,7 @@ func (x *InvokeRequest) String() string {
 func (*InvokeRequest) ProtoMessage() {}
 
 func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[34]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3046,7 @@ func (x *InvokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeRequest.ProtoReflect.Descriptor instead.
 func (*InvokeRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InvokeRequest) GetService() string {
@@ -2860,7 +3096,7 @@ type InvokeResponse struct {
 
 func (x *InvokeResponse) Reset() {
 	*x = InvokeResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3108,7 @@ func (x *InvokeResponse) String() string {
 func (*InvokeResponse) ProtoMessage() {}
 
 func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[35]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3121,7 @@ func (x *InvokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvokeResponse.ProtoReflect.Descriptor instead.
 func (*InvokeResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InvokeResponse) GetHeight() uint64 {
@@ -2914,7 +3150,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3162,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[36]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3175,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogsRequest) GetService() string {
@@ -2976,7 +3212,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3224,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[37]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3237,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogsResponse) GetHeight() uint64 {
@@ -3047,7 +3283,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3295,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[38]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3308,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Log) GetData() []byte {
@@ -3113,7 +3349,7 @@ type PairsRequest struct {
 
 func (x *PairsRequest) Reset() {
 	*x = PairsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3361,7 @@ func (x *PairsRequest) String() string {
 func (*PairsRequest) ProtoMessage() {}
 
 func (x *PairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[39]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3374,7 @@ func (x *PairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsRequest.ProtoReflect.Descriptor instead.
 func (*PairsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{39}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PairsRequest) GetPairs() []*Pair {
@@ -3158,7 +3394,7 @@ type PairsResponse struct {
 
 func (x *PairsResponse) Reset() {
 	*x = PairsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3406,7 @@ func (x *PairsResponse) String() string {
 func (*PairsResponse) ProtoMessage() {}
 
 func (x *PairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[40]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3419,7 @@ func (x *PairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PairsResponse.ProtoReflect.Descriptor instead.
 func (*PairsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{40}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PairsResponse) GetHeight() uint64 {
@@ -3208,7 +3444,7 @@ type InfoRequest struct {
 
 func (x *InfoRequest) Reset() {
 	*x = InfoRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3456,7 @@ func (x *InfoRequest) String() string {
 func (*InfoRequest) ProtoMessage() {}
 
 func (x *InfoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[41]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3469,7 @@ func (x *InfoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoRequest.ProtoReflect.Descriptor instead.
 func (*InfoRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{41}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
 }
 
 type InfoResponse struct {
@@ -3256,7 +3492,7 @@ type InfoResponse struct {
 
 func (x *InfoResponse) Reset() {
 	*x = InfoResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3504,7 @@ func (x *InfoResponse) String() string {
 func (*InfoResponse) ProtoMessage() {}
 
 func (x *InfoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[42]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3517,7 @@ func (x *InfoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InfoResponse.ProtoReflect.Descriptor instead.
 func (*InfoResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{42}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InfoResponse) GetLedger() string {
@@ -3373,7 +3609,7 @@ type OffersRequest struct {
 
 func (x *OffersRequest) Reset() {
 	*x = OffersRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3621,7 @@ func (x *OffersRequest) String() string {
 func (*OffersRequest) ProtoMessage() {}
 
 func (x *OffersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[43]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3634,7 @@ func (x *OffersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersRequest.ProtoReflect.Descriptor instead.
 func (*OffersRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{43}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OffersRequest) GetService() string {
@@ -3498,7 +3734,7 @@ type UnfinishedRun struct {
 
 func (x *UnfinishedRun) Reset() {
 	*x = UnfinishedRun{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3746,7 @@ func (x *UnfinishedRun) String() string {
 func (*UnfinishedRun) ProtoMessage() {}
 
 func (x *UnfinishedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[44]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3759,7 @@ func (x *UnfinishedRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfinishedRun.ProtoReflect.Descriptor instead.
 func (*UnfinishedRun) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{44}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UnfinishedRun) GetPair() *Pair {
@@ -3561,7 +3797,7 @@ type OffersResponse struct {
 
 func (x *OffersResponse) Reset() {
 	*x = OffersResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3809,7 @@ func (x *OffersResponse) String() string {
 func (*OffersResponse) ProtoMessage() {}
 
 func (x *OffersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[45]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3822,7 @@ func (x *OffersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffersResponse.ProtoReflect.Descriptor instead.
 func (*OffersResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{45}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OffersResponse) GetRuns() []*Run {
@@ -3633,7 +3869,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3881,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[46]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3894,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{46}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Run) GetPair() *Pair {
@@ -3728,7 +3964,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3976,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[47]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3989,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{47}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Offer) GetIndex() uint64 {
@@ -3829,7 +4065,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +4077,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[48]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +4090,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{48}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Vote) GetIndex() uint64 {
@@ -3927,7 +4163,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4175,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[49]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4188,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{49}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Ballot) GetPair() *Pair {
@@ -3992,7 +4228,7 @@ type VoteRequest struct {
 
 func (x *VoteRequest) Reset() {
 	*x = VoteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4240,7 @@ func (x *VoteRequest) String() string {
 func (*VoteRequest) ProtoMessage() {}
 
 func (x *VoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[50]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4253,7 @@ func (x *VoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteRequest.ProtoReflect.Descriptor instead.
 func (*VoteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{50}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VoteRequest) GetBallots() []*Ballot {
@@ -4042,7 +4278,7 @@ type VoteResponse struct {
 
 func (x *VoteResponse) Reset() {
 	*x = VoteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4290,7 @@ func (x *VoteResponse) String() string {
 func (*VoteResponse) ProtoMessage() {}
 
 func (x *VoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[51]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4303,7 @@ func (x *VoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteResponse.ProtoReflect.Descriptor instead.
 func (*VoteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{51}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *VoteResponse) GetHeight() uint64 {
@@ -4101,7 +4337,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4349,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[52]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4362,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{52}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CompleteRequest) GetPair() *Pair {
@@ -4183,7 +4419,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4431,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[53]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4444,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{53}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CompleteResponse) GetHeight() uint64 {
@@ -4238,7 +4474,7 @@ type AppliedRequest struct {
 
 func (x *AppliedRequest) Reset() {
 	*x = AppliedRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4486,7 @@ func (x *AppliedRequest) String() string {
 func (*AppliedRequest) ProtoMessage() {}
 
 func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[54]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4499,7 @@ func (x *AppliedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedRequest.ProtoReflect.Descriptor instead.
 func (*AppliedRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{54}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AppliedRequest) GetService() string {
@@ -4295,7 +4531,7 @@ type AppliedResponse struct {
 
 func (x *AppliedResponse) Reset() {
 	*x = AppliedResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4543,7 @@ func (x *AppliedResponse) String() string {
 func (*AppliedResponse) ProtoMessage() {}
 
 func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[55]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4556,7 @@ func (x *AppliedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedResponse.ProtoReflect.Descriptor instead.
 func (*AppliedResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{55}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
 }
 
 type DisbandRequest struct {
@@ -4332,7 +4568,7 @@ type DisbandRequest struct {
 
 func (x *DisbandRequest) Reset() {
 	*x = DisbandRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4580,7 @@ func (x *DisbandRequest) String() string {
 func (*DisbandRequest) ProtoMessage() {}
 
 func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[56]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4593,7 @@ func (x *DisbandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandRequest.ProtoReflect.Descriptor instead.
 func (*DisbandRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{56}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DisbandRequest) GetService() string {
@@ -4377,7 +4613,7 @@ type DisbandResponse struct {
 
 func (x *DisbandResponse) Reset() {
 	*x = DisbandResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4625,7 @@ func (x *DisbandResponse) String() string {
 func (*DisbandResponse) ProtoMessage() {}
 
 func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[57]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4638,7 @@ func (x *DisbandResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisbandResponse.ProtoReflect.Descriptor instead.
 func (*DisbandResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{57}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DisbandResponse) GetHeight() uint64 {
@@ -4423,7 +4659,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4671,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[58]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4684,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{58}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReportRequest) GetService() string {
@@ -4473,7 +4709,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4721,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[59]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4734,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{59}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
 }
 
 type VerdictsRequest struct {
@@ -4513,7 +4749,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4761,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[60]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4774,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{60}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VerdictsRequest) GetService() string {
@@ -4575,7 +4811,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4587,7 +4823,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[61]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4600,7 +4836,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{61}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VerdictsResponse) GetHeight() uint64 {
@@ -4664,7 +4900,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4676,7 +4912,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ferry_v1_gateway_proto_msgTypes[62]
+	mi := &file_ferry_v1_gateway_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4689,7 +4925,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{62}
+	return file_ferry_v1_gateway_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Decision) GetPair() *Pair {
@@ -4860,16 +5096,32 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\fsaved_height\x18\v \x01(\x04R\vsavedHeight\x12(\n" +
 	"\x06parent\x18\f \x01(\v2\x10.ferry.v1.ParentR\x06parent\x12\"\n" +
 	"\x04deal\x18\r \x01(\v2\x0e.ferry.v1.DealR\x04deal\x12\x16\n" +
-	"\x06agreed\x18( \x01(\bR\x06agreed\"E\n" +
+	"\x06agreed\x18( \x01(\bR\x06agreed\"\x89\x02\n" +
+	"\fEarlyVerdict\x12\"\n" +
+	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12+\n" +
+	"\averdict\x18\x04 \x01(\x0e2\x11.ferry.v1.VerdictR\averdict\x12(\n" +
+	"\x06reason\x18\x05 \x01(\x0e2\x10.ferry.v1.ReasonR\x06reason\x12\x16\n" +
+	"\x06result\x18\x06 \x01(\fR\x06result\x12\x12\n" +
+	"\x04text\x18\a \x01(\tR\x04text\x12*\n" +
+	"\x04json\x18\b \x01(\v2\x16.google.protobuf.ValueR\x04json\"`\n" +
+	"\x14EarlyVerdictsRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
+	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\"K\n" +
+	"\x15EarlyVerdictsResponse\x122\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x16.ferry.v1.EarlyVerdictR\bverdicts\"j\n" +
 	"\vCallRequest\x12\"\n" +
 	"\x04call\x18\x01 \x01(\v2\x0e.ferry.v1.CallR\x04call\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"\xab\x01\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\x12#\n" +
+	"\rearly_verdict\x18\x03 \x01(\bR\fearlyVerdict\"\xe8\x01\n" +
 	"\fCallResponse\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tduplicate\x18\x04 \x01(\bR\tduplicate\x12+\n" +
-	"\aoutcome\x18\x05 \x01(\v2\x11.ferry.v1.OutcomeR\aoutcome\"8\n" +
+	"\aoutcome\x18\x05 \x01(\v2\x11.ferry.v1.OutcomeR\aoutcome\x12;\n" +
+	"\rearly_verdict\x18\x06 \x01(\v2\x16.ferry.v1.EarlyVerdictR\fearlyVerdict\"8\n" +
 	"\x10CallBatchRequest\x12$\n" +
 	"\x05calls\x18\x01 \x03(\v2\x0e.ferry.v1.CallR\x05calls\"?\n" +
 	"\x11CallBatchResponse\x12*\n" +
@@ -4889,7 +5141,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x03(\v2\x11.ferry.v1.SettledR\asettled\"O\n" +
 	"\aSettled\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
-	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\"\xd8\x01\n" +
+	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\"\xfd\x01\n" +
 	"\rLookupRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\"\n" +
@@ -4898,12 +5150,14 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\bencoding\x18\x05 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\a \x01(\x04R\tminHeight\"\x92\x01\n" +
+	"min_height\x18\a \x01(\x04R\tminHeight\x12#\n" +
+	"\rearly_verdict\x18\b \x01(\bR\fearlyVerdict\"\xcf\x01\n" +
 	"\x0eLookupResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
 	"\x04call\x18\x02 \x01(\v2\x14.ferry.v1.CallStatusR\x04call\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\tR\x04text\x12*\n" +
-	"\x04json\x18\x04 \x01(\v2\x16.google.protobuf.ValueR\x04json\"=\n" +
+	"\x04json\x18\x04 \x01(\v2\x16.google.protobuf.ValueR\x04json\x12;\n" +
+	"\rearly_verdict\x18\x05 \x01(\v2\x16.ferry.v1.EarlyVerdictR\fearlyVerdict\"=\n" +
 	"\x0fWithdrawRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"T\n" +
@@ -5185,7 +5439,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"FATE_SAVED\x10\x01\x12\x10\n" +
 	"\fFATE_REFUSED\x10\x02\x12\x10\n" +
-	"\fFATE_UNKNOWN\x10\x032\xd6\v\n" +
+	"\fFATE_UNKNOWN\x10\x032\xaa\f\n" +
 	"\x0eGatewayService\x125\n" +
 	"\x04Call\x12\x15.ferry.v1.CallRequest\x1a\x16.ferry.v1.CallResponse\x12D\n" +
 	"\tCallBatch\x12\x1a.ferry.v1.CallBatchRequest\x1a\x1b.ferry.v1.CallBatchResponse\x12K\n" +
@@ -5194,7 +5448,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"\x06Lookup\x12\x17.ferry.v1.LookupRequest\x1a\x18.ferry.v1.LookupResponse\x12A\n" +
 	"\bWithdraw\x12\x19.ferry.v1.WithdrawRequest\x1a\x1a.ferry.v1.WithdrawResponse\x12;\n" +
 	"\x06Cancel\x12\x17.ferry.v1.CancelRequest\x1a\x18.ferry.v1.CancelResponse\x12C\n" +
-	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x12D\n" +
+	"\bOutcomes\x12\x19.ferry.v1.OutcomesRequest\x1a\x1a.ferry.v1.OutcomesResponse0\x01\x12R\n" +
+	"\rEarlyVerdicts\x12\x1e.ferry.v1.EarlyVerdictsRequest\x1a\x1f.ferry.v1.EarlyVerdictsResponse0\x01\x12D\n" +
 	"\tListCalls\x12\x1a.ferry.v1.ListCallsRequest\x1a\x1b.ferry.v1.ListCallsResponse\x12J\n" +
 	"\vListPending\x12\x1c.ferry.v1.ListPendingRequest\x1a\x1d.ferry.v1.ListPendingResponse\x12P\n" +
 	"\rListOpenPairs\x12\x1e.ferry.v1.ListOpenPairsRequest\x1a\x1f.ferry.v1.ListOpenPairsResponse\x128\n" +
@@ -5225,7 +5480,7 @@ func file_ferry_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_ferry_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_ferry_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_ferry_v1_gateway_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: ferry.v1.Encoding
 	(Cause)(0),                    // 1: ferry.v1.Cause
@@ -5236,207 +5491,220 @@ var file_ferry_v1_gateway_proto_goTypes = []any{
 	(*Failure)(nil),               // 6: ferry.v1.Failure
 	(*Answer)(nil),                // 7: ferry.v1.Answer
 	(*Outcome)(nil),               // 8: ferry.v1.Outcome
-	(*CallRequest)(nil),           // 9: ferry.v1.CallRequest
-	(*CallResponse)(nil),          // 10: ferry.v1.CallResponse
-	(*CallBatchRequest)(nil),      // 11: ferry.v1.CallBatchRequest
-	(*CallBatchResponse)(nil),     // 12: ferry.v1.CallBatchResponse
-	(*Plan)(nil),                  // 13: ferry.v1.Plan
-	(*Cut)(nil),                   // 14: ferry.v1.Cut
-	(*CallStreamRequest)(nil),     // 15: ferry.v1.CallStreamRequest
-	(*CallStreamResponse)(nil),    // 16: ferry.v1.CallStreamResponse
-	(*Settled)(nil),               // 17: ferry.v1.Settled
-	(*LookupRequest)(nil),         // 18: ferry.v1.LookupRequest
-	(*LookupResponse)(nil),        // 19: ferry.v1.LookupResponse
-	(*WithdrawRequest)(nil),       // 20: ferry.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),      // 21: ferry.v1.WithdrawResponse
-	(*CancelRequest)(nil),         // 22: ferry.v1.CancelRequest
-	(*CancelResponse)(nil),        // 23: ferry.v1.CancelResponse
-	(*Cursor)(nil),                // 24: ferry.v1.Cursor
-	(*OutcomesRequest)(nil),       // 25: ferry.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),      // 26: ferry.v1.OutcomesResponse
-	(*ListCallsRequest)(nil),      // 27: ferry.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),     // 28: ferry.v1.ListCallsResponse
-	(*EndedCall)(nil),             // 29: ferry.v1.EndedCall
-	(*ListOpenPairsRequest)(nil),  // 30: ferry.v1.ListOpenPairsRequest
-	(*ListOpenPairsResponse)(nil), // 31: ferry.v1.ListOpenPairsResponse
-	(*ListPendingRequest)(nil),    // 32: ferry.v1.ListPendingRequest
-	(*ListPendingResponse)(nil),   // 33: ferry.v1.ListPendingResponse
-	(*ProveRequest)(nil),          // 34: ferry.v1.ProveRequest
-	(*ProveResponse)(nil),         // 35: ferry.v1.ProveResponse
-	(*QueryRequest)(nil),          // 36: ferry.v1.QueryRequest
-	(*QueryResponse)(nil),         // 37: ferry.v1.QueryResponse
-	(*InvokeRequest)(nil),         // 38: ferry.v1.InvokeRequest
-	(*InvokeResponse)(nil),        // 39: ferry.v1.InvokeResponse
-	(*LogsRequest)(nil),           // 40: ferry.v1.LogsRequest
-	(*LogsResponse)(nil),          // 41: ferry.v1.LogsResponse
-	(*Log)(nil),                   // 42: ferry.v1.Log
-	(*PairsRequest)(nil),          // 43: ferry.v1.PairsRequest
-	(*PairsResponse)(nil),         // 44: ferry.v1.PairsResponse
-	(*InfoRequest)(nil),           // 45: ferry.v1.InfoRequest
-	(*InfoResponse)(nil),          // 46: ferry.v1.InfoResponse
-	(*OffersRequest)(nil),         // 47: ferry.v1.OffersRequest
-	(*UnfinishedRun)(nil),         // 48: ferry.v1.UnfinishedRun
-	(*OffersResponse)(nil),        // 49: ferry.v1.OffersResponse
-	(*Run)(nil),                   // 50: ferry.v1.Run
-	(*Offer)(nil),                 // 51: ferry.v1.Offer
-	(*Vote)(nil),                  // 52: ferry.v1.Vote
-	(*Ballot)(nil),                // 53: ferry.v1.Ballot
-	(*VoteRequest)(nil),           // 54: ferry.v1.VoteRequest
-	(*VoteResponse)(nil),          // 55: ferry.v1.VoteResponse
-	(*CompleteRequest)(nil),       // 56: ferry.v1.CompleteRequest
-	(*CompleteResponse)(nil),      // 57: ferry.v1.CompleteResponse
-	(*AppliedRequest)(nil),        // 58: ferry.v1.AppliedRequest
-	(*AppliedResponse)(nil),       // 59: ferry.v1.AppliedResponse
-	(*DisbandRequest)(nil),        // 60: ferry.v1.DisbandRequest
-	(*DisbandResponse)(nil),       // 61: ferry.v1.DisbandResponse
-	(*ReportRequest)(nil),         // 62: ferry.v1.ReportRequest
-	(*ReportResponse)(nil),        // 63: ferry.v1.ReportResponse
-	(*VerdictsRequest)(nil),       // 64: ferry.v1.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 65: ferry.v1.VerdictsResponse
-	(*Decision)(nil),              // 66: ferry.v1.Decision
-	(*structpb.Value)(nil),        // 67: google.protobuf.Value
-	(*Pair)(nil),                  // 68: ferry.v1.Pair
-	(Verdict)(0),                  // 69: ferry.v1.Verdict
-	(Reason)(0),                   // 70: ferry.v1.Reason
-	(*Parent)(nil),                // 71: ferry.v1.Parent
-	(*Deal)(nil),                  // 72: ferry.v1.Deal
-	(*CallStatus)(nil),            // 73: ferry.v1.CallStatus
-	(*PairStatus)(nil),            // 74: ferry.v1.PairStatus
-	(*PendingCall)(nil),           // 75: ferry.v1.PendingCall
+	(*EarlyVerdict)(nil),          // 9: ferry.v1.EarlyVerdict
+	(*EarlyVerdictsRequest)(nil),  // 10: ferry.v1.EarlyVerdictsRequest
+	(*EarlyVerdictsResponse)(nil), // 11: ferry.v1.EarlyVerdictsResponse
+	(*CallRequest)(nil),           // 12: ferry.v1.CallRequest
+	(*CallResponse)(nil),          // 13: ferry.v1.CallResponse
+	(*CallBatchRequest)(nil),      // 14: ferry.v1.CallBatchRequest
+	(*CallBatchResponse)(nil),     // 15: ferry.v1.CallBatchResponse
+	(*Plan)(nil),                  // 16: ferry.v1.Plan
+	(*Cut)(nil),                   // 17: ferry.v1.Cut
+	(*CallStreamRequest)(nil),     // 18: ferry.v1.CallStreamRequest
+	(*CallStreamResponse)(nil),    // 19: ferry.v1.CallStreamResponse
+	(*Settled)(nil),               // 20: ferry.v1.Settled
+	(*LookupRequest)(nil),         // 21: ferry.v1.LookupRequest
+	(*LookupResponse)(nil),        // 22: ferry.v1.LookupResponse
+	(*WithdrawRequest)(nil),       // 23: ferry.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),      // 24: ferry.v1.WithdrawResponse
+	(*CancelRequest)(nil),         // 25: ferry.v1.CancelRequest
+	(*CancelResponse)(nil),        // 26: ferry.v1.CancelResponse
+	(*Cursor)(nil),                // 27: ferry.v1.Cursor
+	(*OutcomesRequest)(nil),       // 28: ferry.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),      // 29: ferry.v1.OutcomesResponse
+	(*ListCallsRequest)(nil),      // 30: ferry.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),     // 31: ferry.v1.ListCallsResponse
+	(*EndedCall)(nil),             // 32: ferry.v1.EndedCall
+	(*ListOpenPairsRequest)(nil),  // 33: ferry.v1.ListOpenPairsRequest
+	(*ListOpenPairsResponse)(nil), // 34: ferry.v1.ListOpenPairsResponse
+	(*ListPendingRequest)(nil),    // 35: ferry.v1.ListPendingRequest
+	(*ListPendingResponse)(nil),   // 36: ferry.v1.ListPendingResponse
+	(*ProveRequest)(nil),          // 37: ferry.v1.ProveRequest
+	(*ProveResponse)(nil),         // 38: ferry.v1.ProveResponse
+	(*QueryRequest)(nil),          // 39: ferry.v1.QueryRequest
+	(*QueryResponse)(nil),         // 40: ferry.v1.QueryResponse
+	(*InvokeRequest)(nil),         // 41: ferry.v1.InvokeRequest
+	(*InvokeResponse)(nil),        // 42: ferry.v1.InvokeResponse
+	(*LogsRequest)(nil),           // 43: ferry.v1.LogsRequest
+	(*LogsResponse)(nil),          // 44: ferry.v1.LogsResponse
+	(*Log)(nil),                   // 45: ferry.v1.Log
+	(*PairsRequest)(nil),          // 46: ferry.v1.PairsRequest
+	(*PairsResponse)(nil),         // 47: ferry.v1.PairsResponse
+	(*InfoRequest)(nil),           // 48: ferry.v1.InfoRequest
+	(*InfoResponse)(nil),          // 49: ferry.v1.InfoResponse
+	(*OffersRequest)(nil),         // 50: ferry.v1.OffersRequest
+	(*UnfinishedRun)(nil),         // 51: ferry.v1.UnfinishedRun
+	(*OffersResponse)(nil),        // 52: ferry.v1.OffersResponse
+	(*Run)(nil),                   // 53: ferry.v1.Run
+	(*Offer)(nil),                 // 54: ferry.v1.Offer
+	(*Vote)(nil),                  // 55: ferry.v1.Vote
+	(*Ballot)(nil),                // 56: ferry.v1.Ballot
+	(*VoteRequest)(nil),           // 57: ferry.v1.VoteRequest
+	(*VoteResponse)(nil),          // 58: ferry.v1.VoteResponse
+	(*CompleteRequest)(nil),       // 59: ferry.v1.CompleteRequest
+	(*CompleteResponse)(nil),      // 60: ferry.v1.CompleteResponse
+	(*AppliedRequest)(nil),        // 61: ferry.v1.AppliedRequest
+	(*AppliedResponse)(nil),       // 62: ferry.v1.AppliedResponse
+	(*DisbandRequest)(nil),        // 63: ferry.v1.DisbandRequest
+	(*DisbandResponse)(nil),       // 64: ferry.v1.DisbandResponse
+	(*ReportRequest)(nil),         // 65: ferry.v1.ReportRequest
+	(*ReportResponse)(nil),        // 66: ferry.v1.ReportResponse
+	(*VerdictsRequest)(nil),       // 67: ferry.v1.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 68: ferry.v1.VerdictsResponse
+	(*Decision)(nil),              // 69: ferry.v1.Decision
+	(*structpb.Value)(nil),        // 70: google.protobuf.Value
+	(*Pair)(nil),                  // 71: ferry.v1.Pair
+	(Verdict)(0),                  // 72: ferry.v1.Verdict
+	(Reason)(0),                   // 73: ferry.v1.Reason
+	(*Parent)(nil),                // 74: ferry.v1.Parent
+	(*Deal)(nil),                  // 75: ferry.v1.Deal
+	(*CallStatus)(nil),            // 76: ferry.v1.CallStatus
+	(*PairStatus)(nil),            // 77: ferry.v1.PairStatus
+	(*PendingCall)(nil),           // 78: ferry.v1.PendingCall
 }
 var file_ferry_v1_gateway_proto_depIdxs = []int32{
-	67,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
+	70,  // 0: ferry.v1.Call.json:type_name -> google.protobuf.Value
 	5,   // 1: ferry.v1.Call.legs:type_name -> ferry.v1.Leg
-	67,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
+	70,  // 2: ferry.v1.Leg.json:type_name -> google.protobuf.Value
 	1,   // 3: ferry.v1.Failure.cause:type_name -> ferry.v1.Cause
 	2,   // 4: ferry.v1.Failure.retry:type_name -> ferry.v1.Retry
 	3,   // 5: ferry.v1.Answer.fate:type_name -> ferry.v1.Fate
 	6,   // 6: ferry.v1.Answer.failure:type_name -> ferry.v1.Failure
-	68,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
-	69,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
-	70,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
-	67,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
-	71,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
-	72,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
-	4,   // 13: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
-	68,  // 14: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
-	8,   // 15: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
-	4,   // 16: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
-	7,   // 17: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
-	14,  // 18: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
-	4,   // 19: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
-	7,   // 20: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
-	13,  // 21: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
-	17,  // 22: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
-	73,  // 23: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
-	68,  // 24: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
-	0,   // 25: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
-	73,  // 26: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
-	67,  // 27: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
-	73,  // 28: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
-	73,  // 29: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
-	24,  // 30: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 31: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
-	8,   // 32: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
-	24,  // 33: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
-	69,  // 34: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
-	24,  // 35: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
-	29,  // 36: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
-	24,  // 37: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
-	68,  // 38: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
-	69,  // 39: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
-	70,  // 40: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
-	71,  // 41: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
-	72,  // 42: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
-	74,  // 43: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	75,  // 44: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
-	68,  // 45: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
-	67,  // 46: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
-	67,  // 47: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
-	67,  // 48: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
-	24,  // 49: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 50: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
-	42,  // 51: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
-	24,  // 52: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
-	67,  // 53: ferry.v1.Log.json:type_name -> google.protobuf.Value
-	68,  // 54: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
-	74,  // 55: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
-	0,   // 56: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
-	48,  // 57: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
-	68,  // 58: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
-	50,  // 59: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	53,  // 60: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	68,  // 61: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	51,  // 62: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	67,  // 63: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	72,  // 64: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	67,  // 65: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	68,  // 66: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	52,  // 67: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	53,  // 68: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	68,  // 69: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	67,  // 70: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	24,  // 71: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	24,  // 72: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 73: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	66,  // 74: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	24,  // 75: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	68,  // 76: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	69,  // 77: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	70,  // 78: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	67,  // 79: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	67,  // 80: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	9,   // 81: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	11,  // 82: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	15,  // 83: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	18,  // 84: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	20,  // 85: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	22,  // 86: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	25,  // 87: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	27,  // 88: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	32,  // 89: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	30,  // 90: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	34,  // 91: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	36,  // 92: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	38,  // 93: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	40,  // 94: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	43,  // 95: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	45,  // 96: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	47,  // 97: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	54,  // 98: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	56,  // 99: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	64,  // 100: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	58,  // 101: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	60,  // 102: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
-	62,  // 103: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	10,  // 104: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	12,  // 105: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	16,  // 106: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	19,  // 107: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	21,  // 108: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	23,  // 109: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	26,  // 110: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	28,  // 111: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	33,  // 112: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	31,  // 113: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	35,  // 114: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	37,  // 115: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	39,  // 116: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	41,  // 117: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	44,  // 118: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	46,  // 119: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	49,  // 120: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	55,  // 121: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	57,  // 122: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	65,  // 123: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	59,  // 124: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	61,  // 125: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
-	63,  // 126: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	104, // [104:127] is the sub-list for method output_type
-	81,  // [81:104] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	71,  // 7: ferry.v1.Outcome.pair:type_name -> ferry.v1.Pair
+	72,  // 8: ferry.v1.Outcome.verdict:type_name -> ferry.v1.Verdict
+	73,  // 9: ferry.v1.Outcome.reason:type_name -> ferry.v1.Reason
+	70,  // 10: ferry.v1.Outcome.json:type_name -> google.protobuf.Value
+	74,  // 11: ferry.v1.Outcome.parent:type_name -> ferry.v1.Parent
+	75,  // 12: ferry.v1.Outcome.deal:type_name -> ferry.v1.Deal
+	71,  // 13: ferry.v1.EarlyVerdict.pair:type_name -> ferry.v1.Pair
+	72,  // 14: ferry.v1.EarlyVerdict.verdict:type_name -> ferry.v1.Verdict
+	73,  // 15: ferry.v1.EarlyVerdict.reason:type_name -> ferry.v1.Reason
+	70,  // 16: ferry.v1.EarlyVerdict.json:type_name -> google.protobuf.Value
+	0,   // 17: ferry.v1.EarlyVerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	9,   // 18: ferry.v1.EarlyVerdictsResponse.verdicts:type_name -> ferry.v1.EarlyVerdict
+	4,   // 19: ferry.v1.CallRequest.call:type_name -> ferry.v1.Call
+	71,  // 20: ferry.v1.CallResponse.pair:type_name -> ferry.v1.Pair
+	8,   // 21: ferry.v1.CallResponse.outcome:type_name -> ferry.v1.Outcome
+	9,   // 22: ferry.v1.CallResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
+	4,   // 23: ferry.v1.CallBatchRequest.calls:type_name -> ferry.v1.Call
+	7,   // 24: ferry.v1.CallBatchResponse.answers:type_name -> ferry.v1.Answer
+	17,  // 25: ferry.v1.Plan.cuts:type_name -> ferry.v1.Cut
+	4,   // 26: ferry.v1.CallStreamRequest.calls:type_name -> ferry.v1.Call
+	7,   // 27: ferry.v1.CallStreamResponse.answers:type_name -> ferry.v1.Answer
+	16,  // 28: ferry.v1.CallStreamResponse.plan:type_name -> ferry.v1.Plan
+	20,  // 29: ferry.v1.CallStreamResponse.settled:type_name -> ferry.v1.Settled
+	76,  // 30: ferry.v1.Settled.call:type_name -> ferry.v1.CallStatus
+	71,  // 31: ferry.v1.LookupRequest.pair:type_name -> ferry.v1.Pair
+	0,   // 32: ferry.v1.LookupRequest.encoding:type_name -> ferry.v1.Encoding
+	76,  // 33: ferry.v1.LookupResponse.call:type_name -> ferry.v1.CallStatus
+	70,  // 34: ferry.v1.LookupResponse.json:type_name -> google.protobuf.Value
+	9,   // 35: ferry.v1.LookupResponse.early_verdict:type_name -> ferry.v1.EarlyVerdict
+	76,  // 36: ferry.v1.WithdrawResponse.call:type_name -> ferry.v1.CallStatus
+	76,  // 37: ferry.v1.CancelResponse.call:type_name -> ferry.v1.CallStatus
+	27,  // 38: ferry.v1.OutcomesRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 39: ferry.v1.OutcomesRequest.encoding:type_name -> ferry.v1.Encoding
+	8,   // 40: ferry.v1.OutcomesResponse.outcomes:type_name -> ferry.v1.Outcome
+	27,  // 41: ferry.v1.OutcomesResponse.cursor:type_name -> ferry.v1.Cursor
+	72,  // 42: ferry.v1.ListCallsRequest.verdict:type_name -> ferry.v1.Verdict
+	27,  // 43: ferry.v1.ListCallsRequest.cursor:type_name -> ferry.v1.Cursor
+	32,  // 44: ferry.v1.ListCallsResponse.calls:type_name -> ferry.v1.EndedCall
+	27,  // 45: ferry.v1.ListCallsResponse.next:type_name -> ferry.v1.Cursor
+	71,  // 46: ferry.v1.EndedCall.pair:type_name -> ferry.v1.Pair
+	72,  // 47: ferry.v1.EndedCall.verdict:type_name -> ferry.v1.Verdict
+	73,  // 48: ferry.v1.EndedCall.reason:type_name -> ferry.v1.Reason
+	74,  // 49: ferry.v1.EndedCall.parent:type_name -> ferry.v1.Parent
+	75,  // 50: ferry.v1.EndedCall.deal:type_name -> ferry.v1.Deal
+	77,  // 51: ferry.v1.ListOpenPairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	78,  // 52: ferry.v1.ListPendingResponse.calls:type_name -> ferry.v1.PendingCall
+	71,  // 53: ferry.v1.ProveRequest.pair:type_name -> ferry.v1.Pair
+	70,  // 54: ferry.v1.QueryRequest.json:type_name -> google.protobuf.Value
+	70,  // 55: ferry.v1.QueryResponse.json:type_name -> google.protobuf.Value
+	70,  // 56: ferry.v1.InvokeRequest.json:type_name -> google.protobuf.Value
+	27,  // 57: ferry.v1.LogsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 58: ferry.v1.LogsRequest.encoding:type_name -> ferry.v1.Encoding
+	45,  // 59: ferry.v1.LogsResponse.logs:type_name -> ferry.v1.Log
+	27,  // 60: ferry.v1.LogsResponse.cursor:type_name -> ferry.v1.Cursor
+	70,  // 61: ferry.v1.Log.json:type_name -> google.protobuf.Value
+	71,  // 62: ferry.v1.PairsRequest.pairs:type_name -> ferry.v1.Pair
+	77,  // 63: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
+	0,   // 64: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
+	51,  // 65: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
+	71,  // 66: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	53,  // 67: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	56,  // 68: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	71,  // 69: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	54,  // 70: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	70,  // 71: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	75,  // 72: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	70,  // 73: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	71,  // 74: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	55,  // 75: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	56,  // 76: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	71,  // 77: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	70,  // 78: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	27,  // 79: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	27,  // 80: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 81: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	69,  // 82: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	27,  // 83: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	71,  // 84: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	72,  // 85: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	73,  // 86: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	70,  // 87: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	70,  // 88: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	12,  // 89: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	14,  // 90: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	18,  // 91: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	21,  // 92: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	23,  // 93: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	25,  // 94: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	28,  // 95: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	10,  // 96: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
+	30,  // 97: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	35,  // 98: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	33,  // 99: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	37,  // 100: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	39,  // 101: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	41,  // 102: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	43,  // 103: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	46,  // 104: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	48,  // 105: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	50,  // 106: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	57,  // 107: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	59,  // 108: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	67,  // 109: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	61,  // 110: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	63,  // 111: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	65,  // 112: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	13,  // 113: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	15,  // 114: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	19,  // 115: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	22,  // 116: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	24,  // 117: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	26,  // 118: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	29,  // 119: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	11,  // 120: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
+	31,  // 121: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	36,  // 122: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	34,  // 123: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	38,  // 124: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	40,  // 125: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	42,  // 126: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	44,  // 127: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	47,  // 128: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	49,  // 129: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	52,  // 130: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	58,  // 131: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	60,  // 132: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	68,  // 133: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	62,  // 134: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	64,  // 135: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	66,  // 136: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	113, // [113:137] is the sub-list for method output_type
+	89,  // [89:113] is the sub-list for method input_type
+	89,  // [89:89] is the sub-list for extension type_name
+	89,  // [89:89] is the sub-list for extension extendee
+	0,   // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }
@@ -5445,14 +5713,14 @@ func file_ferry_v1_gateway_proto_init() {
 		return
 	}
 	file_ferry_v1_status_proto_init()
-	file_ferry_v1_gateway_proto_msgTypes[62].OneofWrappers = []any{}
+	file_ferry_v1_gateway_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ferry_v1_gateway_proto_rawDesc), len(file_ferry_v1_gateway_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   63,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

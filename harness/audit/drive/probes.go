@@ -81,6 +81,8 @@ func (l *ledger) methods(peer *ledger) map[string]request {
 		"Outcomes": streaming(client.Outcomes, &ferryv1.OutcomesRequest{Services: []string{history.Till}}),
 		"Offers":   streaming(client.Offers, &ferryv1.OffersRequest{Service: history.Desk}),
 		"Verdicts": streaming(client.Verdicts, &ferryv1.VerdictsRequest{Service: history.Desk}),
+		"EarlyVerdicts": streaming(client.EarlyVerdicts,
+			&ferryv1.EarlyVerdictsRequest{Service: history.Till}),
 	}
 }
 

@@ -37,8 +37,12 @@ func (a *app) callCommand() *cobra.Command {
 	flags.StringVar(&payloadFile,
 		"payload-file", "", "read the payload from this `file`, or from standard input if it is -")
 	flags.BoolVar(&call.Long, "long", false, "let the destination defer the call, and end it before its deadline")
+	flags.Bool("verdict", false, "return with the destination's verdict, a block before the outcome")
 	// A refusal uses up the key, so what can be seen to be wrong is caught here. Nor does typing count against --wait.
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) (err error) {
+		if verdict, _ := flags.GetBool("verdict"); verdict && *detach {
+			return usageError{errors.New("give --verdict or --detach, not both")}
+		}
 		if err := a.checkCall(args[0], args[1], call); err != nil {
 			return err
 		}
@@ -74,9 +78,14 @@ func (a *app) sendCall(ctx context.Context, cmd *cobra.Command, c *client.Client
 		return hint.Next(err, "put the cause right, and send it under a new key")
 	}
 	var status *ferryv1.CallStatus
-	if detach {
+	show := printCall
+	switch verdict, _ := cmd.Flags().GetBool("verdict"); { // A deal has no such flag.
+	case detach:
 		status, err = c.Lookup(ctx, call.From, saved.Key)
-	} else {
+	case verdict:
+		show = printVerdict
+		status, err = awaitVerdict(ctx, c, call.From, saved)
+	default:
 		status, err = c.Await(ctx, call.From, saved)
 	}
 	if err != nil {
@@ -84,7 +93,7 @@ func (a *app) sendCall(ctx context.Context, cmd *cobra.Command, c *client.Client
 			saved.Key, saved.Index, err),
 			"see what it waits for: `ferry trace%s %s`", a.pathFlags(), hint.Quote(saved.Key))
 	}
-	if err := printCall(cmd, status, saved.Duplicate); err != nil || detach ||
+	if err := show(cmd, status, saved.Duplicate); err != nil || detach ||
 		status.Verdict == ferryv1.Verdict_VERDICT_EXECUTED {
 		return err
 	}

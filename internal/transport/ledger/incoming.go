@@ -20,11 +20,13 @@ const (
 	unechoedBytes = 4 << 20
 )
 
-// Incoming passes on, until ctx ends, the calls to a service that enough nodes have shown alike from their mempools.
-// One of those nodes is sound, so each call's source has attested it. Any call may be missed.
+// Incoming passes on, until ctx ends, the calls or receipts that enough nodes have shown alike from their mempools.
+// One of those nodes is sound, so a peer has attested each. Any may be missed.
 //
 // It listens to the nodes that are the first to agree on reads, and so leaves one that hangs or lies when reads do.
-func (c *Client) Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall)) {
+func (c *Client) Incoming(
+	ctx context.Context, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
+) {
 	type showing struct {
 		node  int
 		calls []*ledgerv1.IncomingCall
@@ -36,7 +38,7 @@ func (c *Client) Incoming(ctx context.Context, service string, handle func([]*le
 	showings, leave := make(chan showing), map[int]context.CancelFunc{}
 	listen := func(ctx context.Context, node int) {
 		for again := true; again; again = wake.Sleep(ctx, reopenAfter) {
-			stream, err := c.nodes[node].service.Incoming(ctx, &ledgerv1.IncomingRequest{Service: service})
+			stream, err := c.nodes[node].service.Incoming(ctx, request)
 			if err != nil {
 				continue
 			}
@@ -85,9 +87,17 @@ type echoes []struct {
 }
 
 type callPlace struct {
-	from  string
-	lane  uint32
-	index uint64
+	from, to string
+	lane     uint32
+	index    uint64
+}
+
+func placeOf(call *ledgerv1.IncomingCall) callPlace {
+	pair, index := call.GetPair(), call.GetCall().GetIndex()
+	if call.GetReceipt() != nil {
+		pair, index = call.Receipt.Pair, call.Receipt.Index
+	}
+	return callPlace{pair.GetFrom(), pair.GetTo(), pair.GetLane(), index}
 }
 
 // add returns those of a node's calls that enough have now shown.
@@ -95,8 +105,7 @@ func (all echoes) add(
 	node int, calls []*ledgerv1.IncomingCall, enough func(nodes []int) bool,
 ) (agreed []*ledgerv1.IncomingCall) {
 	for _, call := range calls {
-		place := callPlace{call.GetPair().GetFrom(), call.GetPair().GetLane(), call.GetCall().GetIndex()}
-		nodes := []int{node}
+		place, nodes := placeOf(call), []int{node}
 		for other, e := range all {
 			if other != node && (proto.Equal(e.young[place], call) || proto.Equal(e.old[place], call)) {
 				nodes = append(nodes, other)
@@ -123,6 +132,8 @@ func (all echoes) add(
 const echoOverhead = 512
 
 // Incoming is the Client's.
-func (l *Lasting) Incoming(ctx context.Context, service string, handle func([]*ledgerv1.IncomingCall)) {
-	l.onEach(ctx, func(ctx context.Context, c *Client) { c.Incoming(ctx, service, handle) })
+func (l *Lasting) Incoming(
+	ctx context.Context, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
+) {
+	l.onEach(ctx, func(ctx context.Context, c *Client) { c.Incoming(ctx, request, handle) })
 }

@@ -3384,7 +3384,9 @@ func (x *Inbox) GetBarred() bool {
 type IncomingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the ledger's name.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// Show the receipts for the service's own open calls, and not the calls to it.
+	Receipts      bool `protobuf:"varint,2,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3424,6 +3426,13 @@ func (x *IncomingRequest) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *IncomingRequest) GetReceipts() bool {
+	if x != nil {
+		return x.Receipts
+	}
+	return false
 }
 
 // IncomingResponse is one node's word of calls that are in no block yet.
@@ -3472,9 +3481,11 @@ func (x *IncomingResponse) GetCalls() []*IncomingCall {
 }
 
 type IncomingCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pair          *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
-	Call          *v1.WaitingCall        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pair  *v1.Pair               `protobuf:"bytes,1,opt,name=pair,proto3" json:"pair,omitempty"`
+	Call  *v1.WaitingCall        `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// In place of both: a call's key, pair, index, verdict, reason and result.
+	Receipt       *v1.CallStatus `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3519,6 +3530,13 @@ func (x *IncomingCall) GetPair() *v1.Pair {
 func (x *IncomingCall) GetCall() *v1.WaitingCall {
 	if x != nil {
 		return x.Call
+	}
+	return nil
+}
+
+func (x *IncomingCall) GetReceipt() *v1.CallStatus {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -4231,14 +4249,16 @@ const file_ferry_ledger_v1_ledger_proto_rawDesc = "" +
 	"\x04pair\x18\x01 \x01(\v2\x14.ferry.v1.PairStatusR\x04pair\x12+\n" +
 	"\x05calls\x18\x02 \x03(\v2\x15.ferry.v1.WaitingCallR\x05calls\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
-	"\x06barred\x18\x04 \x01(\bR\x06barred\"+\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\"G\n" +
 	"\x0fIncomingRequest\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\"G\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
+	"\breceipts\x18\x02 \x01(\bR\breceipts\"G\n" +
 	"\x10IncomingResponse\x123\n" +
-	"\x05calls\x18\x01 \x03(\v2\x1d.ferry.ledger.v1.IncomingCallR\x05calls\"]\n" +
+	"\x05calls\x18\x01 \x03(\v2\x1d.ferry.ledger.v1.IncomingCallR\x05calls\"\x8d\x01\n" +
 	"\fIncomingCall\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12)\n" +
-	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\",\n" +
+	"\x04call\x18\x02 \x01(\v2\x15.ferry.v1.WaitingCallR\x04call\x12.\n" +
+	"\areceipt\x18\x03 \x01(\v2\x14.ferry.v1.CallStatusR\areceipt\",\n" +
 	"\x0fRegistryRequest\x12\x19\n" +
 	"\bown_only\x18\x01 \x01(\bR\aownOnly\"\x83\x01\n" +
 	"\x10RegistryResponse\x12\x16\n" +
@@ -4446,51 +4466,52 @@ var file_ferry_ledger_v1_ledger_proto_depIdxs = []int32{
 	49, // 35: ferry.ledger.v1.IncomingResponse.calls:type_name -> ferry.ledger.v1.IncomingCall
 	59, // 36: ferry.ledger.v1.IncomingCall.pair:type_name -> ferry.v1.Pair
 	64, // 37: ferry.ledger.v1.IncomingCall.call:type_name -> ferry.v1.WaitingCall
-	5,  // 38: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
-	9,  // 39: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
-	11, // 40: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
-	13, // 41: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
-	24, // 42: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
-	16, // 43: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
-	18, // 44: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
-	20, // 45: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
-	27, // 46: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
-	29, // 47: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
-	35, // 48: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
-	33, // 49: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
-	31, // 50: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
-	39, // 51: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
-	43, // 52: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
-	47, // 53: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
-	50, // 54: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
-	52, // 55: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
-	56, // 56: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
-	54, // 57: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
-	6,  // 58: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
-	10, // 59: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
-	12, // 60: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
-	14, // 61: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
-	25, // 62: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
-	17, // 63: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
-	19, // 64: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
-	21, // 65: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
-	28, // 66: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
-	30, // 67: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
-	36, // 68: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
-	34, // 69: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
-	32, // 70: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
-	40, // 71: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
-	45, // 72: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
-	48, // 73: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
-	51, // 74: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
-	53, // 75: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
-	57, // 76: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
-	55, // 77: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
-	58, // [58:78] is the sub-list for method output_type
-	38, // [38:58] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	60, // 38: ferry.ledger.v1.IncomingCall.receipt:type_name -> ferry.v1.CallStatus
+	5,  // 39: ferry.ledger.v1.LedgerService.Carry:input_type -> ferry.ledger.v1.CarryRequest
+	9,  // 40: ferry.ledger.v1.LedgerService.ReadRoute:input_type -> ferry.ledger.v1.ReadRouteRequest
+	11, // 41: ferry.ledger.v1.LedgerService.ReadTails:input_type -> ferry.ledger.v1.ReadTailsRequest
+	13, // 42: ferry.ledger.v1.LedgerService.Survey:input_type -> ferry.ledger.v1.SurveyRequest
+	24, // 43: ferry.ledger.v1.LedgerService.Info:input_type -> ferry.ledger.v1.InfoRequest
+	16, // 44: ferry.ledger.v1.LedgerService.Submit:input_type -> ferry.ledger.v1.SubmitRequest
+	18, // 45: ferry.ledger.v1.LedgerService.Follow:input_type -> ferry.ledger.v1.FollowRequest
+	20, // 46: ferry.ledger.v1.LedgerService.Find:input_type -> ferry.ledger.v1.FindRequest
+	27, // 47: ferry.ledger.v1.LedgerService.Lookup:input_type -> ferry.ledger.v1.LookupRequest
+	29, // 48: ferry.ledger.v1.LedgerService.Pairs:input_type -> ferry.ledger.v1.PairsRequest
+	35, // 49: ferry.ledger.v1.LedgerService.Held:input_type -> ferry.ledger.v1.HeldRequest
+	33, // 50: ferry.ledger.v1.LedgerService.Pending:input_type -> ferry.ledger.v1.PendingRequest
+	31, // 51: ferry.ledger.v1.LedgerService.Unsettled:input_type -> ferry.ledger.v1.UnsettledRequest
+	39, // 52: ferry.ledger.v1.LedgerService.Routes:input_type -> ferry.ledger.v1.RoutesRequest
+	43, // 53: ferry.ledger.v1.LedgerService.Inbox:input_type -> ferry.ledger.v1.InboxRequest
+	47, // 54: ferry.ledger.v1.LedgerService.Incoming:input_type -> ferry.ledger.v1.IncomingRequest
+	50, // 55: ferry.ledger.v1.LedgerService.Registry:input_type -> ferry.ledger.v1.RegistryRequest
+	52, // 56: ferry.ledger.v1.LedgerService.Query:input_type -> ferry.ledger.v1.QueryRequest
+	56, // 57: ferry.ledger.v1.LedgerService.Evidence:input_type -> ferry.ledger.v1.EvidenceRequest
+	54, // 58: ferry.ledger.v1.LedgerService.AdminLog:input_type -> ferry.ledger.v1.AdminLogRequest
+	6,  // 59: ferry.ledger.v1.LedgerService.Carry:output_type -> ferry.ledger.v1.CarryResponse
+	10, // 60: ferry.ledger.v1.LedgerService.ReadRoute:output_type -> ferry.ledger.v1.ReadRouteResponse
+	12, // 61: ferry.ledger.v1.LedgerService.ReadTails:output_type -> ferry.ledger.v1.ReadTailsResponse
+	14, // 62: ferry.ledger.v1.LedgerService.Survey:output_type -> ferry.ledger.v1.SurveyResponse
+	25, // 63: ferry.ledger.v1.LedgerService.Info:output_type -> ferry.ledger.v1.InfoResponse
+	17, // 64: ferry.ledger.v1.LedgerService.Submit:output_type -> ferry.ledger.v1.SubmitResponse
+	19, // 65: ferry.ledger.v1.LedgerService.Follow:output_type -> ferry.ledger.v1.FollowResponse
+	21, // 66: ferry.ledger.v1.LedgerService.Find:output_type -> ferry.ledger.v1.FindResponse
+	28, // 67: ferry.ledger.v1.LedgerService.Lookup:output_type -> ferry.ledger.v1.LookupResponse
+	30, // 68: ferry.ledger.v1.LedgerService.Pairs:output_type -> ferry.ledger.v1.PairsResponse
+	36, // 69: ferry.ledger.v1.LedgerService.Held:output_type -> ferry.ledger.v1.HeldResponse
+	34, // 70: ferry.ledger.v1.LedgerService.Pending:output_type -> ferry.ledger.v1.PendingResponse
+	32, // 71: ferry.ledger.v1.LedgerService.Unsettled:output_type -> ferry.ledger.v1.UnsettledResponse
+	40, // 72: ferry.ledger.v1.LedgerService.Routes:output_type -> ferry.ledger.v1.RoutesResponse
+	45, // 73: ferry.ledger.v1.LedgerService.Inbox:output_type -> ferry.ledger.v1.InboxResponse
+	48, // 74: ferry.ledger.v1.LedgerService.Incoming:output_type -> ferry.ledger.v1.IncomingResponse
+	51, // 75: ferry.ledger.v1.LedgerService.Registry:output_type -> ferry.ledger.v1.RegistryResponse
+	53, // 76: ferry.ledger.v1.LedgerService.Query:output_type -> ferry.ledger.v1.QueryResponse
+	57, // 77: ferry.ledger.v1.LedgerService.Evidence:output_type -> ferry.ledger.v1.EvidenceResponse
+	55, // 78: ferry.ledger.v1.LedgerService.AdminLog:output_type -> ferry.ledger.v1.AdminLogResponse
+	59, // [59:79] is the sub-list for method output_type
+	39, // [39:59] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ferry_ledger_v1_ledger_proto_init() }

@@ -39,6 +39,9 @@ const (
 	GatewayServiceCancelProcedure = "/ferry.v1.GatewayService/Cancel"
 	// GatewayServiceOutcomesProcedure is the procedure name of the GatewayService's Outcomes RPC.
 	GatewayServiceOutcomesProcedure = "/ferry.v1.GatewayService/Outcomes"
+	// GatewayServiceEarlyVerdictsProcedure is the procedure name of the GatewayService's EarlyVerdicts
+	// RPC.
+	GatewayServiceEarlyVerdictsProcedure = "/ferry.v1.GatewayService/EarlyVerdicts"
 	// GatewayServiceListCallsProcedure is the procedure name of the GatewayService's ListCalls RPC.
 	GatewayServiceListCallsProcedure = "/ferry.v1.GatewayService/ListCalls"
 	// GatewayServiceListPendingProcedure is the procedure name of the GatewayService's ListPending RPC.
@@ -122,6 +125,13 @@ var (
 			StreamType: connect.StreamTypeServer,
 			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("Outcomes"),
 			Procedure:  GatewayServiceOutcomesProcedure,
+		}
+	})
+	gatewayServiceEarlyVerdictsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     v1.File_ferry_v1_gateway_proto.Services().ByName("GatewayService").Methods().ByName("EarlyVerdicts"),
+			Procedure:  GatewayServiceEarlyVerdictsProcedure,
 		}
 	})
 	gatewayServiceListCallsSpec = sync.OnceValue(func() connect.Spec {
@@ -255,6 +265,9 @@ type GatewayServiceClient interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest) (GatewayServiceOutcomesClientStream, error)
+	// EarlyVerdicts streams the verdicts on a service's calls from now on, a block before their outcomes. Any may be
+	// missed or come twice.
+	EarlyVerdicts(context.Context, *v1.EarlyVerdictsRequest) (GatewayServiceEarlyVerdictsClientStream, error)
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
@@ -354,6 +367,27 @@ func (s GatewayServiceOutcomesClientStream) Close() error {
 	return s.stream.Close()
 }
 
+// GatewayServiceEarlyVerdictsClientStream is the client stream for the GatewayService's
+// EarlyVerdicts RPC.
+type GatewayServiceEarlyVerdictsClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s GatewayServiceEarlyVerdictsClientStream) Receive() (*v1.EarlyVerdictsResponse, error) {
+	var res v1.EarlyVerdictsResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s GatewayServiceEarlyVerdictsClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // GatewayServiceLogsClientStream is the client stream for the GatewayService's Logs RPC.
 type GatewayServiceLogsClientStream struct {
 	stream connect.ClientStream
@@ -431,6 +465,9 @@ type GatewayServiceHandler interface {
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 	// Outcomes streams the outcomes of calls that the services made, in index order for each pair.
 	Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error
+	// EarlyVerdicts streams the verdicts on a service's calls from now on, a block before their outcomes. Any may be
+	// missed or come twice.
+	EarlyVerdicts(context.Context, *v1.EarlyVerdictsRequest, GatewayServiceEarlyVerdictsServerStream) error
 	// ListCalls returns a page of the calls that a service made or received, in the order in which they ended.
 	ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error)
 	// ListPending returns a page of the calls that a service has deferred and not ended, oldest first.
@@ -479,6 +516,7 @@ func RegisterGatewayServiceHandler(server *connect.Server, svc GatewayServiceHan
 		connect.Method{Spec: gatewayServiceWithdrawSpec(), Handler: adapter.withdraw},
 		connect.Method{Spec: gatewayServiceCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: gatewayServiceOutcomesSpec(), Handler: adapter.outcomes},
+		connect.Method{Spec: gatewayServiceEarlyVerdictsSpec(), Handler: adapter.earlyVerdicts},
 		connect.Method{Spec: gatewayServiceListCallsSpec(), Handler: adapter.listCalls},
 		connect.Method{Spec: gatewayServiceListPendingSpec(), Handler: adapter.listPending},
 		connect.Method{Spec: gatewayServiceListOpenPairsSpec(), Handler: adapter.listOpenPairs},
@@ -535,6 +573,22 @@ func (s GatewayServiceOutcomesServerStream) SendHeaders() error {
 
 // Send sends a response message to the client.
 func (s GatewayServiceOutcomesServerStream) Send(res *v1.OutcomesResponse) error {
+	return s.stream.Send(res)
+}
+
+// GatewayServiceEarlyVerdictsServerStream is the server stream for the GatewayService's
+// EarlyVerdicts RPC.
+type GatewayServiceEarlyVerdictsServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s GatewayServiceEarlyVerdictsServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s GatewayServiceEarlyVerdictsServerStream) Send(res *v1.EarlyVerdictsResponse) error {
 	return s.stream.Send(res)
 }
 
@@ -612,6 +666,10 @@ func (UnimplementedGatewayServiceHandler) Cancel(context.Context, *v1.CancelRequ
 
 func (UnimplementedGatewayServiceHandler) Outcomes(context.Context, *v1.OutcomesRequest, GatewayServiceOutcomesServerStream) error {
 	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.Outcomes is not implemented")
+}
+
+func (UnimplementedGatewayServiceHandler) EarlyVerdicts(context.Context, *v1.EarlyVerdictsRequest, GatewayServiceEarlyVerdictsServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "ferry.v1.GatewayService.EarlyVerdicts is not implemented")
 }
 
 func (UnimplementedGatewayServiceHandler) ListCalls(context.Context, *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
@@ -736,6 +794,14 @@ func (c *gatewayServiceClient) Outcomes(ctx context.Context, req *v1.OutcomesReq
 		return GatewayServiceOutcomesClientStream{}, err
 	}
 	return GatewayServiceOutcomesClientStream{stream: stream}, nil
+}
+
+func (c *gatewayServiceClient) EarlyVerdicts(ctx context.Context, req *v1.EarlyVerdictsRequest) (GatewayServiceEarlyVerdictsClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, gatewayServiceEarlyVerdictsSpec(), req)
+	if err != nil {
+		return GatewayServiceEarlyVerdictsClientStream{}, err
+	}
+	return GatewayServiceEarlyVerdictsClientStream{stream: stream}, nil
 }
 
 func (c *gatewayServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsRequest) (*v1.ListCallsResponse, error) {
@@ -938,6 +1004,14 @@ func (h gatewayServiceHandler) outcomes(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	return h.svc.Outcomes(ctx, &req, GatewayServiceOutcomesServerStream{stream: stream})
+}
+
+func (h gatewayServiceHandler) earlyVerdicts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req v1.EarlyVerdictsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.EarlyVerdicts(ctx, &req, GatewayServiceEarlyVerdictsServerStream{stream: stream})
 }
 
 func (h gatewayServiceHandler) listCalls(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

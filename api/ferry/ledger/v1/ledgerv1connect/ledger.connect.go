@@ -239,7 +239,7 @@ type LedgerServiceClient interface {
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
-	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, for early offers.
+	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, or its receipts.
 	Incoming(context.Context, *v1.IncomingRequest) (LedgerServiceIncomingClientStream, error)
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
@@ -381,7 +381,7 @@ type LedgerServiceHandler interface {
 	Routes(context.Context, *v1.RoutesRequest) (*v1.RoutesResponse, error)
 	// Inbox reads undecided calls, for workers.
 	Inbox(context.Context, *v1.InboxRequest) (*v1.InboxResponse, error)
-	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, for early offers.
+	// Incoming streams the calls to a service from each delivery that the node's mempool accepts, or its receipts.
 	Incoming(context.Context, *v1.IncomingRequest, LedgerServiceIncomingServerStream) error
 	Registry(context.Context, *v1.RegistryRequest) (*v1.RegistryResponse, error)
 	// Query runs contracts' read-only handlers.
