@@ -258,7 +258,7 @@ func (b *Block) runOps(batch *txn.Batch, ops []txn.Op, byAdmin bool) {
 		case txn.Cancel:
 			result = b.cancel(op, &targets[i].key)
 		case txn.Vote, txn.Ballot, txn.Sign, txn.Join, txn.Leave, txn.Applied, txn.Swamped, txn.Renew, txn.EarlyBallot,
-			txn.Retract:
+			txn.Retract, txn.Clear:
 			result = b.work(op)
 		case txn.Report:
 			result = b.takeReport(op)

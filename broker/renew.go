@@ -125,3 +125,12 @@ func (b *Block) takeRenew(w *workerRecord, p *pair, op *txn.Op) event.Result {
 	}
 	return event.Result{Code: event.Done}
 }
+
+// takeClear gives back the renewals of a call that has not crashed its worker, since their bound is for one that does.
+func (b *Block) takeClear(p *pair, op *txn.Op) event.Result {
+	if op.Index > p.done && p.custody.renewals > 0 {
+		p.custody.renewals = 0
+		b.touch(p)
+	}
+	return event.Result{Code: event.Done}
+}

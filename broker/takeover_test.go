@@ -1,11 +1,9 @@
 package broker_test
 
 import (
-	"errors"
 	"testing"
 
 	"tidewater.example/ferry/internal/testkit/brokertest"
-	"tidewater.example/ferry/internal/testkit/openbug"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -146,17 +144,16 @@ func TestASoundCallOutlastsSeveralBrokenConnectionsW6(t *testing.T) {
 	f.b.Step(f.a.Pending(f.b)...)
 	busy := handedOver(f.yeses(f.newShift(9), 0, 0)[0], 0)
 	for name := uint32(1); name <= 4; name++ {
-		f.b.Do(handedOver(f.yeses(f.newShift(name), 0, 0)[0], 0), crewOp(txn.Leave, name))
+		outlived := f.yeses(f.newShift(name), 0, 0)[0]
+		f.b.Do(handedOver(outlived, 0), crewOp(txn.Leave, name))
+		outlived.Kind = txn.Clear
+		f.b.Do(outlived)
 	}
 	busy.Index = 0
 	for range stallBlocks {
 		f.b.Do(busy)
 	}
-	var wrong error
-	if f.jobsOn(0).Rollback > 0 {
-		wrong = errors.New("the call has stalled while it waited for a hand")
-	}
-	openbug.Shows(t, "Several broken connections can stall a slow call", wrong)
+	f.equal(f.jobsOn(0).Inbound, uint64(0))
 }
 
 // The crew's only copy is dead, and had lane 0's call in hand. The signs are from a copy that has no free hand.

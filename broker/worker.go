@@ -86,6 +86,8 @@ func (b *Block) work(op *txn.Op) event.Result {
 		return b.takeBallot(w, p, op)
 	case txn.EarlyBallot:
 		return b.takeEarlyBallot(w, p, op)
+	case txn.Clear:
+		return b.takeClear(p, op)
 	case txn.Retract:
 		return b.takeRetract(p, op)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
@@ -67,13 +68,29 @@ func (w *work) hasLiveJob() bool {
 }
 
 // letGo frees the job's hand, if it has one.
-func (w *work) letGo(j *job) {
+func (w *work) letGo(stream context.Context, j *job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.inHand[j.pair] == j {
+		if stream.Err() != nil {
+			w.outlive(j)
+		}
 		delete(w.inHand, j.pair)
 		wake.Raise(w.turn)
 	}
+}
+
+// outlive notes, once, a job that was in hand when its stream ended. It needs the lock.
+func (w *work) outlive(j *job) {
+	if !j.outlived && len(w.outlived) < w.hands() {
+		j.outlived, w.outlived[j.pair] = true, &ferryv1.UnfinishedRun{Pair: j.Pair, Round: j.Round, Index: j.first}
+	}
+}
+
+func (w *work) outlivedRuns() []*ferryv1.UnfinishedRun {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Collect(maps.Values(w.outlived))
 }
 
 func (w *work) holder(pair pairName) *job {

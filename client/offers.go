@@ -34,6 +34,8 @@ type job struct {
 	voted bool
 	// overtaken says that the first call was decided without this job's vote, and begun that Vote has had the run.
 	overtaken, begun bool
+	// outlived says that its stream has ended while it was in hand.
+	outlived bool
 	// inVain says that Vote answered the run once it was void.
 	inVain bool
 }
@@ -70,7 +72,7 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	req := &ferryv1.OffersRequest{
 		Service: w.Service, MinHeight: w.lastSeen(), Shared: w.Shared, Unfinished: unfinished,
 		Concurrency: uint32(w.hands()), MaxRun: uint32(w.MaxRun), InParts: true, AwaitsVoid: true, Replaces: w.round,
-		Early: w.Early || !w.Shared, HeartbeatMs: uint32(w.heartbeat().Milliseconds()),
+		Outlived: w.outlivedRuns(), Early: w.Early || !w.Shared, HeartbeatMs: uint32(w.heartbeat().Milliseconds()),
 	}
 	// No offer or vote outlives its stream. The next stream's runs give back what its votes reserved.
 	group, ctx := errgroup.WithContext(ctx)
@@ -94,6 +96,9 @@ func (w *work) followOffers(ctx context.Context, a *attempt) error {
 	err := group.Wait()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	for _, j := range w.inHand {
+		w.outlive(j)
+	}
 	clear(w.jobs)
 	clear(w.over)
 	w.waiting, w.coming = nil, nil
@@ -118,6 +123,7 @@ func (w *work) accept(ctx context.Context, res *ferryv1.OffersResponse) (jobs []
 	if res.Coming != nil || len(res.Runs) > 0 {
 		w.coming = res.Coming
 	}
+	clear(w.outlived) // The gateway has them.
 	w.round = cmp.Or(res.Round, w.round)
 	for _, run := range res.Runs {
 		w.round, w.runs = run.Round, w.runs+1
@@ -176,7 +182,7 @@ func (w *work) answer(ctx context.Context, j *job, box *ballotBox) error {
 			box.put(ctx, ballot, callOverheadBytes)
 		}
 	}
-	w.letGo(j)
+	w.letGo(ctx, j)
 	box.cast(ctx, j.Pair, j.Round, votes)
 	return err
 }

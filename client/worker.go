@@ -126,7 +126,7 @@ func (c *Client) newWork(ctx context.Context, worker Worker) *work {
 		verdicts: make(chan *ferryv1.VerdictsResponse, maxUncommitted), unreported: wake.NewSignal(),
 		read: worker.Cursor, applied: worker.Cursor, moved: make(chan struct{}), reserved: reservations{},
 		jobs: map[pairName][]*job{}, decided: map[pairName]decision{}, over: map[pairName]uint64{},
-		inHand: map[pairName]*job{},
+		inHand: map[pairName]*job{}, outlived: map[pairName]*ferryv1.UnfinishedRun{},
 	}
 }
 
@@ -159,6 +159,8 @@ type work struct {
 	// waiting has those that are not begun, in order. inHand has those in progress, of this stream or an earlier one.
 	waiting []*job
 	inHand  map[pairName]*job
+	// outlived has those that were in hand when a stream ended, until another begins.
+	outlived map[pairName]*ferryv1.UnfinishedRun
 	// runs counts those that have come.
 	runs uint64
 	// round is the last that a stream of offers sent.

@@ -26,3 +26,24 @@ func earlyBallots(w *world) {
 	s.do(s.b, ballot("wheat", 1))
 	s.is(routeOf(s.b, s.a).Decided, 1)
 }
+
+// A call is cleared of a renewal, and is taken back from a copy that is unheard while another is at work.
+func outlivedCalls(w *world) {
+	s := w.stage("ab", clerk())
+	s.do(s.a, s.call("b/worker", ""))
+	s.rounds(1)
+	s.do(s.b, txn.Op{Kind: txn.Join, Service: "worker", Round: 1 << 32})
+	handed := sign(1, 0)
+	handed.Round = s.b.View().Baton("worker").Crew[0].Round(0)
+	s.do(s.b, handed)
+	outsider := sign(0, 0)
+	outsider.Round = s.b.View().Baton("worker").Begin(4).Round(0)
+	for range 40 {
+		s.do(s.b, outsider)
+	}
+	handed.Kind = txn.Clear
+	s.do(s.b, handed)
+	held, _ := s.b.View().Held("worker", 1)
+	s.is(held[0].HandedOver, false)
+	s.is(held[0].Renewals, 0)
+}

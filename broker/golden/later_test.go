@@ -16,7 +16,7 @@ var storiesSince = map[uint32]map[string]story{
 	6: {"renewals": {play: renewals}},
 	7: {
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
-		"early ballots": {play: earlyBallots},
+		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
 	},
 }
 

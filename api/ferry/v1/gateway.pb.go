@@ -3602,7 +3602,10 @@ type OffersRequest struct {
 	Early bool `protobuf:"varint,11,opt,name=early,proto3" json:"early,omitempty"`
 	// With `shared`: while it has a run, the copy sends a vote or a heartbeat this often, from 20 to 250. It then loses
 	// its pairs once it has missed three, in place of after 0.8 s.
-	HeartbeatMs   uint32 `protobuf:"varint,12,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	HeartbeatMs uint32 `protobuf:"varint,12,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`
+	// With `concurrency`: the runs that were in hand when this copy's last stream ended, each with its first unanswered
+	// call. The copy has outlived them, so under rules 7 that end does not count against those calls. List each once.
+	Outlived      []*UnfinishedRun `protobuf:"bytes,13,rep,name=outlived,proto3" json:"outlived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3719,6 +3722,13 @@ func (x *OffersRequest) GetHeartbeatMs() uint32 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *OffersRequest) GetOutlived() []*UnfinishedRun {
+	if x != nil {
+		return x.Outlived
+	}
+	return nil
 }
 
 // UnfinishedRun is a run that has outlived its stream.
@@ -5286,7 +5296,7 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	"timeUnixMs\x12!\n" +
 	"\fstrict_after\x18\x05 \x01(\bR\vstrictAfter\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\bR\x06series\x12\x14\n" +
-	"\x05rules\x18\a \x01(\rR\x05rules\"\x95\x03\n" +
+	"\x05rules\x18\a \x01(\rR\x05rules\"\xca\x03\n" +
 	"\rOffersRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12.\n" +
 	"\bencoding\x18\x02 \x01(\x0e2\x12.ferry.v1.EncodingR\bencoding\x12\x1d\n" +
@@ -5304,7 +5314,8 @@ const file_ferry_v1_gateway_proto_rawDesc = "" +
 	" \x03(\v2\x17.ferry.v1.UnfinishedRunR\n" +
 	"unfinished\x12\x14\n" +
 	"\x05early\x18\v \x01(\bR\x05early\x12!\n" +
-	"\fheartbeat_ms\x18\f \x01(\rR\vheartbeatMs\"_\n" +
+	"\fheartbeat_ms\x18\f \x01(\rR\vheartbeatMs\x123\n" +
+	"\boutlived\x18\r \x03(\v2\x17.ferry.v1.UnfinishedRunR\boutlived\"_\n" +
 	"\rUnfinishedRun\x12\"\n" +
 	"\x04pair\x18\x01 \x01(\v2\x0e.ferry.v1.PairR\x04pair\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -5629,82 +5640,83 @@ var file_ferry_v1_gateway_proto_depIdxs = []int32{
 	77,  // 63: ferry.v1.PairsResponse.pairs:type_name -> ferry.v1.PairStatus
 	0,   // 64: ferry.v1.OffersRequest.encoding:type_name -> ferry.v1.Encoding
 	51,  // 65: ferry.v1.OffersRequest.unfinished:type_name -> ferry.v1.UnfinishedRun
-	71,  // 66: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
-	53,  // 67: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
-	56,  // 68: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
-	71,  // 69: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
-	54,  // 70: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
-	70,  // 71: ferry.v1.Offer.json:type_name -> google.protobuf.Value
-	75,  // 72: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
-	70,  // 73: ferry.v1.Vote.json:type_name -> google.protobuf.Value
-	71,  // 74: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
-	55,  // 75: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
-	56,  // 76: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
-	71,  // 77: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
-	70,  // 78: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
-	27,  // 79: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
-	27,  // 80: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
-	0,   // 81: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
-	69,  // 82: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
-	27,  // 83: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
-	71,  // 84: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
-	72,  // 85: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
-	73,  // 86: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
-	70,  // 87: ferry.v1.Decision.json:type_name -> google.protobuf.Value
-	70,  // 88: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
-	12,  // 89: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
-	14,  // 90: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
-	18,  // 91: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
-	21,  // 92: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
-	23,  // 93: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
-	25,  // 94: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
-	28,  // 95: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
-	10,  // 96: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
-	30,  // 97: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
-	35,  // 98: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
-	33,  // 99: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
-	37,  // 100: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
-	39,  // 101: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
-	41,  // 102: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
-	43,  // 103: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
-	46,  // 104: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
-	48,  // 105: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
-	50,  // 106: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
-	57,  // 107: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
-	59,  // 108: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
-	67,  // 109: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
-	61,  // 110: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
-	63,  // 111: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
-	65,  // 112: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
-	13,  // 113: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
-	15,  // 114: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
-	19,  // 115: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
-	22,  // 116: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
-	24,  // 117: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
-	26,  // 118: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
-	29,  // 119: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
-	11,  // 120: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
-	31,  // 121: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
-	36,  // 122: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
-	34,  // 123: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
-	38,  // 124: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
-	40,  // 125: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
-	42,  // 126: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
-	44,  // 127: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
-	47,  // 128: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
-	49,  // 129: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
-	52,  // 130: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
-	58,  // 131: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
-	60,  // 132: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
-	68,  // 133: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
-	62,  // 134: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
-	64,  // 135: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
-	66,  // 136: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
-	113, // [113:137] is the sub-list for method output_type
-	89,  // [89:113] is the sub-list for method input_type
-	89,  // [89:89] is the sub-list for extension type_name
-	89,  // [89:89] is the sub-list for extension extendee
-	0,   // [0:89] is the sub-list for field type_name
+	51,  // 66: ferry.v1.OffersRequest.outlived:type_name -> ferry.v1.UnfinishedRun
+	71,  // 67: ferry.v1.UnfinishedRun.pair:type_name -> ferry.v1.Pair
+	53,  // 68: ferry.v1.OffersResponse.runs:type_name -> ferry.v1.Run
+	56,  // 69: ferry.v1.OffersResponse.coming:type_name -> ferry.v1.Ballot
+	71,  // 70: ferry.v1.Run.pair:type_name -> ferry.v1.Pair
+	54,  // 71: ferry.v1.Run.offers:type_name -> ferry.v1.Offer
+	70,  // 72: ferry.v1.Offer.json:type_name -> google.protobuf.Value
+	75,  // 73: ferry.v1.Offer.deal:type_name -> ferry.v1.Deal
+	70,  // 74: ferry.v1.Vote.json:type_name -> google.protobuf.Value
+	71,  // 75: ferry.v1.Ballot.pair:type_name -> ferry.v1.Pair
+	55,  // 76: ferry.v1.Ballot.votes:type_name -> ferry.v1.Vote
+	56,  // 77: ferry.v1.VoteRequest.ballots:type_name -> ferry.v1.Ballot
+	71,  // 78: ferry.v1.CompleteRequest.pair:type_name -> ferry.v1.Pair
+	70,  // 79: ferry.v1.CompleteRequest.json:type_name -> google.protobuf.Value
+	27,  // 80: ferry.v1.AppliedRequest.cursor:type_name -> ferry.v1.Cursor
+	27,  // 81: ferry.v1.VerdictsRequest.cursor:type_name -> ferry.v1.Cursor
+	0,   // 82: ferry.v1.VerdictsRequest.encoding:type_name -> ferry.v1.Encoding
+	69,  // 83: ferry.v1.VerdictsResponse.decisions:type_name -> ferry.v1.Decision
+	27,  // 84: ferry.v1.VerdictsResponse.cursor:type_name -> ferry.v1.Cursor
+	71,  // 85: ferry.v1.Decision.pair:type_name -> ferry.v1.Pair
+	72,  // 86: ferry.v1.Decision.verdict:type_name -> ferry.v1.Verdict
+	73,  // 87: ferry.v1.Decision.reason:type_name -> ferry.v1.Reason
+	70,  // 88: ferry.v1.Decision.json:type_name -> google.protobuf.Value
+	70,  // 89: ferry.v1.Decision.result_json:type_name -> google.protobuf.Value
+	12,  // 90: ferry.v1.GatewayService.Call:input_type -> ferry.v1.CallRequest
+	14,  // 91: ferry.v1.GatewayService.CallBatch:input_type -> ferry.v1.CallBatchRequest
+	18,  // 92: ferry.v1.GatewayService.CallStream:input_type -> ferry.v1.CallStreamRequest
+	21,  // 93: ferry.v1.GatewayService.Lookup:input_type -> ferry.v1.LookupRequest
+	23,  // 94: ferry.v1.GatewayService.Withdraw:input_type -> ferry.v1.WithdrawRequest
+	25,  // 95: ferry.v1.GatewayService.Cancel:input_type -> ferry.v1.CancelRequest
+	28,  // 96: ferry.v1.GatewayService.Outcomes:input_type -> ferry.v1.OutcomesRequest
+	10,  // 97: ferry.v1.GatewayService.EarlyVerdicts:input_type -> ferry.v1.EarlyVerdictsRequest
+	30,  // 98: ferry.v1.GatewayService.ListCalls:input_type -> ferry.v1.ListCallsRequest
+	35,  // 99: ferry.v1.GatewayService.ListPending:input_type -> ferry.v1.ListPendingRequest
+	33,  // 100: ferry.v1.GatewayService.ListOpenPairs:input_type -> ferry.v1.ListOpenPairsRequest
+	37,  // 101: ferry.v1.GatewayService.Prove:input_type -> ferry.v1.ProveRequest
+	39,  // 102: ferry.v1.GatewayService.Query:input_type -> ferry.v1.QueryRequest
+	41,  // 103: ferry.v1.GatewayService.Invoke:input_type -> ferry.v1.InvokeRequest
+	43,  // 104: ferry.v1.GatewayService.Logs:input_type -> ferry.v1.LogsRequest
+	46,  // 105: ferry.v1.GatewayService.Pairs:input_type -> ferry.v1.PairsRequest
+	48,  // 106: ferry.v1.GatewayService.Info:input_type -> ferry.v1.InfoRequest
+	50,  // 107: ferry.v1.GatewayService.Offers:input_type -> ferry.v1.OffersRequest
+	57,  // 108: ferry.v1.GatewayService.Vote:input_type -> ferry.v1.VoteRequest
+	59,  // 109: ferry.v1.GatewayService.Complete:input_type -> ferry.v1.CompleteRequest
+	67,  // 110: ferry.v1.GatewayService.Verdicts:input_type -> ferry.v1.VerdictsRequest
+	61,  // 111: ferry.v1.GatewayService.Applied:input_type -> ferry.v1.AppliedRequest
+	63,  // 112: ferry.v1.GatewayService.Disband:input_type -> ferry.v1.DisbandRequest
+	65,  // 113: ferry.v1.GatewayService.Report:input_type -> ferry.v1.ReportRequest
+	13,  // 114: ferry.v1.GatewayService.Call:output_type -> ferry.v1.CallResponse
+	15,  // 115: ferry.v1.GatewayService.CallBatch:output_type -> ferry.v1.CallBatchResponse
+	19,  // 116: ferry.v1.GatewayService.CallStream:output_type -> ferry.v1.CallStreamResponse
+	22,  // 117: ferry.v1.GatewayService.Lookup:output_type -> ferry.v1.LookupResponse
+	24,  // 118: ferry.v1.GatewayService.Withdraw:output_type -> ferry.v1.WithdrawResponse
+	26,  // 119: ferry.v1.GatewayService.Cancel:output_type -> ferry.v1.CancelResponse
+	29,  // 120: ferry.v1.GatewayService.Outcomes:output_type -> ferry.v1.OutcomesResponse
+	11,  // 121: ferry.v1.GatewayService.EarlyVerdicts:output_type -> ferry.v1.EarlyVerdictsResponse
+	31,  // 122: ferry.v1.GatewayService.ListCalls:output_type -> ferry.v1.ListCallsResponse
+	36,  // 123: ferry.v1.GatewayService.ListPending:output_type -> ferry.v1.ListPendingResponse
+	34,  // 124: ferry.v1.GatewayService.ListOpenPairs:output_type -> ferry.v1.ListOpenPairsResponse
+	38,  // 125: ferry.v1.GatewayService.Prove:output_type -> ferry.v1.ProveResponse
+	40,  // 126: ferry.v1.GatewayService.Query:output_type -> ferry.v1.QueryResponse
+	42,  // 127: ferry.v1.GatewayService.Invoke:output_type -> ferry.v1.InvokeResponse
+	44,  // 128: ferry.v1.GatewayService.Logs:output_type -> ferry.v1.LogsResponse
+	47,  // 129: ferry.v1.GatewayService.Pairs:output_type -> ferry.v1.PairsResponse
+	49,  // 130: ferry.v1.GatewayService.Info:output_type -> ferry.v1.InfoResponse
+	52,  // 131: ferry.v1.GatewayService.Offers:output_type -> ferry.v1.OffersResponse
+	58,  // 132: ferry.v1.GatewayService.Vote:output_type -> ferry.v1.VoteResponse
+	60,  // 133: ferry.v1.GatewayService.Complete:output_type -> ferry.v1.CompleteResponse
+	68,  // 134: ferry.v1.GatewayService.Verdicts:output_type -> ferry.v1.VerdictsResponse
+	62,  // 135: ferry.v1.GatewayService.Applied:output_type -> ferry.v1.AppliedResponse
+	64,  // 136: ferry.v1.GatewayService.Disband:output_type -> ferry.v1.DisbandResponse
+	66,  // 137: ferry.v1.GatewayService.Report:output_type -> ferry.v1.ReportResponse
+	114, // [114:138] is the sub-list for method output_type
+	90,  // [90:114] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_ferry_v1_gateway_proto_init() }

@@ -133,12 +133,19 @@ func (srv *Server) Offers(
 		return cause.InvalidError("heartbeat_ms needs shared, and is from %v to %v", leastHeartbeat, txn.SignEvery)
 	case len(req.Unfinished) > int(req.Concurrency) || len(req.Unfinished) > 0 && !req.AwaitsVoid:
 		return cause.InvalidError("unfinished needs awaits_void, and has at most as many runs as concurrency")
+	case len(req.Outlived) > int(req.Concurrency):
+		return cause.InvalidError("outlived has at most as many runs as concurrency")
+	}
+	clears, failure := srv.clearsOf(service.Name, req.Outlived)
+	if failure != nil {
+		return cause.Error(failure)
 	}
 	if err := wire.Send(&ferryv1.OffersResponse{}); err != nil {
 		return err
 	}
 	s := srv.newStream(ctx, service, req)
 	s.wire = wire
+	s.post(clears...)
 	s.fail(s.run())
 	return context.Cause(s.request)
 }

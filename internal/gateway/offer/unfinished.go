@@ -9,6 +9,7 @@ import (
 
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	ferryv1 "tidewater.example/ferry/api/ferry/v1"
+	"tidewater.example/ferry/internal/gateway/submit"
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
@@ -21,6 +22,20 @@ func unfinishedOf(req *ferryv1.OffersRequest) map[caller]*ferryv1.UnfinishedRun 
 		unfinished[callerOf(run.Pair)] = run
 	}
 	return unfinished
+}
+
+// clearsOf returns the operations that tell the ledger which calls have not crashed the worker.
+func (srv *Server) clearsOf(service string, outlived []*ferryv1.UnfinishedRun) (ops []txn.Op, _ *ferryv1.Failure) {
+	for _, run := range outlived {
+		e := submit.Entry{Op: callerOf(run.Pair).op(txn.Clear, service, run.Round)}
+		if e.Check(run.Pair.GetLane()); e.Failure != nil {
+			return nil, e.Failure
+		}
+		if e.Op.Index = run.Index; srv.gateway.Rules() >= txn.EarlyRules {
+			ops = append(ops, e.Op)
+		}
+	}
+	return ops, nil
 }
 
 // hands is how many of the desk's runs the worker can have in progress.

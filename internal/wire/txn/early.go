@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// EarlyRules is the first version of the rules that has EarlyBallot and Retract.
+	// EarlyRules is the first version of the rules that has EarlyBallot, Retract and Clear.
 	EarlyRules = 7
 	// EarlyCalls is the most calls that an EarlyBallot names.
 	EarlyCalls = BallotVotes

@@ -64,6 +64,8 @@ const (
 	EarlyBallot
 	// Retract ends a pair's round: Service, Peer, Lane, Round.
 	Retract
+	// Clear says that a worker has outlived a call that it had in hand: Service, Peer, Lane, Index.
+	Clear
 )
 
 // sendInSeries is the first byte of a Send that has a series, which comes next.
@@ -127,7 +129,7 @@ func (op *Op) Validate() error {
 			}
 		}
 	case Withdraw, Cancel, Vote, Complete, Invoke:
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		if err := op.checkWork(); err != nil {
 			return err
 		}
@@ -206,7 +208,7 @@ func (op *Op) append(out []byte) []byte {
 		out = codec.AppendBytes(appendPeer(append(out, byte(op.Cast().Answer)), op.Peer, op.Lane), op.Body)
 	case Admin:
 		out = codec.AppendBytes(out, op.Body)
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		out = op.appendWork(out)
 	case Complete, Invoke:
 		out = op.appendLocal(out)
@@ -251,7 +253,7 @@ func (op *Op) read(r *codec.Reader) {
 		op.Peer, op.Lane, op.Body = contract.Address{Ledger: r.Text(), Service: r.Text()}, r.Byte(), r.Bytes()
 	case Admin:
 		op.Body = r.Bytes()
-	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract:
+	case Ballot, Sign, Join, Leave, Applied, Swamped, Report, Renew, EarlyBallot, Retract, Clear:
 		op.readWork(r)
 	case Complete, Invoke:
 		op.readLocal(r)

@@ -32,7 +32,7 @@ func (op *Op) Rules() uint32 {
 	if onTerms || len(op.Terms) > 0 {
 		return DealTermsRules
 	}
-	if op.Kind == EarlyBallot || op.Kind == Retract {
+	if op.Kind == EarlyBallot || op.Kind == Retract || op.Kind == Clear {
 		return EarlyRules
 	}
 	if op.Kind >= Renew || op.Deal && len(op.Body) > limit.PayloadBytes {
@@ -142,7 +142,9 @@ func (op *Op) checkWork() error {
 }
 
 // isSignLike reports whether the operation is encoded as a Sign is.
-func (op *Op) isSignLike() bool { return op.Kind == Sign || op.Kind == Renew || op.Kind == Retract }
+func (op *Op) isSignLike() bool {
+	return op.Kind == Sign || op.Kind == Renew || op.Kind == Retract || op.Kind == Clear
+}
 
 func (op *Op) isBallot() bool { return op.Kind == Ballot || op.Kind == EarlyBallot }
 
