@@ -38,23 +38,24 @@ func (c *Client) Incoming(
 	showings, leave := make(chan showing), map[int]context.CancelFunc{}
 	listen := func(ctx context.Context, node int) {
 		for again := true; again; again = wake.Sleep(ctx, reopenAfter) {
-			stream, err := c.nodes[node].service.Incoming(ctx, request)
-			if err != nil {
-				continue
-			}
-			for response, err := stream.Receive(); err == nil; response, err = stream.Receive() {
+			err := c.incomingAt(ctx, node, request, func(calls []*ledgerv1.IncomingCall) {
 				select {
-				case showings <- showing{node, response.GetCalls()}:
+				case showings <- showing{node, calls}:
 				case <-ctx.Done():
 				}
+			})
+			if !Refusal(err) {
+				_, _ = c.Info(ctx, new(ledgerv1.InfoRequest)) // Any read finds the nodes that answer.
 			}
-			_ = stream.Close()
 		}
 	}
 	review := time.NewTicker(reopenAfter)
 	defer review.Stop()
 	for echoes := make(echoes, len(c.nodes)); ; {
 		prompt := *c.prompt.Load()
+		if c.believesOne() {
+			prompt = []int{c.stay.Load().index}
+		}
 		for node := range c.nodes {
 			if wanted := slices.Contains(prompt, node); wanted && leave[node] == nil {
 				during, end := context.WithCancel(ctx)
@@ -77,6 +78,23 @@ func (c *Client) Incoming(
 				handle(agreed)
 			}
 		}
+	}
+}
+
+func (c *Client) incomingAt(
+	ctx context.Context, node int, request *ledgerv1.IncomingRequest, handle func([]*ledgerv1.IncomingCall),
+) error {
+	stream, err := c.nodes[node].service.Incoming(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		handle(response.GetCalls())
 	}
 }
 
