@@ -33,8 +33,11 @@ has one bit flipped. The gateway that knows the run flips it back and adds the d
 
 One in memory is given back at a `restart`, which may now have no offers, or when the stream ends.
 
-A row that shared copies reuse is harder. A void that one copy hears says nothing of another copy, which may have voted with the same row since. Nor can the call's deadline end it, since the ledger's clock is not the database's, and may fall.
-So the PostgreSQL connector stamps a row at each early offer. If the call has not arrived after ten seconds, it disbands the crew, which voids every vote on its way, looks again, and releases the row if the stamp is the same. This needs nothing of the copy or the gateway that made the offer.
+A row that shared copies reuse is harder. A void that one copy hears says nothing of another copy, which may have voted with the same row since. Nor can the call's deadline alone end it, since the ledger's clock is not the database's, and may fall.
+So the PostgreSQL connector stamps a row at each early offer. If the call has not arrived by its deadline, it disbands the crew, which voids every vote on its way, looks again, and releases the row if the stamp is the same. This needs nothing of the copy or the gateway that made the offer.
+
+At first it waited only ten seconds. A sound call that came later was then released and reserved again, though apps were told that `reserve` runs once, and one that forwards the call would have made two.
+A call that is past its deadline is never offered again.
 
 An offer that differs from such a row is refused, and its verdict releases the row. Replacing the row would save that call, but is wrong when the new offer is the false one, and would take a second mechanism for a case that needs a source's fork.
 

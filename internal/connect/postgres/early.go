@@ -13,11 +13,14 @@ import (
 )
 
 // A call that was offered early may never arrive, and then gets no verdict. Its reservation is ended once no vote that
-// it led to can count, whichever copy cast that. The clock only says when to look. See journal/early-offers.md.
+// it led to can count, whichever copy cast that. That waits for its deadline, since a call that is only late would be
+// offered again, and reserve would run twice for it. See journal/early-offers.md.
 
 const (
 	earlyPatience, earlyLookEvery = 10 * time.Second, 2 * time.Second
 	earlyAtOnce                   = 256
+	// longestWait is past any deadline that a sound source gives.
+	longestWait = 8 * 24 * time.Hour
 )
 
 // An earlyCall has a row that only early offers have made or used, the last of them at OfferedAt.
@@ -46,10 +49,7 @@ func (t *term) watchEarly(ctx context.Context) {
 }
 
 func (t *term) voidEarly(ctx context.Context) error {
-	const query = `SELECT source, lane, index, early_at FROM ferry.incoming
-		WHERE destination = $1 AND early_at < now() - $2::interval ORDER BY early_at LIMIT $3`
-	rows, _ := t.work.Query(ctx, query, t.Service, earlyPatience, earlyAtOnce)
-	calls, err := pgx.CollectRows(rows, pgx.RowToStructByPos[earlyCall])
+	calls, err := t.expiredEarly(ctx)
 	if err != nil || len(calls) == 0 {
 		return err
 	}
@@ -69,6 +69,24 @@ func (t *term) voidEarly(ctx context.Context) error {
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// expiredEarly goes by the ledger's clock, which it reads only if some call is old.
+func (t *term) expiredEarly(ctx context.Context) ([]earlyCall, error) {
+	const old = " FROM ferry.incoming WHERE destination = $1 AND early_at < now() - $2::interval"
+	var some bool
+	err := t.work.QueryRow(ctx, "SELECT EXISTS (SELECT"+old+")", t.Service, earlyPatience).Scan(&some)
+	if !some {
+		return nil, err
+	}
+	info, err := t.client.Info(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows, _ := t.work.Query(ctx, "SELECT source, lane, index, early_at"+old+
+		" AND least(deadline, early_at + $3::interval) < $4 ORDER BY early_at LIMIT $5",
+		t.Service, earlyPatience, longestWait, time.UnixMilli(info.TimeUnixMs), earlyAtOnce)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[earlyCall])
 }
 
 func (t *term) haveArrived(ctx context.Context, calls []earlyCall) ([]bool, error) {

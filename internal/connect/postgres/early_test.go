@@ -1,23 +1,28 @@
 package postgres_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // disown leaves south with a reservation for a call that north has forgotten.
-func disown(t *testing.T) *bank {
+func disown(t *testing.T, timeout time.Duration) *bank {
 	b := south(t)
 	b.exec("CREATE TABLE releases (amount text, reason text)")
 	b.prefix("release", "INSERT INTO releases VALUES (call.payload ->> 'amount', call.reason);")
 	b.connect()
 	b.send(payment(0, "bob", 1))("executed")
 	b.Disown("north", "south", func() {
-		b.send(payment(0, "ann", -700))
+		call := payment(0, "ann", -700)
+		call.Timeout = timeout
+		b.send(call)
 		b.becomes(accounts, "ann 1000 700, bob 1001 0")
 	})
 	return b
 }
 
 func TestTheReservationOfAnEarlyOfferIsReleasedIfItsCallNeverArrivesW7(t *testing.T) {
-	b := disown(t)
+	b := disown(t, 10*time.Second)
 	b.Process("south.copy0").Kill()
 	b.start("copy1")
 	b.becomes(accounts, "ann 1000 0, bob 1001 0")
@@ -29,8 +34,7 @@ func TestTheReservationOfAnEarlyOfferIsReleasedIfItsCallNeverArrivesW7(t *testin
 }
 
 func TestAnotherCallDoesNotInheritTheReservationOfAnEarlyOfferW7(t *testing.T) {
-	b := disown(t)
-	b.exec("UPDATE ferry.incoming SET early_at = now() + interval '1 hour'")
+	b := disown(t, time.Hour)
 	ends := b.send(payment(0, "ann", -5000))
 	b.Start("relay-0")
 	ends("rolled_back refused another call was offered with this index")
@@ -50,4 +54,27 @@ func TestARestoredReservationOfAVoidOfferIsNotCommittedW7(t *testing.T) {
 		SELECT ferry.enqueue(ARRAY[ROW('` + pair + `', 1, 2, NULL, 'executed', NULL, NULL,
 			'{"account": "bob", "amount": -7}', NULL, false, NULL, NULL, 1, 0, NULL, false, NULL)::ferry.inbox])`)
 	b.becomes(accounts, "ann 1000 0, bob 994 0")
+}
+
+// The delivery is lost once it has been offered early, and its relay is away for longer than the connector's patience.
+func TestReserveRunsOnceForAnEarlyOfferWhoseCallIsOnlyLateW7(t *testing.T) {
+	b := south(t)
+	b.exec("CREATE TABLE runs (step text, lane integer)")
+	b.prefix("reserve", "INSERT INTO runs VALUES ('reserve', call.lane);")
+	b.prefix("release", "INSERT INTO runs VALUES ('release', call.lane);")
+	b.connect()
+	b.send(payment(0, "bob", 1))("executed")
+	var late, expired func(string)
+	b.LoseDelivery("south", func() {
+		brief := payment(2, "bob", -9)
+		brief.Timeout = 10 * time.Second
+		late, expired = b.send(payment(1, "ann", -700)), b.send(brief)
+		b.becomes(accounts, "ann 1000 700, bob 1001 9")
+	})
+	b.becomes("SELECT count(*) > 0 FROM runs WHERE step = 'release' AND lane = 2", "true")
+	b.Start("relay-0")
+	late("executed")
+	expired("rolled_back expired")
+	b.becomes(accounts, "ann 300 0, bob 1001 0")
+	b.is("SELECT * FROM runs WHERE lane > 0 ORDER BY lane, step", "reserve 1, release 2, reserve 2")
 }

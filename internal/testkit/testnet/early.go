@@ -24,6 +24,20 @@ func (n *Net) Disown(source, destination string, send func()) {
 	}
 	n.Start(processes...)
 
+	n.LoseDelivery(destination, send)
+
+	n.Stop(processes...)
+	for _, dir := range state {
+		n.Must(os.RemoveAll(dir))
+		n.Must(os.Rename(dir+".backup", dir))
+	}
+	n.OK("vouch", source)
+	n.Start(processes...)
+}
+
+// LoseDelivery has a simulated ledger verify the calls that send makes, and then lose them. The relay is left stopped.
+func (n *Net) LoseDelivery(destination string, send func()) {
+	n.Helper()
 	control := n.Control(destination)
 	halt := func(halted bool) {
 		_, err := control.Halt(n.Ctx, &simv1.HaltRequest{Halted: halted})
@@ -35,18 +49,11 @@ func (n *Net) Disown(source, destination string, send func()) {
 	}
 	halt(true)
 	send()
-	n.Stop(append(processes, "relay-0")...)
+	n.Stop("relay-0")
 	drop(1)
 	halt(false)
 	n.Until("the delivery is lost", func() bool {
 		return n.Metric(destination+".node0", "ferry_ledger_mempool_transactions") == 0
 	})
 	drop(0)
-
-	for _, dir := range state {
-		n.Must(os.RemoveAll(dir))
-		n.Must(os.Rename(dir+".backup", dir))
-	}
-	n.OK("vouch", source)
-	n.Start(processes...)
 }
