@@ -14,6 +14,7 @@ import (
 	ledgerv1 "tidewater.example/ferry/api/ferry/ledger/v1"
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/archive"
+	"tidewater.example/ferry/internal/storage/store"
 	"tidewater.example/ferry/internal/wire/codec"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/route"
@@ -25,8 +26,13 @@ const folderBlocks = 256
 // recordSuffix ends the name of a copy without writes.
 const recordSuffix = ".attested"
 
-// decidedField is where a copy's record has Block.Decided. No record has that field, so earlier releases pass over it.
-const decidedField protowire.Number = 1000
+// A copy's record ends with Block.Decided in one of these fields. No record has them, so a release passes over one that
+// it does not know, and can still restore from the copy. See journal/abridged-copies.md.
+const (
+	decidedField protowire.Number = 1000
+	// abridgedField is for FenceRules and later. It quotes the copy's writes and then its record, which have the payloads.
+	abridgedField protowire.Number = 1001
+)
 
 func hasWrites(o archive.Object) bool { return !strings.HasSuffix(o.Name, recordSuffix) }
 
@@ -73,21 +79,20 @@ func (f folder) putBlock(ctx context.Context, key ed25519.PrivateKey, b Block) e
 
 // encodeBlock gives a voucher for the block's commitment, the record with its length, and the writes.
 func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []byte, _ error) {
-	const headBytes = 128
-	content := append(make([]byte, 0, headBytes+b.size()), f.vouch(key, blockDomain, event.CommitmentOf(b.Record))...)
-	decided := b.Decided
-	if decided != nil {
-		tag := protowire.AppendTag(nil, decidedField, protowire.BytesType)
-		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
-	}
-	content = codec.AppendUints(content, uint64(proto.Size(b.Record)+sizeOf(decided)))
-	content, err := proto.MarshalOptions{}.MarshalAppend(content, b.Record)
+	record, err := proto.Marshal(b.Record)
 	if err != nil {
 		return "", nil, err
 	}
-	for _, piece := range slices.Concat(decided, b.Writes) {
-		content = append(content, piece...)
+	field, decided := decidedField, b.Decided
+	if decided != nil && b.Fenced {
+		field, decided = abridgedField, store.Abridge(decided, append(slices.Clip(b.Writes), record))
 	}
+	if decided != nil {
+		tag := protowire.AppendTag(nil, field, protowire.BytesType)
+		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
+	}
+	head := codec.AppendUints(f.vouch(key, blockDomain, event.CommitmentOf(b.Record)), uint64(len(record)+sizeOf(decided)))
+	content := bytes.Join(slices.Concat([][]byte{head, record}, decided, b.Writes), nil)
 	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
 	}
@@ -100,14 +105,19 @@ type blockCopy struct {
 	name       string
 	record     *ledgerv1.Block
 	commitment route.Hash
-	writes     []byte
+	// encoded is the record as it is stored.
+	encoded, writes []byte
 }
 
 // decided returns nil if the copy has no Block.Decided.
 func (c *blockCopy) decided() (untrusted []byte) {
-	tag := protowire.AppendTag(nil, decidedField, protowire.BytesType)
-	if rest, found := bytes.CutPrefix(c.record.ProtoReflect().GetUnknown(), tag); found {
-		untrusted, _ = protowire.ConsumeBytes(rest)
+	unknown := c.record.ProtoReflect().GetUnknown()
+	field, kind, size := protowire.ConsumeTag(unknown)
+	if kind != protowire.BytesType || field != decidedField && field != abridgedField {
+		return nil
+	}
+	if untrusted, _ = protowire.ConsumeBytes(unknown[size:]); field == abridgedField {
+		untrusted, _ = store.Unabridge(untrusted, slices.Concat(c.writes, c.encoded)) // A malformed one is none.
 	}
 	return untrusted
 }
@@ -142,7 +152,8 @@ func (f folder) getBlockOfAnySize(ctx context.Context, o archive.Object, height 
 func (f folder) decodeBlock(o archive.Object, height uint64, content []byte) (*blockCopy, error) {
 	r := codec.NewReader(content)
 	c := &blockCopy{voucher: readVoucher(&r), name: o.Name, record: new(ledgerv1.Block)}
-	err := proto.Unmarshal(r.Bytes(), c.record)
+	c.encoded = r.Bytes()
+	err := proto.Unmarshal(c.encoded, c.record)
 	c.commitment, c.writes = event.CommitmentOf(c.record), r.Rest()
 	if err != nil || r.Done() != nil || c.record.GetHeight() != height ||
 		!f.isSigned(c.voucher, blockDomain, c.commitment) {
