@@ -14,7 +14,7 @@ const earlyPause = 5 * time.Millisecond
 // wake has the inbox applied for those of the pairs that are this copy's.
 func (t *term) wake(pairs ...string) {
 	for _, pair := range pairs {
-		if t.applies(pair) {
+		if raise(t.stirred); t.applies(pair) {
 			t.inbox.Wake(pair)
 		}
 	}

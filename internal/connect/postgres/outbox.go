@@ -12,8 +12,8 @@ import (
 	"tidewater.example/ferry/internal/connect"
 )
 
-// The outbox is polled, at the first pace while it has had news within the last and otherwise at the second. NOTIFY
-// would make the app's commits take turns at the disk, and bar it from PREPARE TRANSACTION.
+// Unless the term dozes, the outbox is polled: at the first pace while it has had news within the last, and otherwise
+// at the second. NOTIFY would make the app's commits take turns at the disk, and bar it from PREPARE TRANSACTION.
 const busyPoll, idlePoll, idleAfter = 3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Second
 
 // outbox sends the rows of one share of the pairs.
@@ -26,6 +26,8 @@ type outbox struct {
 	lines sync.WaitGroup
 	// reachedAt is when the ledger last answered a probe.
 	reachedAt atomic.Pointer[time.Time]
+	// roused tells the probe that a doze has ended.
+	roused chan struct{}
 }
 
 // maxRequests is for each peer.
@@ -48,7 +50,7 @@ func (t *term) send(ctx context.Context, s share) error {
 	if err != nil {
 		return err
 	}
-	o := &outbox{term: t, ledger: ledger, peers: map[string]chan struct{}{}}
+	o := &outbox{term: t, ledger: ledger, peers: map[string]chan struct{}{}, roused: make(chan struct{}, 1)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() { cancel(); o.lines.Wait(); ledger.Close() }()
 	o.reachedAt.Store(new(time.Now()))
@@ -56,6 +58,7 @@ func (t *term) send(ctx context.Context, s share) error {
 
 	lines := map[string]*line{}
 	seen, busyAt := "1:1:", time.Now() // No transaction is visible in this snapshot.
+	drowsyAt := busyAt.Add(dozeAfter)
 	for pause := busyPoll; connect.Sleep(ctx, pause); {
 		var news map[string]tidings
 		if news, seen, err = t.news(ctx, seen); err != nil {
@@ -72,11 +75,20 @@ func (t *term) send(ctx context.Context, s share) error {
 			}
 			lines[pair].recalls.Load().cancel(fresh.recalled)
 			lines[pair].tell(fresh.first, seen)
-			busyAt = time.Now()
+			busyAt, drowsyAt = time.Now(), time.Now().Add(dozeAfter)
 		}
 		if pause = busyPoll; time.Since(busyAt) > idleAfter {
 			pause = idlePoll
 		}
+		if time.Now().Before(drowsyAt) {
+			continue
+		}
+		if dozed, err := o.doze(ctx); err != nil {
+			return err
+		} else if dozed {
+			pause = time.Millisecond // The row that has roused it is about to commit.
+		}
+		drowsyAt = time.Now().Add(dozeAgainAfter)
 	}
 	return nil
 }

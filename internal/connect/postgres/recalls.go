@@ -25,6 +25,9 @@ func (o *outbox) probe(ctx context.Context) {
 		if _, err := o.ledger.Info(ctx); err == nil {
 			o.reachedAt.Store(new(time.Now()))
 		}
+		if o.dozing.Load() { // It has no row to cancel.
+			rest(ctx, o.roused, nil)
+		}
 	}
 }
 

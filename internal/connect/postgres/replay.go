@@ -26,6 +26,7 @@ func (t *term) check(ctx context.Context) {
 	}
 	for free, ok := false, true; ok; ok = connect.Sleep(ctx, renewEvery) {
 		if free && !t.replaying.Load() {
+			rest(ctx, t.replayBegun, nil)
 			continue
 		}
 		var err error

@@ -60,6 +60,10 @@ type term struct {
 	fence atomic.Uint64
 	// looks counts the survey's finished looks at all of the service's pairs.
 	looks atomic.Uint64
+	// dozing says that the outbox is empty, and is not polled. stirred brings the next heartbeat forward, and replayBegun
+	// wakes check.
+	dozing               atomic.Bool
+	stirred, replayBegun chan struct{}
 }
 
 // share is a copy's place among the service's copies. Two may overlap for a moment, which only repeats work.
@@ -76,6 +80,7 @@ func newTerm(cfg *Config, c *client.Client, database *pgxpool.Config, reporter *
 		Config: cfg, id: rand.Text(), client: c, reporter: reporter, retries: connect.NewRetries(cfg.Connections),
 		verdicts: stream{name: "verdicts", past: connect.Accepted, all: connect.Verdicts},
 		outcomes: stream{name: "outcomes", past: connect.Outcomes, all: connect.Outcomes},
+		stirred:  make(chan struct{}, 1), replayBegun: make(chan struct{}, 1),
 	}
 	t.database = t.sessions(database)
 	return t
@@ -151,6 +156,9 @@ func (t *term) enlist(ctx context.Context, conn *pgx.Conn) error {
 		_, err = conn.Exec(ctx, "SELECT ferry.enlist($1, $2, $3), ferry.commit_durably()", t.id, t.Service, t.Serve)
 	}
 	if err == nil {
+		_, err = conn.Exec(ctx, "SELECT ferry.rouse()") // The other copies have new shares.
+	}
+	if err == nil {
 		// Any failure that is not over is soon reported again.
 		const forget = `DELETE FROM ferry.problems WHERE ctid = ANY (ARRAY(
 			SELECT ctid FROM ferry.problems WHERE starts_with(pair, $1 || ' ') AND kind IN ('applying', 'sending')
@@ -168,7 +176,7 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 		FROM ferry.beat($1, $2)`
 	stopSending := func() {}
 	defer func() { stopSending() }()
-	for ok := true; ok; ok = connect.Sleep(ctx, beatEvery) {
+	for ok, calm := true, false; ok; ok = t.awaitBeat(ctx, calm) {
 		var now share
 		var waiting, problems []string
 		var replaying bool
@@ -185,6 +193,9 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 		}
 		if t.replaying.Store(replaying); hold != "" {
 			problems = append([]string{hold}, problems...)
+		}
+		if calm = !replaying && len(problems) == 0; replaying {
+			raise(t.replayBegun)
 		}
 		t.reporter.Set(problems...)
 		t.notices.Wake(t.Service)
