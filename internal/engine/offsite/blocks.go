@@ -30,7 +30,7 @@ const recordSuffix = ".attested"
 // it does not know, and can still restore from the copy. See journal/abridged-copies.md.
 const (
 	decidedField protowire.Number = 1000
-	// abridgedField is for FenceRules and later. It quotes the copy's writes and then its record, which have the payloads.
+	// abridgedField is for FenceRules and later. It quotes the payloads in the copy's writes and then its record.
 	abridgedField protowire.Number = 1001
 )
 
@@ -91,7 +91,8 @@ func (f folder) encodeBlock(key ed25519.PrivateKey, b Block) (name string, _ []b
 		tag := protowire.AppendTag(nil, field, protowire.BytesType)
 		decided = append([][]byte{protowire.AppendVarint(tag, uint64(sizeOf(decided)))}, decided...)
 	}
-	head := codec.AppendUints(f.vouch(key, blockDomain, event.CommitmentOf(b.Record)), uint64(len(record)+sizeOf(decided)))
+	head := f.vouch(key, blockDomain, event.CommitmentOf(b.Record))
+	head = codec.AppendUints(head, uint64(len(record)+sizeOf(decided)))
 	content := bytes.Join(slices.Concat([][]byte{head, record}, decided, b.Writes), nil)
 	if name = f.blockName(tagOf(key), b.Record.GetHeight()); b.Writes == nil {
 		name += recordSuffix
