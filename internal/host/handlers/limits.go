@@ -10,6 +10,8 @@ import (
 const (
 	// A service is slow if its runs take slowRun on average. Quicker work is the budget's business.
 	slowRun = 50 * time.Microsecond
+	// Long runs that are under briefRun overrun no block in which their service is quick on average.
+	briefRun = 10 * slowRun
 	// rememberedRuns is the weight that earlier blocks have in that average.
 	rememberedRuns = 64
 	// trialRuns is the limit on the queued work of a service that this node has never timed.
@@ -299,6 +301,10 @@ func (h *Watcher) overrun(
 		long := longOf(t)
 		// One run is the least that a limit allows, and a small part of the time is not to blame.
 		if most == 1 || long.took < took/time.Duration(2*len(h.timings)) {
+			continue
+		}
+		// A block decodes some of its calls itself, among many that helpers have. It then is only large.
+		if t != inHand && t.latest.each() < slowRun && long.each() < briefRun {
 			continue
 		}
 		// A Send needs its proof here too, or a run that is still going while the rest of the process is not paused.

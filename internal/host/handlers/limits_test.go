@@ -112,6 +112,17 @@ func TestAnOverrunNamesTheServiceAndSetsItsLimit(t *testing.T) {
 	h.expect(1, "two's run is long", 0, 25, 1)
 }
 
+func TestTheCallsThatALargeBlockDecodesItselfDoNotOverrunIt(t *testing.T) {
+	h := newTimed(t)
+	for range 8000 {
+		h.ran(1, "one", "Execute", 1, 100*time.Microsecond)
+		h.ran(1, "one", "Execute", 4, 5*time.Microsecond)
+	}
+	h.blames(1, nil)
+	h.ran(1, "one", "Execute", 25000, 100*time.Microsecond)
+	h.blames(1, nil, "one")
+}
+
 func TestPausesOfAStarvedMachineOverrunNoBlock(t *testing.T) {
 	h := newTimed(t)
 	h.ran(1, "one", "Execute", 5000, time.Microsecond)
