@@ -63,8 +63,6 @@ type handlerContext struct {
 	// logsFrom and keysFrom are the block's logs and broker keys before the run.
 	logsFrom int
 	keysFrom uint64
-	// lent is the run's copy of its payload or result.
-	lent []byte
 	// inBroker is left set by a panic in the broker or the store, even if the contract recovers it.
 	inBroker bool
 }
@@ -128,8 +126,9 @@ func (h *handlerContext) lend(original []byte) []byte {
 	if len(original) == 0 {
 		return original
 	}
-	h.lent = append(h.lent[:0], original...)
-	return slices.Clip(h.lent)
+	b := h.block
+	b.lent = append(b.lent[:0], original...)
+	return slices.Clip(b.lent)
 }
 
 // guard runs contract code, and returns nil if it succeeded. word makes a failure's text, and panicked gets what that

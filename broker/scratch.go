@@ -29,6 +29,8 @@ type scratch struct {
 	lastSecond         *second
 	// page is where a pair's settled log grows.
 	page []byte
+	// lent is a run's copy of its payload or result.
+	lent []byte
 	// tally is where a segment's grows.
 	tally []byte
 	// value is where a record is encoded before it is kept.
