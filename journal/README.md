@@ -21,6 +21,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [versions](versions.md): the rules' version in ledger state.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
+- [one-digest](one-digest.md): where a payload is hashed and copied, and why one digest was not built.
 - [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.
 - [resting](resting.md): how the other services go on meanwhile.
 - [one-nodes-word](one-nodes-word.md): every field that a reader takes from a single node.
@@ -117,6 +118,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [light-blocks](light-blocks.md): fewer timers for each block, less room for garbage, and why a wide network's tail is longer.
 - [gates](gates.md): what a validator reads before it signs, starts without members, and a store for each node.
 - [stops](stops.md): how a recovery stops the old validators, when it needs the operator's word, and why a restore keeps its keys.
+- [abridged-copies](abridged-copies.md): each payload once in an off-site copy, in a form that the last release can read.
 - [off-site](off-site.md): coming back from the bucket, and who uploads a block.
 - [Which validators prove an old block](proving-old-blocks.md), and whose archive it is.
 - [reseating](reseating.md): new validators without the old ones, and why no peer follows by itself.
@@ -152,6 +154,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [standby](standby.md): when a second copy of a worker takes over.
 - [hung-gateways](hung-gateways.md): how an app tells a hung gateway from a slow ledger.
 - [gateway-cost](gateway-cost.md): quiet streams, waiting calls, and why a gateway's CPU was not halved.
+- [dozing](dozing.md): how a row wakes an idle PostgreSQL connector without `NOTIFY`.
 - [connectors](connectors.md): the order of an outbox, one call for each row, and fencing in the database.
 - [restored-databases](restored-databases.md): how the connector knows of a restore, and replays it in order.
 - [connector-fence](connector-fence.md): how one withdrawal bars the calls whose keys a database has lost.

@@ -18,7 +18,7 @@ Rows commit out of the order of their sequence numbers, so a reader that follows
 A pair reads as of the last poll's snapshot, and not the present. It could otherwise take a row whose predecessor has a lower ordinal than any that it has been told of.
 The order need not be stored. Transactions that commit at the same time have none that an app could see, and all others sort alike after a crash.
 
-The connector polls, every 3 ms while busy. `NOTIFY` in the trigger would hold one lock for the whole database through each commit's wait for the disk, and bars `PREPARE TRANSACTION`, which Java's XA needs.
+The connector polls every 3 ms while busy, and [dozes](dozing.md) while idle. `NOTIFY` in the trigger would hold one lock for the whole database through each commit's wait for the disk, and bars `PREPARE TRANSACTION`, which Java's XA needs.
 
 ## One call for each row
 

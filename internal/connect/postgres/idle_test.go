@@ -28,7 +28,7 @@ func cpuOf(t testing.TB, pids ...string) (used time.Duration) {
 // BenchmarkIdle gives the CPU of a connector that has had no work for a while, and of its sessions. It then times rows,
 // each after a pause, from the start of the insert until the connector has read the row and made it durable.
 func BenchmarkIdle(t *testing.B) {
-	b := twoBanks(t, 750, "fsync=off")[0]
+	b := twoBanks(t, 750)[0]
 	own := fmt.Sprint(b.connect().Pid())
 	time.Sleep(31 * time.Second)
 	sessions := strings.Split(b.show("SELECT pid FROM pg_stat_activity WHERE application_name ~ '^ferry '"), ", ")
