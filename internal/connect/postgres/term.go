@@ -180,7 +180,8 @@ func (t *term) beat(ctx context.Context, conn *pgx.Conn) error {
 		FROM ferry.beat($1, $2)`
 	stopSending := func() {}
 	defer func() { stopSending() }()
-	for ok, calm := true, false; ok; ok = t.awaitBeat(ctx, calm) {
+	var calm bool
+	for ok := true; ok; ok = t.awaitBeat(ctx, calm) {
 		var now share
 		var waiting, problems []string
 		var replaying bool
