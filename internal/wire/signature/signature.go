@@ -1,7 +1,7 @@
 // Package signature makes and checks the Ed25519 signatures that each block needs.
 //
-// A node meets the same few keys in every block, and many signatures more than once. So the process keeps tables for
-// its keys, and remembers the latest valid signatures. Neither changes any answer. See journal/cheap-blocks.md.
+// A node meets many signatures more than once, so the process remembers the latest valid ones. That changes no answer.
+// See journal/cheap-blocks.md.
 package signature
 
 import (
@@ -60,18 +60,7 @@ func (r *Rule) Verify(s Signed) bool {
 
 // VerifyOnce is for a signature that the process will not meet again.
 func (r *Rule) VerifyOnce(s Signed) bool {
-	if !s.isSized() {
-		return false
-	}
-	table := keys.tableOf(s.Key)
-	if table != nil && table.proves(s) {
-		return true
-	}
-	valid := expandedKeys.VerifyWithOptions(s.Key, s.Message, s.Signature, r.options)
-	if valid && table == nil {
-		keys.count(s.Key)
-	}
-	return valid
+	return s.isSized() && expandedKeys.VerifyWithOptions(s.Key, s.Message, s.Signature, r.options)
 }
 
 // VerifyAll is VerifyOnce of each, at half the cost. It checks none that is remembered.

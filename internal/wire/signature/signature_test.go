@@ -52,10 +52,8 @@ func samples() (all []Signed) {
 			all = append(all, craft(secret, zero, key, paddedIdentity))
 		}
 	}
-	for range 2 * busyAfter {
-		nonce := draw()
-		all = append(all, craft(zero, nonce, paddedIdentity, encode(times(nonce, curve.EIGHT_TORSION[0]))))
-	}
+	nonce := draw()
+	all = append(all, craft(zero, nonce, paddedIdentity, encode(times(nonce, curve.EIGHT_TORSION[0]))))
 	sound := all[0]
 	for bit := range 8 * ed25519.SignatureSize {
 		changed := slices.Clone(sound.Signature)
@@ -72,7 +70,7 @@ func samples() (all []Signed) {
 }
 
 // Validators that have seen different signatures before must still agree.
-func TestNeitherTablesNorMemoryChangeAnAnswer(t *testing.T) {
+func TestMemoryChangesNoAnswer(t *testing.T) {
 	all, differing := samples(), 0
 	for pass := range 3 {
 		for i, s := range all {
@@ -88,8 +86,8 @@ func TestNeitherTablesNorMemoryChangeAnAnswer(t *testing.T) {
 			differing += len(answers) - 1
 		}
 	}
-	if table := keys.tableOf(all[0].Key); table == nil || !table.proves(all[0]) || differing == 0 {
-		t.Errorf("the samples reach no table, or none of the %d on which the rules differ", differing)
+	if differing == 0 {
+		t.Error("the rules differ on no sample")
 	}
 }
 
@@ -111,30 +109,13 @@ func TestASignatureIsTheStandardOneAndProvesNothingElse(t *testing.T) {
 	}
 }
 
-func TestMemoryIsBoundedAndRetiredKeysMakeRoom(t *testing.T) {
+func TestOnlyTheLatestSignaturesAreRemembered(t *testing.T) {
 	var c claims
 	for i := range 2*generationClaims + 1 {
 		c.add(claim{byte(i), byte(i >> 8)})
 	}
 	if c.has(claim{}) || !c.has(claim{0, generationClaims >> 8}) {
 		t.Errorf("it has %d and %d claims", len(c.older), len(c.newer))
-	}
-	var book keyBook
-	var last ed25519.PublicKey
-	for range mostTables + 1 {
-		last, _, _ = ed25519.GenerateKey(nil)
-		for range busyAfter {
-			book.count(last)
-		}
-	}
-	if book.tableOf(last) != nil {
-		t.Error("it has too many tables")
-	}
-	for range mostKeys {
-		book.count(last)
-	}
-	if book.tableOf(last) == nil {
-		t.Error("the only busy key has no table")
 	}
 }
 
@@ -146,18 +127,13 @@ func BenchmarkQuorum(b *testing.B) {
 		message := fmt.Append(nil, i)
 		all = append(all, Signed{public, message, ed25519.Sign(key, message)})
 	}
-	for name, verify := range map[string]func(Signed) bool{
-		"library": func(s Signed) bool { return expandedKeys.Verify(s.Key, s.Message, s.Signature) },
-		"tables":  Ferry.VerifyOnce,
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				for _, s := range all {
-					verify(s)
-				}
+	b.Run("apart", func(b *testing.B) {
+		for b.Loop() {
+			for _, s := range all {
+				Ferry.VerifyOnce(s)
 			}
-		})
-	}
+		}
+	})
 	b.Run("together", func(b *testing.B) {
 		for b.Loop() {
 			Ferry.VerifyAll(all)
