@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater.example/ferry/internal/transport/ledger"
@@ -27,10 +28,15 @@ type Member struct {
 	Nodes []ledger.Node
 }
 
-// Rounds chooses whom a running node asks for dismissals, and keeps the links to them, since handshakes cost far more
-// than questions. A ledger is dismissed only once it seems gone. So after a start, a lapse or a question that nobody
-// answered, it sweeps through all members, three to a question. See journal/cheap-blocks.md. The zero value is ready.
+// Rounds chooses whom a running node asks for dismissals. It sweeps through the members, three to a question.
+//
+// A ledger that is fenced through a bucket does not rest on these questions, and is dismissed only once it seems gone.
+// So its nodes sweep only after a start, a lapse or a question that nobody answered. Otherwise they keep their links,
+// since handshakes cost far more than questions. See journal/cheap-blocks.md. The zero value is ready.
 type Rounds struct {
+	// mayStay says that the ledger is fenced so.
+	mayStay atomic.Bool
+
 	mu sync.Mutex
 	// lines are those of the last question, in the order of their turns.
 	lines []*Line
@@ -62,9 +68,9 @@ func (r *Rounds) Next(members []Member) (due []*Line) {
 		r.unswept = len(members)
 	}
 	before, staying := r.lines, r.lines
-	if r.unswept > 0 {
+	if r.unswept > 0 || !r.mayStay.Load() {
 		staying, r.movedOn = nil, time.Now()
-		r.unswept -= askedAtOnce
+		r.unswept = max(0, r.unswept-askedAtOnce)
 	} else if isOlder(r.movedOn, moveOnEvery) && len(staying) > 0 {
 		staying, r.movedOn = staying[1:], time.Now()
 	}

@@ -26,6 +26,12 @@ func membersOf(count, nodes int) (members []Member) {
 	return members
 }
 
+func fencedRounds() *Rounds {
+	r := new(Rounds)
+	r.mayStay.Store(true)
+	return r
+}
+
 // askRound puts a question after the usual gap, with no I/O. It returns the nodes, and how many needed a new link.
 func askRound(t *testing.T, r *Rounds, members []Member, isDown func(*Line) bool) (asked []string, dialled int) {
 	time.Sleep(renewAfter)
@@ -45,7 +51,7 @@ func askRound(t *testing.T, r *Rounds, members []Member, isDown func(*Line) bool
 
 func TestSteadyQuestionsSeldomNeedANewLinkAndStillReachEveryMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, members := new(Rounds), membersOf(30, 4)
+		r, members := fencedRounds(), membersOf(30, 4)
 		defer r.Break()
 		for range len(members) / askedAtOnce {
 			askRound(t, r, members, nil)
@@ -79,7 +85,7 @@ func TestANodeThatMayHaveSeemedGoneSweepsThroughEveryMember(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			r := new(Rounds)
+			r := fencedRounds()
 			defer r.Break()
 			for range len(members) {
 				askRound(t, r, members, nil)
@@ -99,7 +105,7 @@ func TestANodeThatMayHaveSeemedGoneSweepsThroughEveryMember(t *testing.T) {
 
 func TestAMemberThatIsDownKeepsItsPlaceAndEachOfItsNodesIsTried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, members := new(Rounds), membersOf(3, 4)
+		r, members := fencedRounds(), membersOf(3, 4)
 		defer r.Break()
 		tried := map[string]bool{}
 		for range 4 {
@@ -136,33 +142,36 @@ func TestALaterDismissalIsShownOnTheSameLink(t *testing.T) {
 	}
 }
 
-func TestAStandstillBreaksTheRounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, members := new(Rounds), membersOf(3, 1)
-		defer r.Break()
-		var dialled atomic.Int64
-		b := Open(Config{
-			Rounds: r, Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
-			AskForDismissal: func(context.Context, *registry.Registry, func(bool)) {
-				for _, l := range r.Next(members) {
-					if l.inherited == nil {
-						dialled.Add(1)
-						l.inherited, _ = dial(l.Node, identity.NewKey())
+// No beat runs, so a gap in which nothing uses the book looks like a standstill.
+func TestOnlyAFencedNodeThatHasNotStoodStillStaysWithItsMembers(t *testing.T) {
+	for fenced, steadyLinks := range map[bool]int64{true: 0, false: askedAtOnce} {
+		synctest.Test(t, func(t *testing.T) {
+			r, members := new(Rounds), membersOf(2*askedAtOnce, 1)
+			defer r.Break()
+			var dialled atomic.Int64
+			b := Open(Config{
+				Rounds: r, Registry: func() (*registry.Registry, error) { return new(registry.Registry), nil },
+				StandsAlone: func() bool { return fenced },
+				AskForDismissal: func(context.Context, *registry.Registry, func(bool)) {
+					for _, l := range r.Next(members) {
+						if l.inherited == nil {
+							dialled.Add(1)
+							l.inherited, _ = dial(l.Node, identity.NewKey())
+						}
+						l.end(l.inherited, true)
 					}
-					l.end(l.inherited, true)
+				},
+			}, discard)
+			for i, c := range []struct {
+				gap  time.Duration
+				want int64
+			}{{0, askedAtOnce}, {renewAfter, askedAtOnce}, {renewAfter, steadyLinks}, {fresh, askedAtOnce}} {
+				time.Sleep(c.gap)
+				b.IsDismissed()
+				if synctest.Wait(); dialled.Swap(0) != c.want {
+					t.Errorf("with fenced %v, question %d did not make %d links", fenced, i, c.want)
 				}
-			},
-		}, discard)
-		// No beat runs, so a gap in which nothing uses the book looks like a standstill.
-		for i, c := range []struct {
-			gap  time.Duration
-			want int64
-		}{{0, 3}, {renewAfter, 0}, {fresh, 3}} {
-			time.Sleep(c.gap)
-			b.IsDismissed()
-			if synctest.Wait(); dialled.Swap(0) != c.want {
-				t.Errorf("question %d did not make %d links", i, c.want)
 			}
-		}
-	})
+		})
+	}
 }
