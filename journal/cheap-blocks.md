@@ -25,14 +25,16 @@ Each figure is the validators' CPU in one whole run of the light network, beside
 | Change, alone | CPU | In the profile |
 |---|---|---|
 | An upload is hashed only by CRC-32C, and a small one leaves in one write. | −6% | MD5 and the signing of chunks were 8% of the busy network. |
-| A node keeps the links on which it asks for dismissals. | −8% | The handshakes are gone. |
-| Signatures are remembered, and busy keys have tables. | −10% | A check takes 29 µs for 43 with warm caches, and 58 for 81 with cold ones. Reading a span back fell from 1.8 to 0.2. |
+| A node that is fenced through a bucket keeps the links on which it asks for dismissals. | −8% | The handshakes are gone. |
+| Signatures are remembered. | About −6% | Reading a span back fell from 1.8 to 0.2, and a proposal is checked once. The run had [tables](#signatures) too, and gave −10%. |
 | The driver takes all that waits in one turn. | −3%, and +10% in a part of that run | Nothing shows. |
-| **Those four together** | **−14%** | |
 | A view allocates room for one route, and not sixteen. | Not run apart | It was 5.6% of the garbage. |
 | A block's goroutines grow their stacks once. | Not run apart | Growing fell from 1.4 to 0.8 in the busy network. |
 | The driver looks for work only once the last block is attested. | Not run apart | Asking for the disk's free space was 1.1 there. |
 | An export sorts each key once. | Not run apart | The sort was 1.6 there, around a checkpoint. |
+
+**The target is missed.** With all of them, beside `6eb2b80e`, the validators' CPU fell by 12.1, 12.0 and 12.3% in three runs. In 14 s from the middle of each, a block cost 7.8, 7.5 and 7.5 ms, against 8.4, 8.8 and 8.9.
+Gateways and relays did not change. They add 0.8 and 0.3 ms to each validator's block, and no part of their profile that belongs to a block is over 4%.
 
 ### The checksum
 
@@ -40,6 +42,8 @@ Object Lock wants a checksum with each upload. Some stores that the last release
 uploads too. Without TLS the library also signed each chunk with SHA-256. That kept a tamperer from changing an upload, but never from forging the store's answer, on which the fence rests as much.
 
 ### Whom a node asks
+
+A ledger with no bucket rests on these questions, so it still asks the next three members each time, with new links. The table is for one that is fenced through a bucket.
 
 | Option | Why, or why not |
 |---|---|
@@ -52,8 +56,10 @@ A member that is down keeps its place, or three links could drift to the one mem
 
 ### Signatures
 
-A table holds multiples of a key, so a check is two multiplications with no doublings. It proves only a signature that every rule takes, and leaves any other to the library. So validators with different tables still agree.
-A batch of three already costs 23 µs a signature, so other ledgers' attestations stay with batches.
+A node met a proposal's signature twice, and each attestation's again when it read the archive back. One memory for each rule now serves those, and the votes that CometBFT checks a second time.
+
+[Tables for busy keys](../experiments/cheap-blocks) lost. With multiples of a key at hand, a check is two multiplications with no doublings: 29 µs for 43 with warm caches, and 58 for 81 with cold ones.
+Alone they saved 3.0, 4.1 and 4.9% of the light network's validators. But no library offers that check, and an equation of Ferry's own is too much risk for so little.
 
 ## What was not built
 
