@@ -80,6 +80,14 @@ linters:
             - tidewater.example/ferry/internal/transport
             - tidewater.example/ferry/internal/storage
             - tidewater.example/ferry/internal/host
+        wasm:
+          list-mode: lax
+          files: ["${base-path}/internal/wasm/**", "!$test", "!**/*test/*.go"]
+          deny: [{ pkg: "tidewater.example/ferry/", desc: "imports point one way; see docs/architecture.md" }]
+          allow:
+            - tidewater.example/ferry/contract
+            - tidewater.example/ferry/internal/wire
+            - tidewater.example/ferry/internal/wasm
         engine:
           list-mode: lax
           files: ["${base-path}/internal/engine/**", "!$test", "!**/*test/*.go"]
@@ -93,6 +101,7 @@ linters:
             - tidewater.example/ferry/internal/transport
             - tidewater.example/ferry/internal/storage
             - tidewater.example/ferry/internal/host
+            - tidewater.example/ferry/internal/wasm$
             - tidewater.example/ferry/internal/engine
         decide:
           list-mode: strict
@@ -173,6 +182,7 @@ linters:
             - tidewater.example/ferry/internal/transport
             - tidewater.example/ferry/internal/ops
             - tidewater.example/ferry/internal/connect
+            - tidewater.example/ferry/internal/wasm
             - tidewater.example/ferry/internal/gateway/content$
             - tidewater.example/ferry/internal/adapter$
         cosmos:

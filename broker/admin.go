@@ -20,6 +20,10 @@ func (b *Block) administer(signer registry.Key, encoded []byte) event.Result {
 		return event.Result{Code: event.Rejected, Detail: registry.ErrNotAChange.Error()}
 	case change.Unsign != 0:
 		return b.unsign(signer, change.Unsign)
+	case b.broker.config.Modules == nil && (change.Module != nil || change.ModulePart != nil):
+		return refuse(event.Rejected, "this ledger's engine cannot run WebAssembly modules")
+	case change.ModulePart != nil:
+		return b.takeModulePart(change.ModulePart, field)
 	}
 	return b.sign(b.settings.Holder(signer), change, field)
 }
@@ -41,6 +45,8 @@ func (b *Block) makeChange(change registry.Change, field string) event.Result {
 		err = b.planUpgrade(*change.Upgrade, field)
 	case change.SetPace != nil:
 		err = b.planPace(*change.SetPace, field)
+	case change.Module != nil:
+		err = b.changeModule(*change.Module, field)
 	case change.Trust != nil:
 		err = b.trust(change.Trust, field)
 	case change.Reseal != "":

@@ -107,6 +107,7 @@ type Block struct {
 	agenda         agenda
 	// quotas are in the order of Env.Limits.
 	quotas   []quota
+	burnt    map[Work]int64
 	skipping skipping
 	retries  retries
 	backlogs backlogs
@@ -153,6 +154,7 @@ func (b *Broker) Begin(store kv.Store, env Env) *Block {
 		state: b.newState(store, &memory.cache), scratch: memory, store: store, env: env, nowMs: env.Time.UnixMilli(),
 	}
 	block.adoptVersions()
+	block.adoptModules()
 	block.adoptPace()
 	block.readClock()
 	block.advanceStallClock()

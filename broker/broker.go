@@ -37,6 +37,8 @@ type Config struct {
 	// Contracts are those beside Echo and Worker, by name.
 	Contracts map[string]contract.Contract
 	Verifier  *route.Verifiers
+	// Modules is nil on a ledger that takes no WebAssembly modules.
+	Modules Modules
 }
 
 // Broker makes blocks and views. It holds no state of the ledger, and is safe for concurrent use.
@@ -118,6 +120,8 @@ type service struct {
 	handlers contract.Contract
 	// position is its place in the registry, which never changes.
 	position int
+	// deployment is set if its contract is a module.
+	deployment *registry.Deployment
 }
 
 func (s *service) isWorker() bool { return s != nil && s.Contract == Worker }
@@ -145,8 +149,13 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 		}
 	}
 	for i, registered := range decoded.Services {
-		handlers := b.handlers(registered.Contract, s.versions)
-		s.services[registered.Name] = &service{&decoded.Services[i], handlers, i}
+		made := &service{Service: &decoded.Services[i], position: i}
+		if d := decoded.Deployment(registered.Contract); d.IsActive() {
+			made.handlers, made.deployment = b.moduleHandlers(d), d
+		} else {
+			made.handlers = b.handlers(registered.Contract, s.versions)
+		}
+		s.services[registered.Name] = made
 	}
 	for _, gateway := range decoded.Gateways {
 		s.gateways[gateway.Key] = true

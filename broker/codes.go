@@ -18,8 +18,6 @@ const (
 	codePanic          = "panic"
 	codeMissingHandler = "missing_handler"
 	codeSkipped        = "skipped"
-	// The Go runtime's own words for a panic may change with its version.
-	codeRuntimeError = "runtime_error"
 
 	codeTooManySends    = "too_many_sends"
 	codeInvalidRequest  = "invalid_request"

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -145,7 +146,7 @@ func guard(inBroker *bool, word func(string) string, handler func() error, panic
 		}
 		if cause != nil {
 			panicked(cause)
-			failed = &failure{text: word(codePanic + ": " + describe(cause)), panicked: true}
+			failed = &failure{text: word(codePanic + ": " + abi.Describe(cause)), panicked: true}
 		}
 	}()
 	if err := handler(); err != nil {

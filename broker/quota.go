@@ -121,6 +121,10 @@ func (b *Block) allowance(work Work) Allowance {
 	if b.skipping.rested[work] {
 		return Spent
 	}
+	return max(b.allowanceOfFuel(work), b.allowanceOfTime(work))
+}
+
+func (b *Block) allowanceOfTime(work Work) Allowance {
 	if b.env.Allow != nil {
 		return b.env.Allow(work)
 	}

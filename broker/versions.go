@@ -44,6 +44,8 @@ func (b *Broker) Build() registry.Build { return b.build }
 
 // MayRun returns an error that says what to install, unless this program has all the versions that the
 // block at this height needs. state is the state before that block. After any error but ErrMustLift the node must stop.
+//
+// It also waits until that block's modules are compiled, and has those that are staged compiled meanwhile.
 func (b *Broker) MayRun(state kv.Reader, height uint64) error {
 	if state.Get(registryHashKey) == nil {
 		return nil // Genesis makes the same check.
@@ -55,7 +57,7 @@ func (b *Broker) MayRun(state kv.Reader, height uint64) error {
 	if rules := r.At(height).Rules; rules < OldestRules {
 		return fmt.Errorf("%s is under rules %d: %w", b.config.Ledger, rules, ErrMustLift)
 	}
-	return nil
+	return b.loadModules(state, r, height)
 }
 
 func (b *Broker) mayRun(r *registry.Registry, height uint64) error {
@@ -79,6 +81,8 @@ func (b *Broker) MayAccept(tx *txn.Tx) error {
 			if lacking := b.build.Lacks(change.Upgrade.Versions); !lacking.Empty() {
 				err = fmt.Errorf("this node lacks %.200v", lacking)
 			}
+		case change.Module != nil && change.Module.Activate != nil:
+			err = b.mayActivate(*change.Module.Activate)
 		case change.SetPeer != nil:
 			err = b.config.Verifier.CheckKind(change.SetPeer.Root.Kind)
 		case change.Trust != nil:

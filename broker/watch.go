@@ -24,7 +24,9 @@ type Run struct {
 	Key string
 	// DeadlineMs is set for an Execute or a Prepare.
 	DeadlineMs int64
-	mark       mark
+	// Metered says that the handler is a module's, which always ends, however slow the machine is.
+	Metered bool
+	mark    mark
 }
 
 // mark tells a timer or a saved call from any other that gets its number once its block is lost (R23). It is zero
@@ -89,7 +91,9 @@ func (h *handlerContext) watched(handler func() error) *failure {
 	if watcher == nil {
 		return guard(&h.inBroker, placeless, handler, func(any) {})
 	}
-	watcher.Started(h.named())
+	run := h.named()
+	run.Metered = b.service(h.service).deployment != nil
+	watcher.Started(run)
 	defer watcher.Ended()
 	return guard(&h.inBroker, placeless, handler, watcher.Panicked)
 }

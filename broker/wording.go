@@ -1,9 +1,7 @@
 package broker
 
 import (
-	"fmt"
 	"regexp"
-	"runtime"
 	"strings"
 )
 
@@ -17,17 +15,6 @@ func placeless(text string) string {
 		text = sourcePlaces.ReplaceAllString(text, "")
 	}
 	return cleanText(text)
-}
-
-// describe avoids printing an arbitrary value, whose addresses would differ between validators.
-func describe(cause any) string {
-	switch cause.(type) {
-	case runtime.Error:
-		return codeRuntimeError
-	case string, error:
-		return fmt.Sprint(cause)
-	}
-	return fmt.Sprintf("%T", cause)
 }
 
 func cleanText(text string) string {

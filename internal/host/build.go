@@ -6,6 +6,7 @@ import "tidewater.example/ferry/internal/wire/registry"
 func (h *Host) build(current *registry.Registry) registry.Build {
 	own := h.config.Broker.Build()
 	if h.config.ChainNode == nil {
+		own.Modules = h.config.Broker.ModuleReports(current)
 		return own
 	}
 	return own.Beside(h.config.ChainNode.Build(), current.InForce())

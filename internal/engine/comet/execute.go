@@ -10,6 +10,7 @@ import (
 	"tidewater.example/ferry/internal/engine/catchup"
 	"tidewater.example/ferry/internal/storage/catalog"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
 	"tidewater.example/ferry/internal/wire/member"
@@ -38,6 +39,7 @@ func newExecutor(cfg *Config) executor {
 		cfg: cfg,
 		broker: broker.New(broker.Config{
 			Network: cfg.Network, Ledger: cfg.Ledger, Contracts: cfg.Contracts, Verifier: cfg.Verifiers,
+			Modules: wasm.NewShelf(cfg.DataDir, cfg.Logger),
 		}),
 		parse: func(raw []byte) (*txn.Tx, error) {
 			return txn.Parse(txn.Target{Network: cfg.Network, Ledger: cfg.Ledger}, raw)

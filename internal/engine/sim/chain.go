@@ -15,6 +15,7 @@ import (
 	"tidewater.example/ferry/internal/host"
 	"tidewater.example/ferry/internal/host/keyring"
 	"tidewater.example/ferry/internal/storage/store"
+	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/route"
 	"tidewater.example/ferry/internal/wire/txn"
 )
@@ -68,6 +69,7 @@ func newChain(config Config) *chain {
 		Config: config,
 		broker: broker.New(broker.Config{
 			Network: config.Network, Ledger: config.Ledger, Contracts: config.Contracts, Verifier: config.Verifiers,
+			Modules: wasm.NewShelf(config.DataDir, config.Logger),
 		}),
 		metrics: newMetrics(config.Metrics, config.EmptyBlocks),
 		waiting: newQueue(int(config.Finality/config.Schedule.Interval) + spareUnfinalizedBlocks),

@@ -120,7 +120,7 @@ func (h *Watcher) start(run *broker.Run) (parked bool) {
 	if h.parked {
 		h.looks = stuckAfterLooks - 1
 	}
-	if h.watch.started < h.waryUntil {
+	if h.watch.started < h.waryUntil && !run.Metered {
 		h.note()
 	}
 	if h.watchdog == nil {
@@ -148,6 +148,9 @@ func (h *Watcher) Ended() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	lasted, computed, interrupted := h.watch.stop()
+	if h.run.Metered {
+		lasted = computed // It has nothing of its own to wait for.
+	}
 	t := h.timingOfRun()
 	if interrupted {
 		t.waits.interrupt()
@@ -185,8 +188,8 @@ func (h *Watcher) look() {
 		h.watchdog = nil
 		return
 	}
-	// A disk that hangs is no reason to name a handler as stuck, or to leave it.
-	if h.looks >= warnAfterLooks && h.watch.stalled() {
+	// A disk that hangs is no reason to name a handler as stuck, or to leave it. Nor is anything that slows a module.
+	if h.looks >= warnAfterLooks && h.watch.stalled() || h.run.Metered && !h.parked {
 		h.watchdog.Reset(lookEvery)
 		return
 	}

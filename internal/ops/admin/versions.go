@@ -94,7 +94,7 @@ func (a *Admin) Upgrade(ctx context.Context, request UpgradeRequest) (registry.U
 	plan, inForce := request.Upgrade, current.InForce()
 	if plan.Empty() {
 		plan.Versions = newest(reports).Above(inForce)
-		maps.DeleteFunc(plan.Contracts, func(name string, _ uint32) bool { return !current.HasContract(name) })
+		maps.DeleteFunc(plan.Contracts, func(name string, _ uint32) bool { return inForce.Contracts[name] == 0 })
 	}
 	if err := checkReports(reports, plan.Versions); err != nil {
 		return plan, 0, err

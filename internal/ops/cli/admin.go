@@ -64,6 +64,7 @@ func (a *app) adminCommand() *cobra.Command {
 		group("relay", "Change the roster", a.relayAddCommand(), a.relayRemoveCommand()),
 		group("gateway", "Change a ledger's gateways", a.gatewayAddCommand(), a.gatewayRemoveCommand()),
 		a.upgradeCommand(),
+		a.adminContractCommand(),
 		a.paceCommand(),
 		a.keyWindowCommand(),
 		a.rotateCommand(),

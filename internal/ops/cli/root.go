@@ -100,6 +100,7 @@ func (a *app) root() *cobra.Command {
 	root.AddCommand(
 		a.initCommand(),
 		a.upCommand(),
+		a.contractCommand(),
 		a.ledgerCommand(),
 		a.gatewayCommand(),
 		a.relayCommand(),

@@ -13,6 +13,7 @@ import (
 
 	"tidewater.example/ferry/broker"
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/attest/quorum"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -135,6 +136,7 @@ func New(t testing.TB, terms registry.Terms, specs ...Spec) []*Ledger {
 			Name: spec.Name, State: kv.Memory{}, Keys: keys, t: t, sequences: map[txn.Session]uint64{},
 			Broker: broker.New(broker.Config{
 				Network: Network, Ledger: spec.Name, Contracts: spec.Services, Verifier: Verifiers(),
+				Modules: wasm.NewShelf("", nil),
 			}),
 			Env: broker.Env{
 				Time: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Interval: time.Second, Steps: 20000, Bytes: 32 << 20,

@@ -62,6 +62,9 @@ type Change struct {
 	Upgrade *Upgrade  `json:"upgrade,omitempty"`
 	SetPace *PacePlan `json:"set_pace,omitempty"`
 	Waive   *Waiver   `json:"waive,omitempty"`
+	// Module and ModulePart deploy a contract as WebAssembly (M1).
+	Module     *ModuleChange `json:"module,omitempty"`
+	ModulePart *ModulePart   `json:"module_part,omitempty"`
 	// Settle closes the routes with a peer that is gone for good (R29).
 	Settle *Settlement `json:"settle,omitempty"`
 	// VoidOrder takes back an order to skip a call, which any node that was shown it could otherwise use (R23).
@@ -112,6 +115,9 @@ type OrderID struct {
 
 // Rules is the first version of the rules that has the change, or zero if all that are still run have it.
 func (c Change) Rules() uint32 {
+	if c.Module != nil || c.ModulePart != nil {
+		return ModuleRules
+	}
 	if c.SetKey != nil || c.RemoveKey != "" || c.SetApprovals != 0 || c.Unsign != 0 || c.Approves != 0 ||
 		c.SetToken != nil && c.SetToken.ExpiresMs != 0 {
 		return AdminRules

@@ -74,6 +74,8 @@ type Registry struct {
 	// Pace is zero until an admin's first PacePlan has taken effect.
 	Pace     Pace      `json:"pace,omitzero"`
 	PacePlan *PacePlan `json:"pace_plan,omitempty"`
+	// Deployments are the contracts that have WebAssembly modules.
+	Deployments []Deployment `json:"deployments,omitempty"`
 }
 
 // Genesis is the registry with which a ledger starts.

@@ -41,6 +41,8 @@ func (c Change) Subject(ledger string) string {
 		return "the upgrade"
 	case c.SetPace != nil:
 		return "the pace"
+	case c.Module != nil:
+		return c.Module.subject()
 	case c.Thaw != nil:
 		return "the freeze of " + c.Thaw.Peer
 	case c.Reseal != "" || c.Waive != nil || c.Settle != nil || c.VoidOrder != nil || c.Unsign != 0:

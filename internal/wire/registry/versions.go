@@ -34,7 +34,7 @@ type Upgrade struct {
 	Versions
 }
 
-// InForce gives the rules, and every contract that a service runs or may be given.
+// InForce gives the rules, and every contract of the nodes' program that a service runs or may be given.
 func (r *Registry) InForce() Versions {
 	least := Versions{FirstRules, map[string]uint32{}}
 	for _, service := range r.Services {
@@ -42,7 +42,9 @@ func (r *Registry) InForce() Versions {
 			least.Contracts[service.Contract] = 1
 		}
 	}
-	return least.With(r.Versions)
+	inForce := least.With(r.Versions)
+	maps.DeleteFunc(inForce.Contracts, func(name string, _ uint32) bool { return r.Deployment(name).IsActive() })
+	return inForce
 }
 
 // At gives the versions of the block at a height, which follows this registry's.
@@ -55,7 +57,7 @@ func (r *Registry) At(height uint64) Versions {
 
 // HasContract reports whether a service may be given the contract.
 func (r *Registry) HasContract(name string) bool {
-	return name == Echo || name == Worker || r.InForce().Contracts[name] > 0
+	return name == Echo || name == Worker || r.Deployment(name).IsActive() || r.InForce().Contracts[name] > 0
 }
 
 // With returns v with the versions that changed names in place of its own.
@@ -129,6 +131,11 @@ func (r *Registry) Planning(upgrade Upgrade, height uint64) (*Registry, error) {
 	case !later.Empty():
 		return nil, errors.New("versions only rise, and the ledger has " + later.String())
 	}
+	for _, d := range r.Deployments {
+		if d.IsActive() && upgrade.Contracts[d.Contract] != 0 {
+			return nil, fmt.Errorf("contract %s is a module, and has no versions", d.Contract)
+		}
+	}
 	next.Upgrade = &upgrade
 	return &next, upgrade.Validate()
 }
@@ -139,6 +146,8 @@ type Build struct {
 	Contracts map[string][]uint32 `json:"contracts,omitempty"`
 	// ChainLacks has the newest versions of an adapter that the lists leave out, since its chain's node lacks them.
 	ChainLacks Versions `json:"chain_lacks,omitzero"`
+	// Modules are those of its ledger that a node has compiled or refused.
+	Modules []ModuleReport `json:"modules,omitempty"`
 }
 
 // Beside returns what an adapter with this build can run together with its chain's node. The node has the versions in

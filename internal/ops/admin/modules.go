@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/transport/ledger"
+	"tidewater.example/ferry/internal/transport/wake"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+const (
+	// partsAtOnce keeps an upload to a small share of each block.
+	partsAtOnce = 8
+	// askCompiledEvery is how often the nodes are asked whether they have compiled a module.
+	askCompiledEvery = 200 * time.Millisecond
+)
+
+// deployment reads the latest registry, and a contract's part of it, which is zero if it has none.
+func (a *Admin) deployment(ctx context.Context, contract string) (*registry.Registry, registry.Deployment, error) {
+	current, err := a.Latest(ctx)
+	if err != nil {
+		return nil, registry.Deployment{}, err
+	}
+	if rules := current.InForce().Rules; rules < registry.ModuleRules {
+		return nil, registry.Deployment{}, hint.Next(fmt.Errorf("modules need rules %d, and ledger %s has rules %d",
+			registry.ModuleRules, a.Ledger.Name, rules), "run `ferry admin upgrade %s`", a.Ledger.Name)
+	}
+	if d := current.Deployment(contract); d != nil {
+		return current, *d, nil
+	}
+	return current, registry.Deployment{}, nil
+}
+
+// UploadModule stages a contract's next module, and sends its code. The height is zero if the ledger had it already.
+func (a *Admin) UploadModule(ctx context.Context, contract string, m registry.Module, code []byte) (uint64, error) {
+	_, d, err := a.deployment(ctx, contract)
+	if err != nil || d.Active == m || d.Staged == m && d.Uploaded {
+		return 0, err
+	}
+	if d.Staged != m {
+		stage := registry.ModuleChange{Contract: contract, Stage: &m}
+		if _, err := a.Admin(ctx, registry.Change{Module: &stage}); err != nil {
+			return 0, err
+		}
+	}
+	heights := make([]uint64, m.Parts())
+	sending, ctx := errgroup.WithContext(ctx)
+	sending.SetLimit(partsAtOnce)
+	for index := range heights {
+		from, to := m.Part(index)
+		part := registry.ModulePart{Contract: contract, Module: m.Hash, Index: index, Bytes: code[from:to]}
+		sending.Go(func() (err error) {
+			heights[index], err = a.Admin(ctx, registry.Change{ModulePart: &part})
+			return err
+		})
+	}
+	err = sending.Wait()
+	return slices.Max(heights), err
+}
+
+// Activation says which module to activate, and when.
+type Activation struct {
+	Contract string
+	// Hash, if set, must be that of the staged module, or of the active one.
+	Hash registry.Key
+	// Height is the next block if zero.
+	Height uint64
+	// Without names nodes that need not have compiled the module. Each does so before it runs that block.
+	Without []string
+}
+
+// ActivateModule plans a staged module's activation, once the nodes have compiled it. It returns the deployment as it
+// then stands, and the height at which that is final, or zero if it was so already.
+func (a *Admin) ActivateModule(ctx context.Context, request Activation) (registry.Deployment, uint64, error) {
+	current, d, err := a.deployment(ctx, request.Contract)
+	named := request.Hash != registry.Key{}
+	switch {
+	case err != nil:
+		return d, 0, err
+	case d.IsActive() && (named && request.Hash == d.Active.Hash || !named && d.Staged == registry.Module{}):
+		return d, 0, nil
+	case !d.Uploaded || named && request.Hash != d.Staged.Hash:
+		return d, 0, hint.Next(fmt.Errorf("contract %.80q has no such module uploaded", request.Contract),
+			"run `ferry admin contract upload %s %s FILE`", a.Ledger.Name, request.Contract)
+	case d.From != 0 && d.From == request.Height:
+		return d, 0, nil
+	}
+	if err := a.awaitCompiled(ctx, current, d.Staged, request.Without); err != nil {
+		return d, 0, err
+	}
+	client, err := a.through(func(node ledger.Node) bool { return !slices.Contains(request.Without, node.Name) })
+	if err != nil {
+		return d, 0, err
+	}
+	defer client.Close()
+	height, err := client.Admin(ctx, registry.Change{
+		Module: &registry.ModuleChange{Contract: d.Contract, Activate: &d.Staged, Height: request.Height},
+	})
+	if err != nil {
+		return d, 0, err
+	}
+	// This read makes a block, so a module that was planned for the next is then active.
+	_, d, err = a.deployment(ctx, request.Contract)
+	return d, height, err
+}
+
+// awaitCompiled waits for nodes that are compiling, but not for one that is down or has refused the module.
+func (a *Admin) awaitCompiled(
+	ctx context.Context, current *registry.Registry, m registry.Module, without []string,
+) error {
+	for {
+		reports, err := a.reportsWithout(current, a.Reports(ctx), without)
+		if err != nil {
+			return err
+		}
+		var problems []error
+		var compiling []string
+		for _, report := range reports {
+			if report.Build == nil {
+				problems = append(problems, fmt.Errorf("%s does not answer", report.Node))
+				continue
+			}
+			at := slices.IndexFunc(report.Build.Modules, func(r registry.ModuleReport) bool { return r.Module == m })
+			if at < 0 {
+				compiling = append(compiling, report.Node)
+			} else if refusal := report.Build.Modules[at].Refusal; refusal != "" {
+				problems = append(problems, fmt.Errorf("%s cannot run the module: %.300q", report.Node, refusal))
+			}
+		}
+		if problems == nil && compiling != nil && !wake.Sleep(ctx, askCompiledEvery) {
+			problems = append(problems, fmt.Errorf("it is not yet compiled on %s", strings.Join(compiling, ", ")))
+		}
+		if problems != nil {
+			return fmt.Errorf("%w:\n%w", ErrNotOnEveryNode, errors.Join(problems...))
+		} else if compiling == nil {
+			return nil
+		}
+	}
+}
+
+// ChangeModule drops a contract's staged module, or sets its limits. The height is zero if that changes nothing.
+func (a *Admin) ChangeModule(ctx context.Context, change registry.ModuleChange) (uint64, error) {
+	current, d, err := a.deployment(ctx, change.Contract)
+	if err != nil {
+		return 0, err
+	}
+	if next, err := current.Deploying(change, 0); err != nil || next == d {
+		return 0, err
+	}
+	return a.Admin(ctx, registry.Change{Module: &change})
+}
