@@ -106,6 +106,9 @@ func (p *part) steps(ctx context.Context, fail func(error)) (*report.Report, err
 	if err := p.startNetwork(ctx); err != nil {
 		return nil, err
 	}
+	if err := p.deployModule(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.bed.StartWorkers(ctx); err != nil {
 		return nil, err
 	}

@@ -323,8 +323,8 @@ func (c *checker) traffic(path string, t Traffic) {
 		return
 	}
 	path += "app."
-	if t.App.Wasm {
-		c.fail(path+"wasm", "this release cannot run a contract as a WebAssembly module")
+	if t.App.Wasm && path != "app." {
+		c.fail(path+"wasm", "all services share one contract, so set this in the scenario's own app")
 	}
 	within(c, path+"refuse", t.App.Refuse, 0, 1)
 	within(c, path+"follow_on", t.App.FollowOn, 0, 1)

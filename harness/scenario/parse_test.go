@@ -62,7 +62,7 @@ func TestMistakesNameLineAndField(t *testing.T) {
 		{replace("drain_s = 5", ""), "s.toml: drain_s: is missing"},
 		{replace("jitter_ms = 25", "archive_ms = [1, 2]"), `s.toml:6: ledgers[0].archive_ms: needs engine = "comet"`},
 		{replace("block_ms = 500", "archive_ms = [2]"), "s.toml:7: ledgers[1].archive_ms: must be [a, b]"},
-		{small + "app = { wasm = true }", "s.toml:16: app.wasm: this release cannot run"},
+		{replace("routes = 3,", "routes = 3, app = { wasm = true },"), "s.toml:13: routes[1].app.wasm: all services"},
 		{
 			replace("routes = 3,", "routes = 3, document_bytes = [ { share = 1, range = [1, 2] } ],"),
 			"s.toml:13: routes[1].document_bytes: this release cannot attach",

@@ -165,7 +165,7 @@ type App struct {
 	WaitMS Range `toml:"wait_ms"`
 	// Copies is how many processes serve each of a worker's services. It is 1 if unset.
 	Copies int `toml:"copies"`
-	// Wasm is read only to be refused, since a contract cannot be a WebAssembly module yet.
+	// Wasm has every ledger run the app as a WebAssembly module. No class can set it for itself.
 	Wasm bool `toml:"wasm"`
 }
 

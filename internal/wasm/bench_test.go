@@ -1,0 +1,54 @@
+package wasm_test
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/harness/app"
+	"tidewater.example/ferry/internal/testkit/moduletest"
+	"tidewater.example/ferry/internal/wasm"
+	"tidewater.example/ferry/internal/wire/abi"
+	"tidewater.example/ferry/internal/wire/registry"
+)
+
+// BenchmarkTheScenariosApp runs the Execute of harness/app, natively and as a module.
+func BenchmarkTheScenariosApp(b *testing.B) {
+	module := load(b, moduletest.Go(b, "harness/app", "Contract()"), wasm.Options{})
+	for _, spec := range []app.Spec{{}, {PayloadBytes: 5000, ResultBytes: 900}, {ExecuteUs: 20}} {
+		call := contract.Call{Pair: pair, Index: 1, Payload: app.AppendPayload(nil, 1, spec)}
+		name := fmt.Sprintf("%dB-%dus", spec.PayloadBytes, spec.ExecuteUs)
+		b.Run(name+"/native", func(b *testing.B) {
+			execute, ctx := app.Contract().Execute, newState()
+			for b.Loop() {
+				if _, err := execute(ctx.quiet(), call); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		b.Run(name+"/module", func(b *testing.B) {
+			benchmark(b, module, abi.Run{Handler: abi.Execute, Input: abi.Record{Call: call}})
+		})
+	}
+}
+
+// BenchmarkTheProbe has the cost of parsing JSON, and of each way to run away.
+func BenchmarkTheProbe(b *testing.B) {
+	module := load(b, moduletest.Probe(b), wasm.Options{})
+	for _, order := range []string{"count", "json 100", "json 5000", "loop", "recurse", "allocate", "churn", "read"} {
+		b.Run(order, func(b *testing.B) { benchmark(b, module, execution(order)) })
+	}
+}
+
+func benchmark(b *testing.B, module *wasm.Module, run abi.Run) {
+	ctx := newState()
+	var result abi.Result
+	for b.Loop() {
+		var err error
+		run.State = ctx.quiet()
+		if result, err = module.Run(run, registry.DefaultModuleLimits.OfRun()); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(result.Fuel), "fuel/op")
+}
