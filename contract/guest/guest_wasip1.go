@@ -10,21 +10,27 @@ import (
 )
 
 //go:wasmimport ferry take
+//go:noescape
 func hostTake(to *byte)
 
 //go:wasmimport ferry get
+//go:noescape
 func hostGet(key string) (size uint32)
 
 //go:wasmimport ferry set
+//go:noescape
 func hostSet(key string, value *byte, size uint32)
 
 //go:wasmimport ferry log
+//go:noescape
 func hostLog(data *byte, size uint32)
 
 //go:wasmimport ferry ask
+//go:noescape
 func hostAsk(request uint32, record *byte, size uint32) (answerSize uint32)
 
 //go:wasmimport ferry output
+//go:noescape
 func hostOutput(data *byte, size uint32)
 
 // Every run starts from the memory as ferry_start left it, so these need no clearing.

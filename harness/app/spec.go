@@ -3,12 +3,12 @@ package app
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"math"
 	"math/bits"
 	"slices"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/contract/digest"
 )
 
 // ID names a call for good: its origin, which is one load generator in one run, and its number there.
@@ -137,9 +137,7 @@ func AppendResult(dst []byte, id ID, payloadSum, resultBytes uint32) []byte {
 }
 
 // Sum is the checksum by which payloads and results are compared. It guards against faults, not forgers.
-func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+func Sum(data []byte) uint32 { return digest.CRC32C(data) }
 
 // Tag stands for a pair in the app's logs and state, where its four names would triple their size.
 type Tag uint64

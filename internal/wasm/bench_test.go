@@ -35,7 +35,9 @@ func BenchmarkTheScenariosApp(b *testing.B) {
 // BenchmarkTheProbe has the cost of parsing JSON, and of each way to run away.
 func BenchmarkTheProbe(b *testing.B) {
 	module := load(b, moduletest.Probe(b), wasm.Options{})
-	for _, order := range []string{"count", "json 100", "json 5000", "loop", "recurse", "allocate", "churn", "read"} {
+	for _, order := range []string{
+		"count", "json 100", "json 5000", "digest 5000", "sha256 5000", "loop", "recurse", "allocate", "churn", "read",
+	} {
 		b.Run(order, func(b *testing.B) { benchmark(b, module, execution(order)) })
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tetratelabs/wazero/api"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/contract/digest"
 	"tidewater.example/ferry/internal/wasm/meter"
 	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/limit"
@@ -24,7 +25,8 @@ const (
 	priceGet, priceSet          = 4000, 4000
 	priceAsk                    = 20_000
 	// A request is decoded, and may be hashed and stored.
-	priceAskedByte = 4
+	priceAskedByte             = 4
+	priceHash, priceHashedByte = 400, 4
 	// These count towards a block's fuel, but cannot end a run.
 	priceRun, priceCard = 2000, 100
 )
@@ -66,6 +68,12 @@ var imports = map[[2]string]imported{
 		in.require(uint32(s[1]) <= mostOutputBytes)
 		in.output = bytes.Clone(in.read(s[0], s[1]))
 	}},
+	{"ferry", "sha256"}: {"iii:", func(in *instance, s []uint64) {
+		in.burn(priceHash + priceHashedByte*int64(uint32(s[1])))
+		sum := digest.SHA256(in.read(s[0], s[1]))
+		copy(in.write(s[2], uint64(len(sum))), sum[:])
+	}},
+	{"ferry", "crc32c"}: {"ii:i", func(in *instance, s []uint64) { s[0] = uint64(digest.CRC32C(in.read(s[0], s[1]))) }},
 
 	// This much of WASI lets a language's runtime start. None of it has any state outside the run.
 	{wasi, "args_sizes_get"}:    {"ii:i", noStrings},

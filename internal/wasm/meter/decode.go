@@ -57,7 +57,7 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 				r.fail("an offset is beyond any memory")
 			}
 		case op == opI32Const:
-			r.signed(32)
+			in.index = uint32(r.signed(32))
 		case op == opI64Const:
 			r.signed(64)
 		case op == opF32Const:
@@ -74,7 +74,7 @@ func (m *module) decode(r *reader, locals int, into []instruction) []instruction
 		case op == opEnd:
 			labels--
 		case op == opBr || op == opBrIf:
-			r.index(labels, "label")
+			in.index = r.index(labels, "label")
 		case op == opBrTable:
 			for range r.upTo(uint32(len(r.rest)), "labels in a table") + 1 {
 				r.index(labels, "label")

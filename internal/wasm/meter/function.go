@@ -39,6 +39,7 @@ func (m *module) function(r *reader, s signature) code {
 	}
 	w.first, w.instructions = locals, m.decode(r, int(locals), w.instructions[:0])
 	if *r.err == nil {
+		thread(w.instructions)
 		w.out = w.out.op(ownLocals...)
 		w.body(s)
 	}
@@ -94,7 +95,7 @@ func (w *writer) instruction(in instruction) {
 		w.out = w.out.access(in)
 	case in.isStore():
 		w.store(in)
-	case in.op == opReturn:
+	case in.op == opReturn || in.op == opBr:
 		w.out = w.out.op(opBr).u32(in.index)
 	case in.op == opMemorySize:
 		w.out = w.out.global(w.own(globalPages))

@@ -3,6 +3,7 @@
 package probe
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"tidewater.example/ferry/contract"
+	"tidewater.example/ferry/contract/digest"
 )
 
 // Contract obeys a payload such as "loop" in Execute and Query, and one such as "Send:loop" in the handler that it
@@ -84,6 +86,10 @@ func obey(state contract.Reader, ctx contract.Context, order string) ([]byte, er
 		return state.Get("count"), nil
 	case "json":
 		return parse(number)
+	case "digest":
+		return fmt.Appendf(nil, "%x %x", digest.SHA256(make([]byte, number)), digest.CRC32C([]byte(order))), nil
+	case "sha256":
+		return fmt.Appendf(nil, "%x", sha256.Sum256(make([]byte, number))), nil
 	case "work":
 		return []byte(strconv.Itoa(work(number))), nil
 	case "hold":
