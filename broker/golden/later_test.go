@@ -14,7 +14,10 @@ var storiesSince = map[uint32]map[string]story{
 		"pace": {play: pace}, "long calls": {play: longCalls}, "deals": {play: deals},
 	},
 	6: {"renewals": {play: renewals}},
-	7: {"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation}},
+	7: {
+		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
+		"modules": {play: modules},
+	},
 }
 
 // Of three calls that are deferred, one is cancelled, one is completed by a timer, and one expires.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tidewater.example/ferry/broker"
 )
 
 func TestTheWatchdogRestsAfterABlockAndWakesForTheNext(t *testing.T) {
@@ -58,4 +60,24 @@ func TestOnlyAHandlersOwnTimeMakesItASuspect(t *testing.T) {
 			}
 		})
 	}
+}
+
+// M4: on a starved machine a module's run may take any time, and it will still end.
+func TestASlowModuleIsNeverNamedOrRested(t *testing.T) {
+	h, _ := watched(t)
+	synctest.Test(t, func(t *testing.T) {
+		h.process = Stuck{
+			Dir: t.TempDir(), Tell: func(run string) { t.Errorf("%s is named as stuck", run) },
+			Restart: func(run string) { t.Errorf("the process ends for %s", run) },
+		}
+		h.orders.latest, h.waryUntil = h.latest, 1<<62
+		h.Attempting(new(Attempt))
+		h.Started(broker.Run{Height: 1, Service: "one", Handler: "Execute", Metered: true})
+		time.Sleep(2 * restAfter)
+		if _, stuck := h.StuckRun(); stuck || h.noted {
+			t.Error("a crash now would make it a suspect")
+		}
+		h.Ended()
+		h.Attempting(nil)
+	})
 }

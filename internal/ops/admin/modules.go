@@ -112,6 +112,18 @@ func (a *Admin) ActivateModule(ctx context.Context, request Activation) (registr
 	return d, height, err
 }
 
+// On returns the node's word on a staged module, if it has finished with that.
+func (r Report) On(m registry.Module) (_ registry.ModuleReport, finished bool) {
+	if r.Build != nil {
+		for _, report := range r.Build.Modules {
+			if report.Module == m {
+				return report, true
+			}
+		}
+	}
+	return registry.ModuleReport{}, false
+}
+
 // awaitCompiled waits for nodes that are compiling, but not for one that is down or has refused the module.
 func (a *Admin) awaitCompiled(
 	ctx context.Context, current *registry.Registry, m registry.Module, without []string,
@@ -124,15 +136,13 @@ func (a *Admin) awaitCompiled(
 		var problems []error
 		var compiling []string
 		for _, report := range reports {
-			if report.Build == nil {
+			switch found, finished := report.On(m); {
+			case report.Build == nil:
 				problems = append(problems, fmt.Errorf("%s does not answer", report.Node))
-				continue
-			}
-			at := slices.IndexFunc(report.Build.Modules, func(r registry.ModuleReport) bool { return r.Module == m })
-			if at < 0 {
+			case !finished:
 				compiling = append(compiling, report.Node)
-			} else if refusal := report.Build.Modules[at].Refusal; refusal != "" {
-				problems = append(problems, fmt.Errorf("%s cannot run the module: %.300q", report.Node, refusal))
+			case found.Refusal != "":
+				problems = append(problems, fmt.Errorf("%s cannot run the module: %.300q", report.Node, found.Refusal))
 			}
 		}
 		if problems == nil && compiling != nil && !wake.Sleep(ctx, askCompiledEvery) {

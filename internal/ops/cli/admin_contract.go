@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"tidewater.example/ferry/internal/ops/admin"
 	"tidewater.example/ferry/internal/ops/hint"
+	"tidewater.example/ferry/internal/ops/inspect"
 	"tidewater.example/ferry/internal/wire/registry"
 )
 
@@ -105,4 +107,43 @@ func (a *app) contractLimitCommand() *cobra.Command {
 			return client.ChangeModule(ctx, registry.ModuleChange{Contract: args[1], Limits: &limits})
 		})
 	})
+}
+
+// writeModules is the part of `admin show` for contracts that are modules.
+func writeModules(w io.Writer, r *registry.Registry, reports []admin.Report) {
+	if len(r.Deployments) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nCONTRACT\tFUEL\tBLOCK FUEL\tMEMORY\tMODULE\tSTANDING")
+	for _, d := range r.Deployments {
+		row := func(m registry.Module, standing string) {
+			fmt.Fprintf(w, "%s\t%d\t%d\t%d MiB\t%v\t%s\n", d.Contract, d.Limits.Fuel, d.Limits.BlockFuel,
+				d.Limits.MemoryMiB, m.Hash, standing)
+		}
+		if d.IsActive() {
+			row(d.Active, "active")
+		}
+		if d.Staged != (registry.Module{}) {
+			row(d.Staged, standingOfStaged(d, reports))
+		}
+	}
+}
+
+func standingOfStaged(d registry.Deployment, reports []admin.Report) string {
+	if !d.Uploaded {
+		return "partly uploaded"
+	}
+	standing, compiled := "uploaded", 0
+	if d.From != 0 {
+		standing = fmt.Sprint("active from block ", d.From)
+	}
+	for _, report := range reports {
+		switch found, finished := report.On(d.Staged); {
+		case found.Refusal != "":
+			return fmt.Sprintf("refused by %s: %s", report.Node, inspect.Data(found.Refusal).Printable())
+		case finished:
+			compiled++
+		}
+	}
+	return fmt.Sprintf("%s, compiled on %d of %d nodes", standing, compiled, len(reports))
 }

@@ -35,6 +35,7 @@ func (a *app) showCommand() *cobra.Command {
 		}{current, client.Reports(ctx)}
 		return Print(cmd, shown, func(w io.Writer) {
 			writeRegistry(w, current, client.Ledger.Traits())
+			writeModules(w, current, shown.Nodes)
 			writeVersions(w, current, shown.Nodes)
 		})
 	})

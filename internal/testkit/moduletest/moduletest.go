@@ -1,4 +1,4 @@
-// Package moduletest builds WebAssembly modules for tests. Each is built once in a process.
+// Package moduletest builds WebAssembly modules for tests.
 package moduletest
 
 import (
@@ -7,9 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
+	"tidewater.example/ferry/internal/testkit/need"
 	"tidewater.example/ferry/internal/wasm/gobuild"
 	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -17,7 +19,7 @@ import (
 
 var built sync.Map
 
-// Go builds a contract of one of Ferry's own packages, such as "harness/app".
+// Go builds a contract of one of Ferry's own packages, such as "harness/app", once in a process.
 func Go(t testing.TB, pkg, expression string) []byte {
 	t.Helper()
 	build, _ := built.LoadOrStore([2]string{pkg, expression}, sync.OnceValues(func() ([]byte, error) {
@@ -36,19 +38,46 @@ func Probe(t testing.TB) []byte {
 	return Go(t, "internal/testkit/moduletest/probe", "Contract")
 }
 
-// Text assembles a module with wabt's wat2wasm, which leaves the checking to Ferry.
-func Text(t testing.TB, text string) []byte {
+// Rust builds examples/rust.
+func Rust(t testing.TB) []byte {
 	t.Helper()
-	source := File(t, []byte(text))
-	if out, err := exec.CommandContext(t.Context(), "wat2wasm", "--no-check", "--enable-all", source, "-o",
-		source).CombinedOutput(); err != nil {
-		t.Fatalf("wat2wasm: %v\n%s", err, out)
+	const target = "wasm32-unknown-unknown"
+	library := output(t, need.Program(t, "rustc"), "--print", "target-libdir", "--target", target)
+	_, err := os.Stat(library)
+	need.Tool(t, err == nil, "this needs Rust's target "+target+", as .ci/run installs it")
+	root, dir := filepath.Dir(output(t, "go", "env", "GOMOD")), t.TempDir()
+	output(t, need.Program(t, "cargo"), "build", "--quiet", "--offline", "--release", "--target", target,
+		"--target-dir", dir, "--manifest-path", filepath.Join(root, "examples/rust/Cargo.toml"))
+	return read(t, filepath.Join(dir, target, "release/titles.wasm"))
+}
+
+func output(t testing.TB, program string, args ...string) string {
+	t.Helper()
+	var problems strings.Builder
+	cmd := exec.CommandContext(t.Context(), program, args...)
+	cmd.Stderr = &problems
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", program, err, &problems)
 	}
-	code, err := os.ReadFile(source)
+	return strings.TrimSpace(string(out))
+}
+
+func read(t testing.TB, path string) []byte {
+	t.Helper()
+	code, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return code
+}
+
+// Text assembles a module with wabt's wat2wasm, which leaves the checking to Ferry.
+func Text(t testing.TB, text string) []byte {
+	t.Helper()
+	source := File(t, []byte(text))
+	output(t, need.Program(t, "wat2wasm"), "--no-check", "--enable-threads", "--enable-tail-call", source, "-o", source)
+	return read(t, source)
 }
 
 // File writes a module to a file that lasts as long as the test.

@@ -53,7 +53,7 @@ func Edition(number int) contract.Contract {
 	return contract.Contract{
 		Send: calling("Send"), Propose: calling("Propose"), Prepare: calling("Prepare"), Commit: calling("Commit"),
 		Abort: calling("Abort"), ReadsTerms: true,
-		Execute: func(ctx contract.Context, c contract.Call) ([]byte, error) { return do(ctx, "Execute", c.Payload) },
+		Execute:  func(ctx contract.Context, c contract.Call) ([]byte, error) { return do(ctx, "Execute", c.Payload) },
 		Callback: func(ctx contract.Context, o contract.Outcome) error { return errorOf(do(ctx, "Callback", o.Result)) },
 		Rollback: func(ctx contract.Context, o contract.Outcome) error { return errorOf(do(ctx, "Rollback", o.Result)) },
 		Abandon: func(ctx contract.Context, _ contract.Outcome) error {
