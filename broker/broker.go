@@ -46,6 +46,7 @@ type Broker struct {
 	config  Config
 	build   registry.Build
 	watcher Watcher
+	helpers Helpers
 
 	mu sync.Mutex
 	// decoded remembers a few registries by their hashes. The next one shares what it can with the latest.
@@ -113,6 +114,8 @@ type settings struct {
 	grants   grants
 	// closed says why no new call is saved to a peer.
 	closed map[string]string
+	// decodes says that some service has a Decode.
+	decodes bool
 }
 
 type service struct {
@@ -156,6 +159,7 @@ func (b *Broker) settings(reader kv.Reader) *settings {
 			made.handlers = b.handlers(registered.Contract, s.versions)
 		}
 		s.services[registered.Name] = made
+		s.decodes = s.decodes || made.handlers.Decode != nil
 	}
 	for _, gateway := range decoded.Gateways {
 		s.gateways[gateway.Key] = true

@@ -85,6 +85,10 @@ func (f *fixture) edition(l *brokertest.Ledger, handler string) string {
 	return string(got)
 }
 
+func (f *fixture) settledOn(lane uint32) uint64 {
+	return f.pair(f.a, lane).GetCallback() + f.pair(f.a, lane).GetRollback()
+}
+
 func (f *fixture) refusedFor(result event.Result, reason string) {
 	f.Helper()
 	if !result.Code.Refusal() || !strings.Contains(result.Detail, reason) {
@@ -94,7 +98,7 @@ func (f *fixture) refusedFor(result event.Result, reason string) {
 
 func partsIn(l *brokertest.Ledger) (count int) {
 	for key := range l.State {
-		if key[0] == '%' {
+		if key[0] == '&' {
 			count++
 		}
 	}
@@ -268,12 +272,12 @@ func TestM3AnAdminRaisesTheFuelOfHandlersThatMustSucceed(t *testing.T) {
 	for _, handler := range owed {
 		f.equal(handler+f.edition(f.b, handler), handler)
 	}
-	f.equal([]uint64{f.pair(f.a, 2).GetSettled(), f.pair(f.a, 3).GetSettled()}, []uint64{0, 0})
+	f.equal([]uint64{f.settledOn(2), f.settledOn(3)}, []uint64{0, 0})
 
 	// The service's other calls go on meanwhile.
 	f.a.Do(f.calls(4, "echo")...)
 	f.everyone(4)
-	f.equal(f.pair(f.a, 4).GetSettled(), uint64(1))
+	f.equal(f.settledOn(4), uint64(1))
 
 	raise := moduleChange(registry.ModuleChange{Limits: &registry.ModuleLimits{Fuel: 10 * registry.DefaultFuel}})
 	f.admin(f.a, raise)
@@ -283,7 +287,7 @@ func TestM3AnAdminRaisesTheFuelOfHandlersThatMustSucceed(t *testing.T) {
 	for _, handler := range owed {
 		f.equal(handler+f.edition(f.b, handler), handler+"1")
 	}
-	f.equal([]uint64{f.pair(f.a, 2).GetSettled(), f.pair(f.a, 3).GetSettled()}, []uint64{1, 1})
+	f.equal([]uint64{f.settledOn(2), f.settledOn(3)}, []uint64{1, 1})
 }
 
 func TestM3ABlockHasTwoRunawaysOfAServiceAndAllOfTheOthersCalls(t *testing.T) {

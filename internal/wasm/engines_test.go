@@ -68,7 +68,7 @@ func TestM2AnotherProcessorAgrees(t *testing.T) {
 		cmd.Env = append(cmd.Environ(), env...)
 		out, err := cmd.CombinedOutput()
 		if err != nil {
-			t.Fatalf("%s: %v\n%s", program, err, out)
+			t.Fatalf("%s: %v\n%s", program, err, out[max(0, len(out)-20_000):])
 		}
 		return string(out)
 	}

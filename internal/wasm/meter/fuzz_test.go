@@ -112,13 +112,18 @@ func onEachEngine(t *testing.T, metered Metered) (first ending, err error) {
 // compare reports how a generated module's run has ended.
 func compare(t *testing.T, seed uint64) ending {
 	t.Helper()
+	defer func() {
+		if t.Failed() {
+			t.Log("the seed is", seed)
+		}
+	}()
 	metered, err := Instrument(generate(seed, false))
 	if err != nil {
-		t.Fatalf("seed %d: %v", seed, err)
+		t.Fatal(err)
 	}
 	got, err := onEachEngine(t, metered)
 	if err != nil {
-		t.Fatalf("seed %d: %v", seed, err)
+		t.Fatal(err)
 	} else if got.ranAway() {
 		return got
 	}
@@ -126,7 +131,7 @@ func compare(t *testing.T, seed uint64) ending {
 	// A copy to a negative address is stopped before it is shifted.
 	sameTrap := want.trap == got.trap || want.trap == "out of bounds memory access" && got.trap == "unreachable"
 	if err != nil || !sameTrap || want.results != got.results || want.memory != got.memory {
-		t.Fatalf("seed %d: metered, it gave %+v, and otherwise %+v, %v", seed, got, want, err)
+		t.Fatalf("metered, it gave %+v, and otherwise %+v, %v", got, want, err)
 	}
 	return got
 }
@@ -135,24 +140,22 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 	t.Parallel()
 	endings, fuel := map[string]int{}, crc32.NewIEEE()
 	for seed := range uint64(400) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			got := compare(t, seed)
-			fmt.Fprintln(fuel, got.fuel, got.depth, got.marks)
-			switch {
-			case got.depth < 0:
-				endings["out of stack"]++
-			case got.fuel < 0:
-				endings["out of fuel"]++
-			default:
-				endings[got.trap]++
-			}
-		})
+		got := compare(t, seed)
+		fmt.Fprintln(fuel, got.fuel, got.depth, got.marks)
+		switch {
+		case got.depth < 0:
+			endings["out of stack"]++
+		case got.fuel < 0:
+			endings["out of fuel"]++
+		default:
+			endings[got.trap]++
+		}
 	}
 	t.Log(endings)
 	if endings[""] < 80 || endings["out of fuel"]*endings["out of stack"] == 0 || endings["out of bounds memory access"] == 0 {
 		t.Errorf("the generator no longer makes runs that end in each way: %v", endings)
 	}
-	if fuel.Sum32() != 0 {
+	if fuel.Sum32() != 0xc061616f {
 		t.Errorf("the fuel, stack or marks of these runs have the checksum %#x. They are part of the rules, so a change "+
 			"needs a new version of those, as docs/upgrades.md describes", fuel.Sum32())
 	}

@@ -92,7 +92,7 @@ func TestEveryHandlerGetsEveryFieldOfItsInput(t *testing.T) {
 		var c contract.Contract
 		own := reflect.ValueOf(&c).Elem().FieldByName(field.Name)
 		switch field.Name {
-		case "Version", "Previous": // A ledger's state names the module.
+		case "Version", "Previous", "Decode": // A ledger's state names the module, and Decode is part of Execute.
 			continue
 		case "ReadsTerms":
 			if c.ReadsTerms = true; !across(t, c).ReadsTerms {
@@ -115,6 +115,25 @@ func TestEveryHandlerGetsEveryFieldOfItsInput(t *testing.T) {
 		reflect.ValueOf(across(t, c)).FieldByName(field.Name).Call([]reflect.Value{reflect.ValueOf(&ledger{}), input})
 		if !reflect.DeepEqual(got, input.Interface()) {
 			t.Errorf("%s was given\n%+v, and got\n%+v", field.Name, input, got)
+		}
+	}
+}
+
+func TestDecodeRunsBeforeExecuteOnItsOwnCopy(t *testing.T) {
+	execute := across(t, contract.Contract{
+		Decode: func(payload []byte) (any, error) {
+			if payload[0]++; len(payload) > 1 {
+				return nil, errors.New("too long")
+			}
+			return payload, nil
+		},
+		Execute: func(_ contract.Context, call contract.Call) ([]byte, error) {
+			return append(call.Decoded.([]byte), call.Payload...), nil
+		},
+	}).Execute
+	for payload, want := range map[string]string{"a": "ba <nil>", "aa": " too long"} {
+		if got, err := execute(&ledger{}, contract.Call{Payload: []byte(payload)}); fmt.Sprint(string(got), " ", err) != want {
+			t.Errorf("%s gave %q, %v", payload, got, err)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package abi
 
 import (
+	"bytes"
+
 	"tidewater.example/ferry/contract"
 )
 
@@ -131,7 +133,7 @@ func Serve(c *contract.Contract, h Handler, ctx contract.Context, in *Record) (o
 			Agreed: in.Agreed,
 		})
 	case h == Execute:
-		output, err = c.Execute(ctx, in.Call)
+		output, err = decodeAndExecute(c, ctx, in.Call)
 	case h == Invoke:
 		err = c.Invoke(ctx, contract.Invocation{Key: in.Key, Token: in.Token, Payload: in.Payload})
 	case h == Timer:
@@ -143,4 +145,14 @@ func Serve(c *contract.Contract, h Handler, ctx contract.Context, in *Record) (o
 		return []byte(err.Error()), statusOf(err)
 	}
 	return output, 0
+}
+
+// decodeAndExecute runs Decode at its call's turn, since its value cannot leave the module.
+func decodeAndExecute(c *contract.Contract, ctx contract.Context, call contract.Call) (_ []byte, err error) {
+	if c.Decode != nil {
+		if call.Decoded, err = c.Decode(bytes.Clone(call.Payload)); err != nil {
+			return nil, err
+		}
+	}
+	return c.Execute(ctx, call)
 }
