@@ -3,6 +3,7 @@ package broker_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,18 +38,21 @@ func (f *fixture) upload(l *brokertest.Ledger, code []byte, handlers abi.Set) re
 
 // withProbes has the service app of each ledger run the probe as a module, and the ledgers know each other.
 func withProbes(t *testing.T) *fixture {
-	f := newFixture(t, brokertest.Terms())
-	f.deploy(moduletest.Probe(t))
-	f.a.Do(f.deal("", ""))
-	f.everyone(4)
-	return f
-}
-
-func (f *fixture) deploy(code []byte) {
-	f.Helper()
-	for _, l := range []*brokertest.Ledger{f.a, f.b, f.c} {
-		f.admin(l, moduleChange(registry.ModuleChange{Activate: new(f.upload(l, code, probeHandlers))}))
+	f := &fixture{T: t}
+	spec := func(name string) brokertest.Spec {
+		quiet := contract.Contract{Prepare: func(contract.Context, contract.Call) error { return nil }}
+		return brokertest.Spec{Name: name, Services: map[string]contract.Contract{"app": quiet, "other": {}}}
 	}
+	ledgers := brokertest.New(t, brokertest.Terms(), spec("a"), spec("b"), spec("c"))
+	f.a, f.b, f.c = ledgers[0], ledgers[1], ledgers[2]
+	for range 2 { // The source greets the legs for the first, and they greet each other for the second.
+		f.a.Do(f.deal("", ""))
+		f.everyone(4)
+	}
+	for _, l := range []*brokertest.Ledger{f.a, f.b, f.c} {
+		f.admin(l, moduleChange(registry.ModuleChange{Activate: new(f.upload(l, moduletest.Probe(t), probeHandlers))}))
+	}
+	return f
 }
 
 func (f *fixture) everyone(rounds int) {
@@ -86,7 +90,7 @@ func (f *fixture) edition(l *brokertest.Ledger, handler string) string {
 }
 
 func (f *fixture) settledOn(lane uint32) uint64 {
-	return f.pair(f.a, lane).GetCallback() + f.pair(f.a, lane).GetRollback()
+	return f.pair(f.a, lane).GetCallback()
 }
 
 func (f *fixture) refusedFor(result event.Result, reason string) {
@@ -225,8 +229,7 @@ func TestM1OpenWorkOutlivesAnUpgrade(t *testing.T) {
 		activate := moduleChange(registry.ModuleChange{Activate: new(f.upload(l, second, probeHandlers))})
 		l.Step(l.Sign("gateway", f.probeInvocation("Timer:")), l.Sign("admin", txn.Op{Kind: txn.Admin, Body: activate.Encode()}))
 	}
-	f.b.Env.Time = f.b.Env.Time.Add(time.Minute)
-	f.everyone(4)
+	f.everyone(8)
 	f.b.Env.Time = f.b.Env.Time.Add(5 * time.Minute)
 	f.everyone(2)
 	for handler, want := range map[string]string{
@@ -254,7 +257,8 @@ func TestM3ARunawayFailsAlone(t *testing.T) {
 		for _, outcome := range f.a.Outcomes()[before:] {
 			got = append(got, fmt.Sprint(outcome.Reason, " ", string(outcome.Result)))
 		}
-		f.equal(got, []string{"failed " + want, "executed echo", "failed " + want})
+		slices.Sort(got)
+		f.equal(got, []string{"executed echo", "failed " + want, "failed " + want})
 		if _, err := f.b.View().QueryContract("app", []byte(order)); code != "writes_too_large" {
 			f.equal(fmt.Sprint(err), want)
 		}

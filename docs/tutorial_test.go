@@ -22,9 +22,9 @@ const patience = 5 * time.Minute
 var (
 	fence = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
 	// These only read, and a person is slow enough to find the call where the page says that it is.
-	watches = regexp.MustCompile(`^((\./)?ferry (trace|doctor)|cat |psql \w+ -c "TABLE )`)
+	watches = regexp.MustCompile(`^(ferry (trace|doctor)|cat |psql \w+ -c "TABLE )`)
 	// These each keep a terminal until the end.
-	stays = regexp.MustCompile(`^((\./)?ferry up|\./desk|ferry connect \w+ \w+/.*)$`)
+	stays = regexp.MustCompile(`^(ferry up|\./desk|ferry connect \w+ \w+/.*)$`)
 )
 
 // TestTutorial saves each of the page's files and types each of its commands, in an empty directory.
@@ -36,7 +36,12 @@ func TestTutorial(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "go", "mod", "download").CombinedOutput(); err != nil {
 		t.Fatalf("go mod download: %v\n%s", err, output)
 	}
-	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(),
+	bin := t.TempDir()
+	build := exec.CommandContext(t.Context(), "go", "build", "-o", bin, "../cmd/ferry")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	term := &terminal{T: t, dir: t.TempDir(), env: append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"),
 		"FERRY="+checkout, "FERRY_DIR=", "FERRY_TOKEN=", "GOWORK=off", "GOPROXY=off", "GOSUMDB=off")}
 	term.follow("tutorial.md")
 	if term.console == "" {

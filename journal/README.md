@@ -19,6 +19,7 @@ describes the code and the figures of its day. The [manual](../README.md#manual)
 - [proposed-keys](proposed-keys.md): when validators accept a new encryption key.
 - [parents-and-verdicts](parents-and-verdicts.md): a call's parent, and the destination's proofs.
 - [versions](versions.md): the rules' version in ledger state.
+- [modules](modules.md): contracts as metered WebAssembly.
 - [slow-handlers](slow-handlers.md): a share of each block for slow handlers.
 - [skipping](skipping.md): getting past a handler that never returns.
 - [decoding-ahead](decoding-ahead.md): a contract's stateless work on all cores, and why a block never waits for it.

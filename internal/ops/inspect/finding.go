@@ -221,6 +221,10 @@ func hold(e *PairEnd) Finding {
 			quote(e.HoldDetail))
 		f.Next = fmt.Sprintf("remove the cause, and the handler's next try succeeds; or skip it for good with `ferry "+
 			"admin waive %s %d`", e.Pair.arguments(), e.Head())
+		if strings.HasPrefix(e.HoldDetail, "panic: out_of_") {
+			f.Next = fmt.Sprintf("raise its module's limits with `ferry admin contract limit %s CONTRACT`; or else %s",
+				f.From, f.Next)
+		}
 	case HoldWorker:
 		f.waitedMS = max(1, e.HeldMS)
 		f.Problem = fmt.Sprintf("index %d has waited %v for a worker's vote", e.Head(), held)

@@ -184,7 +184,7 @@ func (d *Deployment) stage(m Module) error {
 		return nil
 	case d.From != 0:
 		return fmt.Errorf("another module of %s is to be activated in block %d", d.Contract, d.From)
-	case m.Hash == d.Active.Hash:
+	case d.IsActive() && m.Hash == d.Active.Hash:
 		return fmt.Errorf("%s runs that module already", d.Contract)
 	}
 	d.Staged, d.Uploaded = m, false

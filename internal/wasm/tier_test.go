@@ -1,0 +1,5 @@
+package wasm_test
+
+import "tidewater.example/ferry/internal/testkit/tier"
+
+func init() { tier.Select("internal/wasm") }
