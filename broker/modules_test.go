@@ -13,6 +13,7 @@ import (
 	"tidewater.example/ferry/internal/testkit/brokertest"
 	"tidewater.example/ferry/internal/testkit/moduletest"
 	"tidewater.example/ferry/internal/testkit/moduletest/probe"
+	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/event"
 	"tidewater.example/ferry/internal/wire/kv"
@@ -20,7 +21,11 @@ import (
 	"tidewater.example/ferry/internal/wire/txn"
 )
 
-var probeHandlers = abi.SetOf(&probe.Contract)
+var (
+	probeHandlers = abi.SetOf(&probe.Contract)
+	// compiled keeps the probe from one test to the next.
+	compiled = wasm.NewShelf("", nil)
+)
 
 func moduleChange(change registry.ModuleChange) registry.Change {
 	change.Contract = "app"
@@ -52,6 +57,10 @@ func withProbes(t *testing.T) *fixture {
 	for _, l := range []*brokertest.Ledger{f.a, f.b, f.c} {
 		f.admin(l, moduleChange(registry.ModuleChange{Activate: new(f.upload(l, moduletest.Probe(t), probeHandlers))}))
 	}
+	f.everyone(1)
+	module := f.a.View().Registry().Deployment("app").Active
+	_, err := compiled.Await(module.Hash, func() []byte { return moduletest.Probe(t) })
+	f.equal(err, nil)
 	return f
 }
 
