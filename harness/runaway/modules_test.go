@@ -83,6 +83,7 @@ func TestM1AContractChangesUnderLoadAndApprovalsWithNoRestart(t *testing.T) {
 		key, err := identity.CreateKey(other.Layout.AdminKey("customs"))
 		o.Must(err)
 		o.Expect(fmt.Sprintf("admin key add customs other %s --role admin", key), 0)
+		o.Expect(fmt.Sprintf("admin key add customs spare %s --role admin", identity.Public(identity.NewKey())), 0)
 		o.Expect("admin key require customs 2", 0)
 		for i, command := range []string{
 			"admin contract upload customs probe " + moduletest.File(o, second), "admin contract activate customs probe",
@@ -93,7 +94,7 @@ func TestM1AContractChangesUnderLoadAndApprovalsWithNoRestart(t *testing.T) {
 			if got := o.OK("query", "customs/probe", "get Execute"); got != "1\n" {
 				o.Errorf("before its approval, edition %q runs", got)
 			}
-			other.Expect(fmt.Sprint("admin approve customs ", 6+i), 0)
+			other.Expect(fmt.Sprint("admin approve customs ", 7+i), 0)
 			waiting.Wait()
 			o.Expect(command, 0, "already so")
 		}

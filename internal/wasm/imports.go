@@ -31,8 +31,12 @@ const (
 	priceRun, priceCard = 2000, 100
 )
 
-// mostOutputBytes bounds a query's answer. The broker has lower limits on any other.
-const mostOutputBytes = limit.HandlerBytes
+const (
+	// mostOutputBytes bounds a query's answer. The broker has lower limits on any other.
+	mostOutputBytes = limit.HandlerBytes
+	// mostErrorBytes is more than the broker keeps of an error's text, and bounds its work on the rest.
+	mostErrorBytes = 4 << 10
+)
 
 // An imported function has its parameters in stack, and leaves its result there.
 type imported struct {

@@ -173,6 +173,9 @@ func (in *instance) run(run *abi.Run, fuel int64) (abi.Result, error) {
 	result, err := in.call(in.handler)
 	if result.Status == 0 && result.Panic == nil {
 		result.Status, result.Output = abi.Status(in.stack[0]), in.output
+		if result.Status != 0 {
+			result.Output = in.output[:min(len(in.output), mostErrorBytes)]
+		}
 	}
 	return result, err
 }
