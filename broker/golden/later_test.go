@@ -16,7 +16,8 @@ var storiesSince = map[uint32]map[string]story{
 	6: {"renewals": {play: renewals}},
 	7: {
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
-		"modules": {play: modules},
+		"early ballots": {play: earlyBallots},
+		"modules":       {play: modules},
 	},
 }
 
