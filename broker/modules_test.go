@@ -176,7 +176,8 @@ func TestM1AChangeToAModuleIsCheckedWhole(t *testing.T) {
 		f.refusedFor(f.a.Admin(registry.Change{Module: &change}), reason)
 	}
 	for i := 1; i <= registry.MostDeployments; i++ {
-		result := f.a.Admin(registry.Change{Module: &registry.ModuleChange{Contract: fmt.Sprint("c", i), Stage: module}})
+		change := registry.ModuleChange{Contract: fmt.Sprint("c", i), Stage: module}
+		result := f.a.Admin(registry.Change{Module: &change})
 		f.equal(result.Code.Refusal(), i == registry.MostDeployments)
 	}
 }
@@ -209,7 +210,8 @@ func TestM1AModuleIsActiveFromItsHeightAndOnlyOnceCompiled(t *testing.T) {
 	activate := moduleChange(registry.ModuleChange{Activate: &module, Height: from})
 	f.equal(fmt.Sprint(f.mayAccept(f.b, activate)), "this node has not compiled that module")
 	f.admin(f.b, activate)
-	f.refusedFor(f.b.Admin(moduleChange(registry.ModuleChange{Stage: &registry.Module{Bytes: 1}})), "is to be activated")
+	another := moduleChange(registry.ModuleChange{Stage: &registry.Module{Bytes: 1}})
+	f.refusedFor(f.b.Admin(another), "is to be activated")
 	f.a.Do(f.calls(0, "count")...)
 	f.roundTrip()
 
@@ -236,7 +238,8 @@ func TestM1OpenWorkOutlivesAnUpgrade(t *testing.T) {
 	second := moduletest.Go(t, "internal/testkit/moduletest/probe", "Edition(2)")
 	for _, l := range []*brokertest.Ledger{f.a, f.b, f.c} {
 		activate := moduleChange(registry.ModuleChange{Activate: new(f.upload(l, second, probeHandlers))})
-		l.Step(l.Sign("gateway", f.probeInvocation("Timer:")), l.Sign("admin", txn.Op{Kind: txn.Admin, Body: activate.Encode()}))
+		l.Step(l.Sign("gateway", f.probeInvocation("Timer:")),
+			l.Sign("admin", txn.Op{Kind: txn.Admin, Body: activate.Encode()}))
 	}
 	f.everyone(8)
 	f.b.Env.Time = f.b.Env.Time.Add(5 * time.Minute)
@@ -254,7 +257,8 @@ func TestM1OpenWorkOutlivesAnUpgrade(t *testing.T) {
 func TestM3ARunawayFailsAlone(t *testing.T) {
 	f := withProbes(t)
 	for order, code := range map[string]string{
-		"loop": "out_of_fuel", "recurse": "out_of_stack", "allocate": "out_of_memory", "write 5000000": "writes_too_large",
+		"loop": "out_of_fuel", "recurse": "out_of_stack", "allocate": "out_of_memory",
+		"write 5000000": "writes_too_large",
 	} {
 		want, before := "panic: "+code, len(f.a.Outcomes())
 		f.refusedFor(f.a.Do(f.calls(0, "Send:"+order)...)[0], want)

@@ -16,7 +16,8 @@ type Limits struct {
 }
 
 // Module returns the contract in a WebAssembly file, for New. Its handlers are metered as on a ledger, so they run out
-// of fuel, memory or stack exactly where they will once the file is deployed. The test fails if no ledger would take it.
+// of fuel, memory or stack exactly where they will once the file is deployed. A file that no ledger would take
+// fails the test.
 func Module(t testing.TB, path string, limits Limits) contract.Contract {
 	t.Helper()
 	within := registry.ModuleLimits{Fuel: limits.Fuel, MemoryMiB: limits.MemoryMiB}.Or(registry.DefaultModuleLimits)

@@ -10,7 +10,8 @@ import (
 
 func TestOnlyItsHolderPassesABillOn(t *testing.T) {
 	titles := contracttest.Module(t, moduletest.File(t, moduletest.Rust(t)), contracttest.Limits{})
-	network := contracttest.New(t, map[string]contract.Contract{"carrier/titles": titles, "bank/app": {}, "port/app": {}})
+	network := contracttest.New(t,
+		map[string]contract.Contract{"carrier/titles": titles, "bank/app": {}, "port/app": {}})
 	if err := network.Invoke("carrier/titles", "first", []byte("BL-7 bank")); err != nil {
 		t.Fatal(err)
 	}

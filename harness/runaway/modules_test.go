@@ -70,7 +70,8 @@ func TestM1AContractChangesUnderLoadAndApprovalsWithNoRestart(t *testing.T) {
 	second := moduletest.Go(t, "internal/testkit/moduletest/probe", "Edition(2)")
 	onEachEngine(t, func(o *testnet.Operator) {
 		before := nodes(o)
-		o.Expect("admin contract upload customs probe "+moduletest.File(o, []byte("junk")), 1, "not a WebAssembly module")
+		o.Expect("admin contract upload customs probe "+moduletest.File(o, []byte("junk")), 1,
+			"not a WebAssembly module")
 		o.Expect("admin contract activate customs probe", 1, "no such module uploaded")
 		deployProbe(o, "customs")
 		_, stop := openApp(o).count()
@@ -86,7 +87,8 @@ func TestM1AContractChangesUnderLoadAndApprovalsWithNoRestart(t *testing.T) {
 		o.Expect(fmt.Sprintf("admin key add customs spare %s --role admin", identity.Public(identity.NewKey())), 0)
 		o.Expect("admin key require customs 2", 0)
 		for i, command := range []string{
-			"admin contract upload customs probe " + moduletest.File(o, second), "admin contract activate customs probe",
+			"admin contract upload customs probe " + moduletest.File(o, second),
+			"admin contract activate customs probe",
 		} {
 			var waiting sync.WaitGroup
 			waiting.Go(func() { o.Expect(command+" --wait 3m", 0, "final") })
@@ -185,7 +187,9 @@ func BenchmarkBesideRunawayModules(b *testing.B) {
 		var unruly sync.WaitGroup
 		for i, how := range []string{"loop", "churn", "recurse", "allocate"} {
 			for j, handler := range []string{"Send:", "", "Callback:", "Rollback:", "Abandon:"} {
-				call := client.Call{From: "probe", To: "customs/probe", Lane: uint8(8*i + j), Payload: []byte(handler + how)}
+				call := client.Call{
+					From: "probe", To: "customs/probe", Lane: uint8(8*i + j), Payload: []byte(handler + how),
+				}
 				if handler == "Abandon:" {
 					call.Long, call.Timeout = true, 2*time.Second
 				}

@@ -26,8 +26,8 @@ func transcript(t *testing.T, module *wasm.Module) (lines []string) {
 			asked := execution(order)
 			asked.Handler = handler
 			got := run(t, module, asked, limits)
-			lines = append(lines, fmt.Sprintf("run %d of %.20q: status %d, fuel %d, %.60q, %x", handler, order, got.Status,
-				got.Fuel, got.Output, sha256.Sum256(fmt.Append(got.Output, asked.State.(*state).did))))
+			lines = append(lines, fmt.Sprintf("run %d of %.20q: status %d, fuel %d, %.60q, %x", handler, order,
+				got.Status, got.Fuel, got.Output, sha256.Sum256(fmt.Append(got.Output, asked.State.(*state).did))))
 		}
 	}
 	return lines

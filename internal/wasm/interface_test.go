@@ -85,7 +85,8 @@ func TestM3TheHostStopsAGuestThatBreaksItsInterface(t *testing.T) {
 		{abi.Execute, "(call $take (i32.const -1))", "trap"},
 		{abi.Execute, "(call $take " + end + ")", "trap"},
 		{abi.Execute, "(call $log (i32.const 1) (i32.const -1))", "trap"},
-		{abi.Execute, "(call $log " + end + " (i32.const 0)) (memory.fill " + end + " (i32.const 1) (i32.const 0))", ""},
+		{abi.Execute, "(call $log " + end + " (i32.const 0))", ""},
+		{abi.Execute, "(memory.fill " + end + " (i32.const 1) (i32.const 0))", ""},
 		{abi.Execute, "(call $output (i32.const 0) (i32.const 5000000))", "trap"},
 		{abi.Execute, "(i32.store8 " + end + " (i32.const 1))", "trap"},
 		{abi.Execute, "(memory.fill (i32.const -327680) (i32.const 0) (i32.const 1))", "trap"},
@@ -102,9 +103,11 @@ func TestM3TheHostStopsAGuestThatBreaksItsInterface(t *testing.T) {
 		{abi.Execute, "(loop (drop (call $open (i32.const 0))) (br 0))", "out_of_fuel"},
 		{abi.Execute, "(loop (memory.fill (i32.const 0) (i32.const 1) " + end + ") (br 0))", "out_of_fuel"},
 		{abi.Execute, "(drop (call 9 (i32.const 0) (i32.const 0)))", "out_of_stack"},
-		{abi.Execute, "(loop (br_if 0 (i32.ge_s (memory.grow (i32.const 1)) (i32.const 0)))) unreachable", "out_of_memory"},
+		{abi.Execute, `(loop (br_if 0 (i32.ge_s (memory.grow (i32.const 1)) (i32.const 0))))
+			unreachable`, "out_of_memory"},
 		{abi.Execute, `(i32.store8 (i32.const 0) (i32.add (i32.const 48) (memory.grow (i32.const 2))))
-			(i32.store8 (i32.const 1) (i32.add (i32.const 48) (memory.size))) (call $output (i32.const 0) (i32.const 2))`,
+			(i32.store8 (i32.const 1) (i32.add (i32.const 48) (memory.size)))
+			(call $output (i32.const 0) (i32.const 2))`,
 			"13"},
 	} {
 		code := moduletest.Text(t, guest(hostFunctions+"(table 2 funcref) (elem (i32.const 1) 9)", c.body))
@@ -115,7 +118,8 @@ func TestM3TheHostStopsAGuestThatBreaksItsInterface(t *testing.T) {
 				asked := execution("")
 				asked.Handler = c.handler
 				got := run(t, module, asked, defaults)
-				if fuel = append(fuel, got.Fuel); string(got.Output) != c.want || got.Panic != nil || got.Fuel != fuel[0] {
+				fuel = append(fuel, got.Fuel)
+				if string(got.Output) != c.want || got.Panic != nil || got.Fuel != fuel[0] {
 					t.Errorf("%s with %+v ended with %q, %v, and fuel %v", c.body, options, got.Output, got.Panic, fuel)
 				}
 			}

@@ -44,7 +44,9 @@ func TestAShelfKeepsCompiledCodeOnlyForItsLedgersModules(t *testing.T) {
 
 func TestM4ABadDiskRefusesNoModule(t *testing.T) {
 	for name, damage := range map[string]func(file string, content []byte) error{
-		"cut short": func(file string, content []byte) error { return os.WriteFile(file, content[:len(content)/2], 0o600) },
+		"cut short": func(file string, content []byte) error {
+			return os.WriteFile(file, content[:len(content)/2], 0o600)
+		},
 		"changed": func(file string, content []byte) error {
 			content[len(content)/2]++
 			return os.WriteFile(file, content, 0o600)

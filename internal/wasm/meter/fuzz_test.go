@@ -152,12 +152,13 @@ func TestAMeteredModuleDoesWhatItDidBefore(t *testing.T) {
 		}
 	}
 	t.Log(endings)
-	if endings[""] < 80 || endings["out of fuel"]*endings["out of stack"] == 0 || endings["out of bounds memory access"] == 0 {
+	if endings[""] < 80 || endings["out of fuel"]*endings["out of stack"] == 0 ||
+		endings["out of bounds memory access"] == 0 {
 		t.Errorf("the generator no longer makes runs that end in each way: %v", endings)
 	}
 	if fuel.Sum32() != 0xc061616f {
-		t.Errorf("the fuel, stack or marks of these runs have the checksum %#x. They are part of the rules, so a change "+
-			"needs a new version of those, as docs/upgrades.md describes", fuel.Sum32())
+		t.Errorf("the fuel, stack or marks of these runs have the checksum %#x. They are part of the rules, "+
+			"so a change needs a new version of those, as docs/upgrades.md describes", fuel.Sum32())
 	}
 }
 

@@ -48,7 +48,9 @@ const loaded, stored = "ilfdiiiillllll", "ilfdiilll"
 
 func generate(seed uint64, plainNaNs bool) []byte {
 	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), plainNaNs: plainNaNs}
-	types := code{3, typeFunc, 1, typeI32, 1, typeI64, typeFunc, 1, typeF32, 1, typeF32, typeFunc, 1, typeF64, 1, typeF64}
+	types := code{
+		3, typeFunc, 1, typeI32, 1, typeI64, typeFunc, 1, typeF32, 1, typeF32, typeFunc, 1, typeF64, 1, typeF64,
+	}
 	functions, elements := code{generatedFunctions + 2}, code{1, 0}.i32(0).op(opEnd, generatedFunctions)
 	bodies, globals := code{generatedFunctions + 2}, code{4}
 	for i := range byte(generatedFunctions) {
@@ -91,7 +93,8 @@ func pick[T any](g *generator, from ...T) T { return from[g.random.IntN(len(from
 func (g *generator) constant(kind byte) {
 	switch kind {
 	case typeI32:
-		g.out = g.out.i32(pick(g, 0, 1, -1, math.MinInt32, g.random.Int32N(5000), g.random.Int32N(5000), g.random.Int32()))
+		g.out = g.out.i32(
+			pick(g, 0, 1, -1, math.MinInt32, g.random.Int32N(5000), g.random.Int32N(5000), g.random.Int32()))
 	case typeI64:
 		g.out = g.out.i64(pick(g, 0, 1, -1, math.MinInt64, g.random.Int64N(5000), g.random.Int64()))
 	case typeF32:
@@ -177,7 +180,8 @@ func (g *generator) small(kind byte) {
 
 func (g *generator) numeric(kind byte) {
 	found := pick(g, numerics...)
-	for typeOfLetter[found.types[len(found.types)-1]] != kind || found.first >= 0xa8 && found.last <= 0xb1 && !g.one(8) {
+	for typeOfLetter[found.types[len(found.types)-1]] != kind ||
+		found.first >= 0xa8 && found.last <= 0xb1 && !g.one(8) {
 		found = pick(g, numerics...)
 	}
 	for i := range len(found.types) - 1 {

@@ -29,7 +29,7 @@ const (
 
 // The globals that the new module exports to its host.
 const (
-	// The fuel that is left is the sum of Fuel and Reserve. The module moves it from one to the other a slice at a time.
+	// The fuel that is left is the sum of Fuel and Reserve. The module refills the first a slice at a time.
 	Fuel    = "meter:fuel"
 	Reserve = "meter:reserve"
 	// Depth is the stack that is left. It is negative after an overflow.

@@ -1,8 +1,8 @@
 package meter
 
 // Go compiles each function to one loop around a br_table, and each jump to "set a local, and go round again". That is
-// an indirect branch and a check of the fuel for every if. A dispatch turns those that lead forward into plain branches,
-// which do the same.
+// an indirect branch and a check of the fuel for every if. A dispatch turns those that lead forward into plain
+// branches, which do the same.
 type dispatch struct {
 	// loop is the depth of its label, and blocks counts those that open between it and the table.
 	loop, blocks int

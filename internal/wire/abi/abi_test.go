@@ -70,7 +70,7 @@ func (l *ledger) Complete(c contract.Completion) error {
 }
 
 func (l *ledger) After(delay time.Duration, payload []byte) error {
-	l.asked = fmt.Sprint(delay, payload)
+	l.asked = fmt.Sprintf("%v %d", delay, payload)
 	return l.err
 }
 
@@ -132,7 +132,8 @@ func TestDecodeRunsBeforeExecuteOnItsOwnCopy(t *testing.T) {
 		},
 	}).Execute
 	for payload, want := range map[string]string{"a": "ba <nil>", "aa": " too long"} {
-		if got, err := execute(&ledger{}, contract.Call{Payload: []byte(payload)}); fmt.Sprint(string(got), " ", err) != want {
+		got, err := execute(&ledger{}, contract.Call{Payload: []byte(payload)})
+		if fmt.Sprint(string(got), " ", err) != want {
 			t.Errorf("%s gave %q, %v", payload, got, err)
 		}
 	}

@@ -20,10 +20,14 @@ const (
 	MostDeployments = 64
 	ModulePartBytes = 128 << 10
 
-	// A run of DefaultFuel takes about 10 ms, and 256 KiB of JSON would need more. See journal/modules.md.
-	LeastFuel, DefaultFuel, MostFuel = 100_000, 20_000_000, 10_000_000_000
-	DefaultBlockFuel, MostBlockFuel  = 500_000_000, 100_000_000_000
-	LeastMemoryMiB, MostMemoryMiB    = 16, 256
+	LeastFuel = 100_000
+	// DefaultFuel lasts about 10 ms, so that a service's runaways cost a block 40 at most. See journal/modules.md.
+	DefaultFuel      = 20_000_000
+	MostFuel         = 10_000_000_000
+	DefaultBlockFuel = 500_000_000
+	MostBlockFuel    = 100_000_000_000
+	LeastMemoryMiB   = 16
+	MostMemoryMiB    = 256
 )
 
 // Module names a WebAssembly module. Its bytes are kept apart, in parts.

@@ -53,15 +53,21 @@ func Edition(number int) contract.Contract {
 	return contract.Contract{
 		Send: calling("Send"), Propose: calling("Propose"), Prepare: calling("Prepare"), Commit: calling("Commit"),
 		Abort: calling("Abort"), ReadsTerms: true,
-		Execute:  func(ctx contract.Context, c contract.Call) ([]byte, error) { return do(ctx, "Execute", c.Payload) },
-		Callback: func(ctx contract.Context, o contract.Outcome) error { return errorOf(do(ctx, "Callback", o.Result)) },
-		Rollback: func(ctx contract.Context, o contract.Outcome) error { return errorOf(do(ctx, "Rollback", o.Result)) },
+		Execute: func(ctx contract.Context, c contract.Call) ([]byte, error) { return do(ctx, "Execute", c.Payload) },
+		Callback: func(ctx contract.Context, o contract.Outcome) error {
+			return errorOf(do(ctx, "Callback", o.Result))
+		},
+		Rollback: func(ctx contract.Context, o contract.Outcome) error {
+			return errorOf(do(ctx, "Rollback", o.Result))
+		},
 		Abandon: func(ctx contract.Context, _ contract.Outcome) error {
 			return errorOf(do(ctx, "Abandon", ctx.Get("abandon")))
 		},
-		Invoke: func(ctx contract.Context, i contract.Invocation) error { return errorOf(do(ctx, "Invoke", i.Payload)) },
-		Timer:  func(ctx contract.Context, t contract.Timer) error { return errorOf(do(ctx, "Timer", t.Payload)) },
-		Query:  func(state contract.Reader, input []byte) ([]byte, error) { return obey(state, nil, string(input)) },
+		Invoke: func(ctx contract.Context, i contract.Invocation) error {
+			return errorOf(do(ctx, "Invoke", i.Payload))
+		},
+		Timer: func(ctx contract.Context, t contract.Timer) error { return errorOf(do(ctx, "Timer", t.Payload)) },
+		Query: func(state contract.Reader, input []byte) ([]byte, error) { return obey(state, nil, string(input)) },
 	}
 }
 
@@ -172,7 +178,7 @@ func wander() []byte {
 	runs++
 	var mu sync.Mutex
 	var running sync.WaitGroup
-	zero := float64(runs - runs)
+	zero := float64(runs) * 0
 	out := fmt.Appendln(nil, runs, time.Now().UnixNano(), rand.Uint64(), math.Float64bits(zero/zero))
 	for name := range map[string]bool{"a": true, "b": true, "c": true, "d": true, "e": true} {
 		running.Go(func() {
