@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -185,6 +186,14 @@ func BenchmarkBesideRunawayModules(b *testing.B) {
 		b.ReportMetric(a.p99(), "calm-p99-ms")
 		ctx, stop := context.WithCancel(a.ctx)
 		var unruly sync.WaitGroup
+		var saved, stopped atomic.Int64
+		note := func(_ any, err error) {
+			if err == nil {
+				saved.Add(1)
+			} else if strings.Contains(err.Error(), "out_of_") {
+				stopped.Add(1)
+			}
+		}
 		for i, how := range []string{"loop", "churn", "recurse", "allocate"} {
 			for j, handler := range []string{"Send:", "", "Callback:", "Rollback:", "Abandon:"} {
 				call := client.Call{
@@ -193,16 +202,18 @@ func BenchmarkBesideRunawayModules(b *testing.B) {
 				if handler == "Abandon:" {
 					call.Long, call.Timeout = true, 2*time.Second
 				}
-				unruly.Go(func() { repeat(ctx, 200*time.Millisecond, func() { _, _ = a.client.Send(ctx, call) }) })
+				unruly.Go(func() { repeat(ctx, 200*time.Millisecond, func() { note(a.client.Send(ctx, call)) }) })
 			}
 			unruly.Go(func() {
-				repeat(ctx, 200*time.Millisecond, func() { _, _ = a.client.Query(ctx, "probe", []byte(how)) })
+				repeat(ctx, 200*time.Millisecond, func() { note(a.client.Query(ctx, "probe", []byte(how))) })
 			})
 			o.Try("invoke", "customs/probe", "Timer:"+how)
 		}
 		b.ReportMetric(a.p99(), "runaway-p99-ms")
 		stop()
 		unruly.Wait()
+		b.ReportMetric(float64(saved.Load()), "runaways-saved")
+		b.ReportMetric(float64(stopped.Load()), "sends-and-queries-stopped")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"tidewater.example/ferry/contract"
 	"tidewater.example/ferry/harness/app"
 	"tidewater.example/ferry/internal/testkit/moduletest"
+	"tidewater.example/ferry/internal/testkit/moduletest/probe"
 	"tidewater.example/ferry/internal/wasm"
 	"tidewater.example/ferry/internal/wire/abi"
 	"tidewater.example/ferry/internal/wire/registry"
@@ -18,14 +19,7 @@ func BenchmarkTheScenariosApp(b *testing.B) {
 	for _, spec := range []app.Spec{{}, {PayloadBytes: 5000, ResultBytes: 900}, {ExecuteUs: 20}} {
 		call := contract.Call{Pair: pair, Index: 1, Payload: app.AppendPayload(nil, 1, spec)}
 		name := fmt.Sprintf("%dB-%dus", spec.PayloadBytes, spec.ExecuteUs)
-		b.Run(name+"/native", func(b *testing.B) {
-			execute, ctx := app.Contract().Execute, newState()
-			for b.Loop() {
-				if _, err := execute(ctx.quiet(), call); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
+		b.Run(name+"/native", func(b *testing.B) { natively(b, app.Contract(), call) })
 		b.Run(name+"/module", func(b *testing.B) {
 			benchmark(b, module, abi.Run{Handler: abi.Execute, Input: abi.Record{Call: call}})
 		})
@@ -38,7 +32,18 @@ func BenchmarkTheProbe(b *testing.B) {
 	for _, order := range []string{
 		"count", "json 100", "json 5000", "digest 5000", "sha256 5000", "loop", "recurse", "allocate", "churn", "read",
 	} {
-		b.Run(order, func(b *testing.B) { benchmark(b, module, execution(order)) })
+		if runaways[order] == "" {
+			b.Run(order+"/native", func(b *testing.B) { natively(b, probe.Contract, execution(order).Input.Call) })
+		}
+		b.Run(order+"/module", func(b *testing.B) { benchmark(b, module, execution(order)) })
+	}
+}
+
+func natively(b *testing.B, c contract.Contract, call contract.Call) {
+	for ctx := newState().quiet(); b.Loop(); {
+		if _, err := c.Execute(ctx, call); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
 
