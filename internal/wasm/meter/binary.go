@@ -52,7 +52,6 @@ const (
 	opI64Sub       = 0x7d
 	opI64Mul       = 0x7e
 	opI64Or        = 0x84
-	opI32WrapI64   = 0xa7
 	opI64ExtendU   = 0xad
 	opLastNumeric  = 0xc4
 	opPrefix       = 0xfc

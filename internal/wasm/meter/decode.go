@@ -25,13 +25,6 @@ func (in instruction) endsRun() bool {
 	return in.op == opUnreachable || in.op >= opLoop && in.op <= opReturn
 }
 
-// isBinary is for a numeric instruction, which otherwise has one operand.
-func (in instruction) isBinary() bool {
-	op := in.op
-	return op >= 0x46 && op <= 0x66 && op != 0x50 || op >= 0x6a && op <= 0x78 || op >= 0x7c && op <= 0x8a ||
-		op >= 0x92 && op <= 0x98 || op >= 0xa0 && op <= 0xa6
-}
-
 // nanType is the type of a result that may be a NaN whose bits the processor chooses, or zero.
 func (in instruction) nanType() byte {
 	switch op := in.op; {

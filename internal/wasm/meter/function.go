@@ -25,7 +25,6 @@ type writer struct {
 	out          code
 	// first is the index of the first of ownLocals.
 	first uint32
-	bases bases
 }
 
 // function returns a rewritten body, which is valid until the next.
@@ -61,10 +60,8 @@ func (w *writer) body(s signature) {
 	}
 	// The guest's last end closes this block, so that every way out passes the code after it.
 	w.out = w.out.op(opBlock, append(slices.Clip(s.results), typeEmpty)[0])
-	w.bases.forget()
 	for i, in := range w.instructions {
 		w.instruction(in)
-		w.bases.follow(in)
 		if !in.endsRun() {
 			continue
 		}
@@ -134,13 +131,8 @@ func (c code) access(in instruction) code { return c.op(in.op).u32(in.index).u32
 // store marks afterwards, when the address is known to lie in the memory.
 func (w *writer) store(in instruction) {
 	const widest = 8
-	near := in.offset+widest <= TailBytes
-	if near && w.bases.markedBefore() {
-		w.out = w.out.access(in)
-		return
-	}
 	address, value := w.first+localAddress, w.first+storedIn[in.op-opFirstStore]
-	if w.out = w.out.set(value).tee(address).get(value).access(in).get(address); !near {
+	if w.out = w.out.set(value).tee(address).get(value).access(in).get(address); in.offset+widest > TailBytes {
 		w.out = w.out.i32(int32(in.offset)).op(opI32Add)
 	}
 	w.out = w.out.mark()

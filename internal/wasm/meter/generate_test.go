@@ -106,14 +106,14 @@ func (g *generator) constant(kind byte) {
 	}
 }
 
-// address is mostly within the memory, and often a local, which is where marks are spared.
+// address is mostly within the memory.
 func (g *generator) address() {
-	const i32And = 0x71
+	const i32And, i32WrapI64 = 0x71, 0xa7
 	switch g.random.IntN(40) {
 	case 0:
 		g.out = g.out.i32(pick[int32](g, -1, -Shift, generatedPages*PageBytes, generatedPages*PageBytes-4))
 	case 1, 2, 3, 4, 5, 6:
-		g.out = g.out.get(g.local(typeI64)).op(opI32WrapI64)
+		g.out = g.out.get(g.local(typeI64)).op(i32WrapI64)
 	case 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18:
 		g.out = g.out.get(g.local(typeI32))
 	default:

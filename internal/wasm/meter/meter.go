@@ -21,7 +21,7 @@ const (
 	MostPages = 4096
 	CardBits  = 10
 	CardBytes = 1 << CardBits
-	// A mark covers its card and TailBytes more, so that one mark serves all the fields of a frame or a small struct.
+	// A mark covers its card and TailBytes more, so a store with a small offset, or a short copy, marks only its start.
 	TailBytes = 128
 	// Shift has a page to spare, since a copy of no bytes may name the very end of the memory.
 	Shift = MostPages*PageBytes/CardBytes + PageBytes
