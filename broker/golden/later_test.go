@@ -15,10 +15,10 @@ var storiesSince = map[uint32]map[string]story{
 	},
 	6: {"renewals": {play: renewals}},
 	7: {
+		"modules": {play: modules},
+
 		"deals with terms": {play: dealsWithTerms}, "withdrawn invocation": {play: withdrawnInvocation},
 		"early ballots": {play: earlyBallots}, "outlived calls": {play: outlivedCalls},
-		"early ballots": {play: earlyBallots},
-		"modules":       {play: modules},
 	},
 }
 
